@@ -2,8 +2,10 @@ package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -19,6 +21,57 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class EarlierReadTest extends UndecidedWriteTest {
   private static final String READ = "SELECT quantity FROM stock WHERE id = ";
   private static final String SAVE = "UPDATE stock SET quantity = 7 WHERE id = ";
+
+  @Test
+  void retryThatRepeatsOnlyAQueryOfAnotherRowKeepsFailing() throws Exception {
+    createStock();
+    try (Connection connection = openConnection()) {
+      readUndoneValue(connection, READ + 1);
+      for (int attempt = 0; attempt < 2; attempt++) {
+        queryString(connection, READ + 2);
+        assertSerializationFailure(() -> executeUpdate(connection, SAVE + 2));
+      }
+      // A loop that skips the failed item continues with a row that it has not read yet.
+      queryString(connection, READ + 3);
+      assertThat(executeUpdate(connection, SAVE + 3)).isOne();
+    }
+  }
+
+  @Test
+  void newRunOfAnIndexedQueryDoesNotHideUndoneValue() throws Exception {
+    createStock();
+    database.execute("CREATE INDEX stock_depot ON stock (depot)");
+    String query = "SELECT MIN(quantity) FROM stock WHERE depot = 1";
+    try (Connection connection = openConnection()) {
+      readUndoneValue(connection, query);
+      assertThat(queryString(connection, query)).isEqualTo("10");
+      assertSerializationFailure(
+          () -> executeUpdate(connection, "INSERT INTO stock VALUES (4, 7, 0)"));
+    }
+  }
+
+  @Test
+  void laterWriteOfTheSuspendedTransactionFailsNoIndependentWrite() throws Exception {
+    assumeTrue(engine != Engine.SQLITE, "SQLite has one writer at a time");
+    createStock();
+    try (Connection independent = openConnection()) {
+      executeUpdate(independent, SAVE + 3);
+      GlobalTransaction suspended = wrapped.beginTransaction();
+      wrapped.runInTransaction(
+          suspended,
+          inTransaction(
+              connection -> {
+                executeUpdate(connection, SAVE + 1);
+                // The lock precedes the query, so that no background validation confirms it.
+                startReader(Scope.LOCAL, unused -> queryString(independent, READ + 1)).join();
+                try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+                  executeUpdate(independent, SAVE + 2);
+                }
+              }));
+      wrapped.rollBack(suspended);
+    }
+    assertThat(readQuantities()).containsExactly("10", "7", "7");
+  }
 
   @Test
   void everyRowOfAnIndexedQueryIsValidated() throws Exception {

@@ -41,6 +41,38 @@ final class UndoneDebitTest extends UndecidedWriteTest {
   }
 
   @Test
+  void unrelatedWriteKeepsTheEarlierReadOfUndoneDebit() throws Exception {
+    GlobalTransaction writer = beginWriter(DEBIT);
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      assertThat(queryString(connection, "SELECT quantity FROM stock WHERE id = 1")).isEqualTo("4");
+      wrapped.rollBack(writer);
+      executeSql(connection, "UPDATE wallet SET version = 5 WHERE id = 1");
+      assertSerializationFailure(
+          () -> executeSql(connection, "UPDATE stock SET quantity = 4 WHERE id = 2"));
+    }
+  }
+
+  @Test
+  void guardThatADebitMakesTrueWaitsForIt() throws Exception {
+    database.execute(
+        "ALTER TABLE stock ADD sold INT GENERATED ALWAYS AS (10 - quantity) "
+            + chooseSql("VIRTUAL", "STORED", "STORED"));
+    for (String guard :
+        List.of("sold >= 5", "(quantity > 5) = false", "(quantity > (5) AND id = 1) = false")) {
+      String sql = DEBIT.replace("6", "1") + " AND " + guard;
+      runAfterUndo(
+          DEBIT,
+          Scope.GLOBAL,
+          connection -> assertThat(executeUpdate(connection, sql)).as(sql).isZero());
+    }
+  }
+
+  @Test
+  void guardDoesNotWaitForAdditionToAnotherRow() throws Exception {
+    wrapped.assertDoesNotWait(SALE, SALE.replace("id = 1", "id = 2 AND depot < 50"));
+  }
+
+  @Test
   void versionOfUndoneDebitMatchesNoDebit() throws Exception {
     String debit = "UPDATE wallet SET cents = cents - 40, version = version + 1 WHERE id = 1";
     runAfterUndo(

@@ -23,6 +23,26 @@ final class UpsertKeyChangeTest extends EngineTest {
   }
 
   @Test
+  void repeatedKeyThatAssignsOnlyTextIsUndone() throws SQLException {
+    database.execute(
+        "CREATE TABLE note (id INTEGER PRIMARY KEY %s, sku INT UNIQUE, body TEXT)"
+            .formatted(chooseSql("", "AUTO_INCREMENT")));
+    wrapped.assertUndone(
+        "note",
+        composeUpsert("(5, 'x'), (5, 'y'), (6, 'z')", "sku", "body")
+            .replace("item", "note (sku, body)"));
+  }
+
+  @Test
+  void randomDefaultKeyDoesNotWaitForOtherRows() throws SQLException {
+    database.execute(
+        "CREATE TABLE cart (id CHAR(36) NOT NULL DEFAULT (%s) PRIMARY KEY, sku INT UNIQUE, amount INT)"
+            .formatted(chooseSql("hex(randomblob(8))", "UUID()")));
+    String upsert = composeUpsert("(5, 1)", "sku", "amount").replace("item", "cart (sku, amount)");
+    wrapped.assertDoesNotWait(upsert, upsert.replace("5", "200"));
+  }
+
+  @Test
   void changeOfPrimaryKeyIsRefusedDespiteReturnedRows() throws SQLException {
     String returning = engine == Engine.MARIADB ? " RETURNING sku" : "";
     for (String rows : List.of("(5, 5), (6, 5)", "(7, 1), (1, 1), (8, 8)")) {

@@ -287,7 +287,10 @@ final class ReservationPlan implements Plan.Write {
     Tuple image = shape.selectStableValues(reservation.image);
     table.getMarkFormat().addDebitMarks(image, capture.getLocks());
     for (int columnIndex : shape.listOtherCounters()) {
-      capture.getLocks().addMark(Mark.ofValue(MarkFormat.createAdditionValue(table, columnIndex)));
+      LockKey columnValue = MarkFormat.createAdditionValue(table, columnIndex);
+      LockKey rowValue = MarkFormat.createRowAdditionValue(columnValue, reservation.lockKey);
+      capture.getLocks().addMark(Mark.ofValue(columnValue));
+      capture.getLocks().addMark(Mark.ofValue(rowValue));
       table.getMarkFormat().addAdditionMarks(image, capture.getLocks());
     }
   }

@@ -45,7 +45,13 @@ final class ReservationShape {
   private static final String GUARD_PREFIX =
       "(?i)(?:^|\\b(?:AND|OR)\\b)[\\s(]*(?:[\"`\\[]?\\w+[\"`\\]]?\\.)*[\"`\\[]?";
 
-  private static final String GUARD_SUFFIX = "[\"`\\]]?\\s*(?:-\\s*[?\\d.]+\\s*)?>";
+  private static final String GUARD_SUFFIX = "[\"`\\]]?\\s*(?:-\\s*[?\\d.]+\\s*)?>=?";
+
+  private static final Pattern INNERMOST_PARENTHESES = Pattern.compile("\\([^()]*\\)");
+  private static final Pattern LOGICAL_OPERATOR = Pattern.compile("(?i)\\b(?:AND|OR)\\b");
+  private static final Pattern COMPARISON = Pattern.compile("(?i)[<>=]|\\b(?:IN|BETWEEN|LIKE)\\b");
+  private static final Pattern CONDITION_AS_OPERAND =
+      Pattern.compile("(?i)\\)\\s*+(?!\\)|AND\\b|OR\\b|$)");
 
   /** A column that the statement adds to. {@code lowerBound} is null unless it is reservable. */
   record Counter(int columnIndex, Delta delta, Layout layout, @Nullable BigDecimal lowerBound) {}
@@ -162,7 +168,11 @@ final class ReservationShape {
       String name = "\\b" + Pattern.quote(table.getColumn(index).name()) + "\\b";
       String remainder = predicate.replaceAll(GUARD_PREFIX + name + GUARD_SUFFIX, " ");
       if (NEGATION.matcher(predicate).find()
-          || Pattern.compile("(?i)" + name).matcher(remainder).find()) {
+          || Pattern.compile("(?i)" + name).matcher(remainder).find()
+          || Pattern.compile(GUARD_PREFIX + name + GUARD_SUFFIX)
+              .matcher(predicate)
+              .results()
+              .anyMatch(guard -> usesGuardAsOperand(predicate.substring(guard.end())))) {
         return false;
       }
     }
@@ -172,8 +182,17 @@ final class ReservationShape {
             index ->
                 index >= 0
                     && !table.getPolicy().lowerBounds().containsKey(index)
-                    && !table.getColumn(index).hasTrait(Trait.GENERATED)
                     && (mayChangeColumn(index) || index == Versions.findOwnColumn(table)));
+  }
+
+  /** {@code suffix} follows the operator of a guard, as in {@code (n > ?) = false}. */
+  private static boolean usesGuardAsOperand(String suffix) {
+    String text = suffix;
+    while (INNERMOST_PARENTHESES.matcher(text).find()) {
+      text = INNERMOST_PARENTHESES.matcher(text).replaceAll(" ? ");
+    }
+    return CONDITION_AS_OPERAND.matcher(text).find()
+        || COMPARISON.matcher(LOGICAL_OPERATOR.split(text, 2)[0]).find();
   }
 
   /** Returns the amount of each counter, or null if the execution needs the write lock. */

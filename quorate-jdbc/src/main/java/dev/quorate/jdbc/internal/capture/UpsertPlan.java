@@ -20,6 +20,7 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.sql.Volatility;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,6 +100,8 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
             column ->
                 Stream.of(Trait.EXTERNAL_BUFFER, Trait.AUTO_UPDATED, Trait.GENERATED)
                     .noneMatch(column::hasTrait))
+        // MySQL rejects the assignment of a value that the same statement has generated.
+        .sorted(Comparator.comparing(column -> column.hasTrait(Trait.AUTO_INCREMENT)))
         .map(column -> dialect.quoteIdentifier(column.name()))
         .findFirst()
         .orElse(null);

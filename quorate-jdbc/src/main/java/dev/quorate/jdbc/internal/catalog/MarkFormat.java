@@ -140,6 +140,14 @@ public final class MarkFormat {
         .build();
   }
 
+  /** Limits {@code columnValue}, a result of {@link #createAdditionValue}, to one row. */
+  public static LockKey createRowAdditionValue(LockKey columnValue, LockKey rowKey) {
+    return LockKey.inNamespace("addition to row")
+        .addBytes(columnValue.encoded().toByteArray())
+        .addBytes(rowKey.encoded().toByteArray())
+        .build();
+  }
+
   /** Marks a change that every reader depends on, although it has no write lock on its row. */
   public void addAdditionMarks(Tuple image, LockSet locks) {
     addMarks(image, image, locks);

@@ -24,6 +24,8 @@ public record Column(
     HAS_DEFAULT,
     /** An insert that omits the column stores a new unique value: an identity or a serial. */
     AUTO_INCREMENT,
+    /** On MariaDB and MySQL: an insert that omits the column stores a new UUID. */
+    UUID_DEFAULT,
     /** Computed from other columns, so undo never writes it. */
     GENERATED,
     /** Changed by the database on an update, as by {@code ON UPDATE CURRENT_TIMESTAMP}. */

@@ -1,10 +1,10 @@
 package dev.quorate.jdbc.internal.reads;
 
-import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -19,7 +19,7 @@ final class Dependencies {
   private @Nullable String unknownCause;
   private SessionEffects sessionEffects = SessionEffects.NONE;
   private boolean hasIndirectRead;
-  private final Set<ReadKey> additionKeys = new HashSet<>();
+  private final Set<LockKey> additionKeys = new HashSet<>();
   private final Set<TableName> counterTables = new HashSet<>();
 
   /** Returns the tables whose reservable columns may be read. */
@@ -27,7 +27,7 @@ final class Dependencies {
     return counterTables;
   }
 
-  Set<ReadKey> getAdditionKeys() {
+  Set<LockKey> getAdditionKeys() {
     return additionKeys;
   }
 

@@ -2,6 +2,8 @@ package dev.quorate.jdbc.internal.reads;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.MarkFormat;
 import dev.quorate.jdbc.internal.catalog.MarkedIndex;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Comparison;
@@ -9,6 +11,7 @@ import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.sql.Operand;
+import dev.quorate.protocol.LockKey;
 import java.lang.reflect.Array;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -61,6 +64,26 @@ final class KeyComputation {
       }
     }
     keys.addTable(read.table());
+  }
+
+  /**
+   * Adds the additions to a column, limited to the rows that {@code target} names by primary key.
+   */
+  void addAdditionRead(LockKey columnValue, @Nullable TableRead target) throws SQLException {
+    for (List<Lookup> lookups : target == null ? List.<List<Lookup>>of() : target.alternatives()) {
+      List<List<Object>> tuples =
+          lookups.size() == 1 && lookups.get(0).index().getKind() == MarkedIndex.Kind.ROW_KEY
+              ? computeTuples(lookups.get(0))
+              : null;
+      if (tuples != null) {
+        for (List<Object> tuple : tuples) {
+          LockKey rowKey = ((ReadKey.WriteLock) lookups.get(0).index().createReadKey(tuple)).key();
+          keys.addKey(ReadKey.ofValue(MarkFormat.createRowAdditionValue(columnValue, rowKey)));
+        }
+        return;
+      }
+    }
+    keys.addKey(ReadKey.ofValue(columnValue));
   }
 
   /** Returns whether {@code read} cannot find more than {@code rowCount} rows, in any state. */

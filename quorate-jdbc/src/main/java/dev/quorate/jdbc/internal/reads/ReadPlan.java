@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -212,7 +213,9 @@ public final class ReadPlan {
     if (Math.max(updateCount, 0) < reads.skippableRowCount) {
       computation.addReads(reads.constraints);
     }
-    reads.others.getAdditionKeys().forEach(computation.getKeys()::addKey);
+    for (LockKey columnValue : reads.others.getAdditionKeys()) {
+      computation.addAdditionRead(columnValue, reads.target);
+    }
     return includeUsedDebits(computation.getKeys());
   }
 

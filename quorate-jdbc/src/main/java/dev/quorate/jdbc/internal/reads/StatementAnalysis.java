@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.reads;
 
-import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.MarkFormat;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.TablePolicy;
@@ -253,7 +252,7 @@ final class StatementAnalysis {
           && TablePolicy.findAdditionProblem(table.getMetadata(), column) == null
           && table.getMarkFormat().getIndexes().stream()
               .noneMatch(marked -> marked.getColumns().contains(columnIndex))) {
-        others.getAdditionKeys().add(ReadKey.ofValue(MarkFormat.createAdditionValue(table, index)));
+        others.getAdditionKeys().add(MarkFormat.createAdditionValue(table, index));
       }
     }
   }
@@ -300,10 +299,14 @@ final class StatementAnalysis {
     List<Integer> givenColumns = insert.columns().stream().map(table::findColumn).toList();
     IntPredicate isGenerated =
         index ->
-            table.getColumn(index).hasTrait(Column.Trait.AUTO_INCREMENT)
+            (table.getColumn(index).hasTrait(Column.Trait.AUTO_INCREMENT)
+                    || table.getColumn(index).hasTrait(Column.Trait.UUID_DEFAULT))
                 && !givenColumns.isEmpty()
                 && !givenColumns.contains(index);
+    boolean hasOneConflictTarget =
+        insert.conflictClause().text().matches("(?is)\\s*ON\\s+CONFLICT\\s*\\((?!.*CONFLICT).*");
     return resolver.dialect().canUpsertRowTwice()
+        && !hasOneConflictTarget
         && Stream.concat(
                     Stream.of(table.getMetadata().primaryKey()),
                     table.getMetadata().uniqueKeys().stream())

@@ -82,8 +82,9 @@ final class EarlierQuery {
             .orElseThrow();
     for (EarlierQuery query : queries) {
       tables.addAll(query.tables);
-      mergedKeys.addAll(
-          query.execution == null ? query.mergedKeys : query.execution.plan.computeTableKeys());
+      ReadKeys keys =
+          query.execution == null ? query.mergedKeys : query.execution.plan.computeTableKeys();
+      mergedKeys.addAll(query.removeValidatedKeys(keys));
     }
   }
 
@@ -203,16 +204,19 @@ final class EarlierQuery {
     isConfirmed = true;
   }
 
-  /** Notes that its result {@code keys} are valid. Those of debits are still unvalidated. */
-  void recordValidation(ReadKeys keys) {
+  /**
+   * Notes that its result {@code keys} are valid, and those of debits in {@code assignedTables}.
+   */
+  void recordValidation(ReadKeys keys, Set<TableName> assignedTables) {
     isResultValidated = true;
-    if (keys.getDebitKeys().isEmpty()) {
+    if (assignedTables.containsAll(keys.getDebitKeys().keySet())) {
       markConfirmed();
     }
   }
 
-  boolean needsResultValidation() {
-    return !isResultValidated && !isObsolete();
+  /** Returns {@code keys}, or only those of debits if a write has validated the others. */
+  ReadKeys removeValidatedKeys(ReadKeys keys) {
+    return isResultValidated ? keys.limitToRows(List.of()) : keys;
   }
 
   /** Returns whether it has failed a write. */

@@ -1,13 +1,17 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import dev.quorate.jdbc.internal.dialect.TableName;
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local queries of one connection, or of one request in one database. Any later write of that
@@ -17,8 +21,13 @@ final class ReadScope {
   private final QueryConfirmer confirmer;
   private final boolean includesTableScans;
 
-  /** A new run replaces the previous one, as in a polling loop, unless it reads by primary key. */
-  private final Map<Object, EarlierQuery> queries = new LinkedHashMap<>();
+  /** Maps each query to its sequence number. */
+  private final Map<EarlierQuery, Long> queries = new LinkedHashMap<>();
+
+  /** The sequence number of the latest query by primary key, also in a global transaction. */
+  private final Map<LockKey, Long> sequenceNumbersByRow = new HashMap<>();
+
+  private long sequenceNumber;
 
   /** An upper bound of the keys in {@link #queries}. */
   private int keyCount;
@@ -34,8 +43,7 @@ final class ReadScope {
     if (keyCount > EarlierQuery.MAX_KEY_COUNT) {
       compactQueries();
     }
-    boolean namesRows = !query.getCoveringKeys().listRows().isEmpty();
-    queries.put(namesRows ? query : query.createSignature(), query);
+    queries.put(query, sequenceNumber);
     keyCount += query.countKeys();
   }
 
@@ -44,42 +52,91 @@ final class ReadScope {
     mayHaveRejectedQuery = true;
   }
 
-  /** Follows a query of {@code tables}, with which a retry replaces the rejected values. */
-  void removeRejectedQueries(Collection<TableName> tables) {
+  /** Follows each query, with which a retry may replace the rejected values. */
+  void removeRejectedQueries(EarlierQuery newQuery) throws SQLException {
+    if (queries.isEmpty()) {
+      return;
+    }
     if (mayHaveRejectedQuery) {
-      queries.values().removeIf(query -> query.isRejected() && query.readsAnyTable(tables));
-      mayHaveRejectedQuery = queries.values().stream().anyMatch(EarlierQuery::isRejected);
+      for (EarlierQuery query : List.copyOf(queries.keySet())) {
+        if (query.isRejected()
+            && query.sharesTableWith(newQuery)
+            && !repeatsReadOfOtherRows(newQuery, query)) {
+          queries.remove(query);
+        }
+      }
+      mayHaveRejectedQuery = queries.keySet().stream().anyMatch(EarlierQuery::isRejected);
+    }
+    if (sequenceNumbersByRow.size() > EarlierQuery.MAX_KEY_COUNT) {
+      sequenceNumbersByRow.clear();
+    }
+    sequenceNumber++;
+    for (LockKey row : newQuery.getCoveringKeys().listRows()) {
+      sequenceNumbersByRow.put(row, sequenceNumber);
+    }
+  }
+
+  /** Recognizes a retry that starts after {@code rejected}, and so still has its values. */
+  private boolean repeatsReadOfOtherRows(EarlierQuery newQuery, EarlierQuery rejected)
+      throws SQLException {
+    Set<LockKey> rejectedRows = Set.copyOf(rejected.getCoveringKeys().listRows());
+    ReadKeys keys = newQuery.getCoveringKeys();
+    long rejectedNumber = requireNonNull(queries.get(rejected));
+    return !rejected.getCoveringKeys().mayReadUnnamedRows()
+        && !keys.mayReadUnnamedRows()
+        && keys.listRows().stream()
+            .allMatch(
+                row ->
+                    !rejectedRows.contains(row)
+                        && sequenceNumbersByRow.getOrDefault(row, 0L) > rejectedNumber);
+  }
+
+  /** Keeps the latest run of each scan, because any undo in its table would fail a polling loop. */
+  private void removeRepeatedScans(@Nullable SessionSupplier sessions) throws SQLException {
+    Map<Object, EarlierQuery> latestRuns = new HashMap<>();
+    for (EarlierQuery query : List.copyOf(queries.keySet())) {
+      if (query.getCoveringKeys().listRows().isEmpty()) {
+        EarlierQuery previous = latestRuns.put(query.createSignature(), query);
+        if (previous != null
+            && (sessions == null ? previous.getCoveringKeys() : previous.getResultKeys(sessions))
+                    .getRemedy()
+                != null) {
+          queries.remove(previous);
+        }
+      }
     }
   }
 
   /** Precedes a write in the transaction of {@code tracker}. */
   void addReadsTo(ReadTracker tracker, SessionSupplier sessions) throws SQLException {
-    queries.values().removeIf(query -> !query.needsResultValidation());
-    for (EarlierQuery query : queries.values()) {
+    queries.keySet().removeIf(EarlierQuery::isObsolete);
+    removeRepeatedScans(sessions);
+    for (EarlierQuery query : queries.keySet()) {
       if (query.getState() != EarlierQuery.TransactionState.OPEN) {
         ReadKeys keys = query.getResultKeys(sessions);
         // On a busy table, a scan that cannot be compared would fail every attempt.
         if (keys.getRemedy() == null
             || query.isMerged()
             || (includesTableScans && query.isRepeatable())) {
-          tracker.addScopeRead(query, keys);
+          tracker.addScopeRead(query, query.removeValidatedKeys(keys));
         }
       }
     }
   }
 
   private void compactQueries() throws SQLException {
-    queries.values().removeIf(query -> !query.needsResultValidation());
+    queries.keySet().removeIf(EarlierQuery::isObsolete);
+    removeRepeatedScans(null);
     keyCount = 0;
-    for (EarlierQuery query : queries.values()) {
+    for (EarlierQuery query : queries.keySet()) {
       keyCount += query.countKeys();
     }
     if (keyCount > EarlierQuery.MAX_KEY_COUNT / 2) {
-      List<EarlierQuery> mergedQueries = EarlierQuery.mergeQueries(queries.values());
+      List<EarlierQuery> mergedQueries = EarlierQuery.mergeQueries(queries.keySet());
       queries.clear();
       keyCount = 0;
       for (EarlierQuery merged : mergedQueries) {
-        queries.put(merged, merged);
+        queries.put(merged, sequenceNumber);
         confirmer.submitQuery(merged);
       }
     }

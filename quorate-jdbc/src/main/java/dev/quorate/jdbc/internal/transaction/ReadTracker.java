@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.transaction;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -179,7 +180,8 @@ public final class ReadTracker {
     commitActions.forEach(Runnable::run);
     if (hasWrite) {
       state.set(TransactionState.EXEMPT);
-      scopeReads.forEach((query, scopeRead) -> query.recordValidation(scopeRead.keys));
+      scopeReads.forEach(
+          (query, scopeRead) -> query.recordValidation(scopeRead.keys, assignedTables));
     }
   }
 
@@ -311,11 +313,27 @@ public final class ReadTracker {
     List<RecordedRead.Request> requests = new ArrayList<>(reads.size());
     for (RecordedRead read : reads) {
       RecordedRead.Request request = read.createRequest(holder, assignedTables, locks::wasHeld);
-      if (request != null) {
+      if (request != null && isValidForSuspendedTransaction(request)) {
+        read.recordStatus(request, ReadStatus.VALID);
+      } else if (request != null) {
         requests.add(request);
       }
     }
     return requests;
+  }
+
+  /** An earlier query of a scope ignores a suspended transaction, for which no write can wait. */
+  private boolean isValidForSuspendedTransaction(RecordedRead.Request request) {
+    List<TransactionContext> suspended =
+        scopeReads.isEmpty() ? List.of() : TransactionContext.listSuspended();
+    if (suspended.isEmpty()
+        || scopeReads.values().stream().noneMatch(added -> added.read.equals(request.read()))) {
+      return false;
+    }
+    List<ReadSet> reads = List.of(new ReadSet(request.snapshot().position(), request.keys()));
+    return suspended.stream()
+        .map(context -> participant.resource().openBranch(context).check(List.of(), reads))
+        .anyMatch(result -> result.readStatuses().contains(ReadStatus.VALID));
   }
 
   /** Follows a request that has left some of {@code reads} undecided or stale. */

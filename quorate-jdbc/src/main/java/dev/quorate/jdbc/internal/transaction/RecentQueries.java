@@ -60,7 +60,9 @@ public final class RecentQueries {
     if (plan.getReadTables().isEmpty()) {
       return;
     }
-    listScopes(holder).forEach(scope -> scope.removeRejectedQueries(plan.getReadTables()));
+    for (ReadScope scope : listScopes(holder)) {
+      scope.removeRejectedQueries(query);
+    }
     queriesByThread
         .get(Thread.currentThread(), absent -> new ThreadQueries(confirmer))
         .addQuery(query);

@@ -51,6 +51,7 @@ final class MysqlCatalog {
       MysqlType type,
       boolean isNullable,
       boolean hasDefault,
+      boolean hasUuidDefault,
       String extra,
       String expression) {}
 
@@ -361,6 +362,8 @@ final class MysqlCatalog {
             !row.isNullable(),
             Trait.HAS_DEFAULT,
             hasDefault,
+            Trait.UUID_DEFAULT,
+            row.hasUuidDefault(),
             Trait.AUTO_INCREMENT,
             isAutoIncrement,
             Trait.GENERATED,
@@ -414,6 +417,10 @@ final class MysqlCatalog {
                   row.getString("collation_name")),
               row.getString("is_nullable").equals("YES"),
               defaultValue != null && !(settings.isMariadb() && defaultValue.equals("NULL")),
+              defaultValue != null
+                  && (settings.isMariadb() || row.getString("extra").contains("DEFAULT_GENERATED"))
+                  && defaultValue.matches(
+                      "(?i)(uuid(_short|_v[47])?|sys_guid)\\(\\)|uuid_to_bin\\(uuid\\(\\)(,\\w+)?\\)"),
               row.getString("extra"),
               unescapeExpression(Objects.toString(row.getString("generation_expression"), "")));
         },
