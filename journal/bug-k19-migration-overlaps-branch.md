@@ -19,8 +19,7 @@ procedure or a backfill with foreign keys. A branch that cannot be replayed fail
 **Still open.** A tool outside the service bypasses the wrapper. Behind PgBouncer a session lock could be left in another client's session, where it
 would stop all branches, so statements that cannot run in a transaction only wait there. `UndoKnownIssueTest` shows the first; no test shows the second.
 
-The test also showed that Spring Boot 3.5 cannot derive a data source from the starter's, so `spring.sql.init.username` fails the startup. So does a
-migration `user` without a `url` (`RollingMigrationTest#migrationUserNeedsNoUrl`, expected to fail). Letting `unwrap(DataSource.class)` return the pool would fix that, but would hand the bare pool to any caller.
+The test also showed `bug-spring-migration-user-without-url.md`.
 
 It then failed once with `SQLITE_BUSY_SNAPSHOT`: another instance had stored a checkpoint between Liquibase's catalog query and its DDL. A migration's
 transaction that has read no table of the application now starts again in that case (`MigrationTest#checkpointAfterCatalogQueryDoesNotFailMigration`).

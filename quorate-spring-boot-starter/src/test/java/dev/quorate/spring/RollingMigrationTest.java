@@ -1,9 +1,7 @@
 package dev.quorate.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
@@ -14,8 +12,6 @@ import java.time.Duration;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.springframework.boot.SpringBootVersion;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -24,7 +20,6 @@ import org.springframework.util.StringUtils;
 
 /** An instance starts while another has an undecided transaction. */
 class RollingMigrationTest {
-  private static final boolean IS_BOOT_3 = SpringBootVersion.getVersion().startsWith("3.");
   private static final String BACKFILL = "INSERT INTO entry SELECT quantity FROM counter";
 
   @EnableAutoConfiguration
@@ -92,7 +87,7 @@ class RollingMigrationTest {
                           "spring.sql.init.password=secret")
                       .close())
           .hasStackTraceContaining(
-              IS_BOOT_3 ? "Unable to find suitable method" : "could invalidate the undo");
+              "could invalidate the undo");
 
       transaction.rollback();
       assertThat(template.queryForObject("SELECT quantity FROM counter", Integer.class))
@@ -109,17 +104,23 @@ class RollingMigrationTest {
     }
   }
 
-  /** Spring Boot 3 cannot derive a data source from the starter's. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void migrationUserNeedsNoUrl(@TempDir Path directory) {
-    assumeTrue(IS_BOOT_3, "Spring Boot 4 derives it");
-    assertThatCode(
-            () ->
-                Applications.startWithEntryTable(
-                        Service.class, directory, "migration-user", "spring.flyway.user=owner")
-                    .close())
-        .doesNotThrowAnyException();
+  void migrationUserNeedsNoUrl(@TempDir Path directory) throws Exception {
+    Path script = Files.writeString(directory.resolve("backfill.sql"), BACKFILL);
+    Applications.startWithEntryTable(Service.class, directory, "migration-user", "spring.flyway.user=owner").close();
+    try (ConfigurableApplicationContext application =
+        Applications.startWithEntryTable(
+            Service.class,
+            directory,
+            "migration-user",
+            "spring.liquibase.enabled=true",
+            "spring.liquibase.change-log=file:" + script,
+            "spring.liquibase.user=owner")) {
+      DataSource source = application.getBean(DataSource.class);
+
+      assertThat(Applications.readSettledEntries(source)).containsExactly("10");
+      assertThat(source.unwrap(DataSource.class)).isSameAs(source);
+    }
   }
 
   private static ConfigurableApplicationContext startService(

@@ -35,6 +35,8 @@ import org.springframework.util.StringUtils;
  */
 public final class ManagedDataSource extends DelegatingDataSource {
   private static final ThreadLocal<Boolean> IS_UNWRAPPED = ThreadLocal.withInitial(() -> false);
+  private static final String BUILDER_CLASS_NAME = "org.springframework.boot.jdbc.DataSourceBuilder";
+  private static final StackWalker STACK_WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   @FunctionalInterface
   private interface ConnectionFactory {
@@ -87,6 +89,17 @@ public final class ManagedDataSource extends DelegatingDataSource {
   @Override
   public Connection getConnection(String username, String password) throws SQLException {
     return openConnection(source -> source.getConnection(username, password));
+  }
+
+  /**
+   * Spring Boot 3 copies the URL for a migration's own user from {@code unwrap(DataSource.class)}.
+   * Any other caller gets this bean, because it could write through the pool without an undo.
+   */
+  @Override
+  public <T> T unwrap(Class<T> type) throws SQLException {
+    return type == DataSource.class && STACK_WALKER.getCallerClass().getName().equals(BUILDER_CLASS_NAME)
+        ? type.cast(getPool())
+        : super.unwrap(type);
   }
 
   /** Opens a store in this database, named {@code storeName} or else after this resource. */
