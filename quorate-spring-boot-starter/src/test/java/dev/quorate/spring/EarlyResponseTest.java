@@ -31,6 +31,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import jakarta.servlet.Filter;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -70,6 +76,9 @@ class EarlyResponseTest {
           .setFullMethodName("Entries/CloseAtFirstMessage")
           .build();
 
+  private static final Queue<DeferredResult<String>> QUEUED_RESULTS = new ConcurrentLinkedQueue<>();
+  private static final AtomicInteger ASYNC_REQUEST_COUNT = new AtomicInteger();
+
   private static ConfigurableApplicationContext application;
   private static Transactions transactions;
   private static DataSource database;
@@ -77,13 +86,38 @@ class EarlyResponseTest {
   private static Channel channel;
   private static volatile Runnable afterResponse;
 
+  static class ResultSetter {
+    @GlobalTransactional
+    public void setResult(DeferredResult<String> result, String timing, boolean fails) {
+      if (!timing.equals("after-decision")) {
+        result.setResult(BODY);
+      }
+      if (timing.equals("undecided")) {
+        Applications.waitUntilAsserted(() -> assertThat(ASYNC_REQUEST_COUNT).hasPositiveValue());
+      }
+      if (fails) {
+        TransactionContext.getCurrent().markRollbackOnly();
+      }
+    }
+  }
+
   @EnableAutoConfiguration
-  @Import({Transactions.class, WebSecurity.class})
+  @Import({ResultSetter.class, Transactions.class, WebSecurity.class})
   @RestController
   static class Service {
     @Bean
     HttpClient httpClient() {
       return HttpClient.newHttpClient();
+    }
+
+    @Bean
+    Filter asyncRequestCounter() {
+      return (request, response, chain) -> {
+        chain.doFilter(request, response);
+        if (request.isAsyncStarted()) {
+          ASYNC_REQUEST_COUNT.incrementAndGet();
+        }
+      };
     }
 
     @Bean
@@ -198,6 +232,35 @@ class EarlyResponseTest {
     DeferredResult<String> setResultBeforeReturning() {
       DeferredResult<String> result = new DeferredResult<>();
       startInitiator(() -> result.setResult(BODY));
+      Applications.waitUntilAsserted(() -> assertThat(result.hasResult()).isTrue());
+      return result;
+    }
+
+    /** The transaction gets the result as an argument, and rolls back if {@code fails}. */
+    @RequestMapping("/early-argument/{timing}/{fails}")
+    DeferredResult<String> passResult(@PathVariable String timing, @PathVariable boolean fails) {
+      DeferredResult<String> result = new DeferredResult<>();
+      if (timing.equals("before-begin")) {
+        result.setResult(BODY);
+      }
+      CompletableFuture<Void> task = CompletableFuture.runAsync(
+          () -> {
+            var unused = catchThrowable(() -> application.getBean(ResultSetter.class).setResult(result, timing, fails));
+            result.setResult(BODY);
+          },
+          work -> new Thread(work).start());
+      Applications.waitUntilAsserted(() -> assertThat(result.hasResult()).isTrue());
+      if (!timing.equals("undecided")) {
+        task.join();
+      }
+      return result;
+    }
+
+    @RequestMapping("/initiator/queued-result")
+    DeferredResult<String> queueResult() {
+      DeferredResult<String> result = new DeferredResult<>();
+      QUEUED_RESULTS.add(result);
+      startInitiator(() -> QUEUED_RESULTS.remove().setResult(BODY));
       Applications.waitUntilAsserted(() -> assertThat(result.hasResult()).isTrue());
       return result;
     }
@@ -398,8 +461,35 @@ class EarlyResponseTest {
         .isEqualTo(500);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "undecided, false, 200",
+    "undecided, true, 500",
+    "decided, false, 200",
+    "decided, true, 500",
+    "before-begin, true, 200",
+    "after-decision, true, 200"
+  })
+  void earlyResultFailsOnlyIfItIsSetInATransactionThatRollsBack(
+      String timing, boolean fails, int expectedStatus) throws Exception {
+    ASYNC_REQUEST_COUNT.set(0);
+    URI url = URI.create(Applications.getBaseUrl(application) + "/early-argument/" + timing + "/" + fails);
+
+    HttpResponse<String> response = application.getBean(HttpClient.class).send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.body()).isEqualTo(expectedStatus == 200 ? BODY : "");
+  }
+
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void earlyResultFromSharedStateFollowsTheOutcome() throws Exception {
+    afterResponse = () -> TransactionContext.getCurrent().markRollbackOnly();
+    assertThat(fetchBody("initiator/queued-result", HttpResponse.BodyHandlers.ofString()))
+        .isNotEqualTo(BODY);
+  }
+
+  @Test
   void resultThatIsSetBeforeTheHandlerReturnsFollowsTheOutcome() throws Exception {
     afterResponse = () -> TransactionContext.getCurrent().markRollbackOnly();
     assertThat(fetchBody("initiator/early-result", HttpResponse.BodyHandlers.ofString()))

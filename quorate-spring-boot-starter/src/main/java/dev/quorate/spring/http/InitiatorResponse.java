@@ -11,6 +11,8 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
 
   private final Lock lock = new ReentrantLock();
   private final DeferredBody body = new DeferredBody();
+  private final AtomicReference<@Nullable CompletableFuture<Boolean>> resultValidity = new AtomicReference<>();
 
   /** They follow {@link #body}. Null unless the output waits for a decision. */
   private @Nullable List<Output> deferredOutputs;
@@ -102,27 +105,38 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
         });
   }
 
+  /** Makes the next {@link #endAfterDecision} wait for a transaction on another thread. */
+  void setResultValidity(@Nullable CompletableFuture<Boolean> validity) {
+    resultValidity.set(validity);
+  }
+
   /** Runs {@code end} now or after the commit. Any other outcome completes with the status 500. */
   void endAfterDecision(AsyncContext context, Runnable end) {
+    Consumer<Boolean> decisionListener =
+        isTransactionCommitted -> {
+          if (isTransactionCommitted) {
+            end.run();
+          } else {
+            super.resetBuffer();
+            setStatus(SC_INTERNAL_SERVER_ERROR);
+            context.complete();
+          }
+        };
+    CompletableFuture<Boolean> validity = resultValidity.getAndSet(null);
     lock.lock();
     try {
       if (findDeferredOutputs() != null) {
-        deferredEnd =
-            isTransactionCommitted -> {
-              if (isTransactionCommitted) {
-                end.run();
-              } else {
-                super.resetBuffer();
-                setStatus(SC_INTERNAL_SERVER_ERROR);
-                context.complete();
-              }
-            };
+        deferredEnd = decisionListener;
         return;
       }
     } finally {
       lock.unlock();
     }
-    end.run();
+    if (validity == null || isCommitted()) {
+      end.run();
+    } else {
+      var unused = validity.thenAccept(decisionListener);
+    }
   }
 
   private void sendOrDefer(Output output) throws IOException {

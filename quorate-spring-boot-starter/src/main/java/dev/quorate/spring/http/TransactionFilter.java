@@ -87,7 +87,9 @@ final class TransactionFilter extends HttpFilter {
         dispatchCall(request, response, deferred, chain);
       } else if (request.getDispatcherType() == DispatcherType.REQUEST) {
         InitiatorResponse initiatorResponse = new InitiatorResponse(response);
-        chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
+        try (EarlyResultInterceptor unused = EarlyResultInterceptor.registerInterceptor(request, initiatorResponse)) {
+          chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
+        }
       } else {
         chain.doFilter(request, response);
       }

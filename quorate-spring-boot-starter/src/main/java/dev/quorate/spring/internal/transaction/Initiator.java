@@ -10,6 +10,7 @@ import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.spring.internal.context.DecisionListeners;
+import dev.quorate.spring.internal.context.EarlyResults;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
@@ -87,11 +88,13 @@ public final class Initiator {
     callbacks.registerInitiator(attempt.transaction.getId());
     DecisionListeners responses =
         DecisionListeners.attachToInitiator(attempt.transaction.getContext());
+    EarlyResults earlyResults = EarlyResults.trackArguments(call.getArguments());
     try {
       attempt.runMethod(call);
       return attempt;
     } finally {
       responses.notifyListeners(attempt.status == STATUS_COMMITTED);
+      earlyResults.recordDecision(attempt.status == STATUS_COMMITTED);
       observation.lowCardinalityKeyValue(Observations.OUTCOME_KEY, attempt.getOutcomeName());
       if (attempt.status != STATUS_COMMITTED) {
         PersistenceContexts.clearEntityManagers();
