@@ -14,5 +14,9 @@ The database's clock alone would not do for leases, because SQLite's is that of 
 
 **Test.** `TccParticipantTest#leaseDoesNotDependOnTheClockOfItsHolder`.
 
-**Still open.** If no instance lives for a whole lease, none sees it expire. A shorter life cannot measure it without a shared clock, and the test above requires
-that the same stored record counts as leased. `KnownIssueTest#expiredLeaseEndsInAnInstanceThatRunsForLessThanALease` is expected to fail.
+**Follow-up.** If no instance lived for a whole lease, none saw it expire; a model found that by reading the fix. Readers now add their measurements to the record,
+as a negative `lease_expiry_ms`, so no table changes. A measurement covers one version and is stored by compare-and-set, so the sum never exceeds the real time.
+The cost is up to four updates a second of a record whose lease another instance waits for. A failed callback releases a lease that was measured meanwhile.
+
+The expected failure had required that `lease_expiry_ms = 1` counts as expired, and the test above requires the opposite. Its replacements are
+`leaseExpiresAmongInstancesThatEachReadItForLessThanALease` and `failedCallbackReleasesALeaseThatAnotherInstanceHasMeasured`.

@@ -122,7 +122,11 @@ final class BranchFinisher {
   private Optional<BranchRecord> runCallback(BranchRecord record, long term, Callback callback) {
     BranchRecord claimed =
         record.withLease(store.readTimeMs() + options.callbackLease().toMillis());
-    if (leases.isLeased(record) || !store.replaceRecord(claimed, term)) {
+    long startNanos = System.nanoTime();
+    if (leases.isLeased(record)) {
+      leases.saveMeasurement(store, record, term);
+      return Optional.empty();
+    } else if (!store.replaceRecord(claimed, term)) {
       return Optional.empty();
     }
     String idempotencyKey = ActionRegistry.formatIdempotencyKey(record);
@@ -131,14 +135,30 @@ final class BranchFinisher {
       return Optional.of(claimed);
     } catch (Exception failure) {
       logFailure("Phase two of " + record.actionName() + " branch " + idempotencyKey, failure);
-      BranchRecord released = claimed.withLease(0);
-      // No leader paces the retries without an order.
-      store.replaceRecord(
-          term == TccStore.UNFENCED
-              ? claimed.withRepeatTime(claimed.progress().leaseExpiryMs())
-              : released,
-          TccStore.UNFENCED);
+      releaseLease(claimed, term, startNanos);
       return Optional.empty();
+    }
+  }
+
+  /** Within the lease, a measurement in a later version can only be one of this claim. */
+  private void releaseLease(BranchRecord claimed, long term, long startNanos) {
+    BranchRecord current = claimed;
+    // No leader paces the retries without an order.
+    while (!store.replaceRecord(
+        term == TccStore.UNFENCED
+            ? current.withRepeatTime(claimed.progress().leaseExpiryMs())
+            : current.withLease(0),
+        TccStore.UNFENCED)) {
+      current =
+          store.readRecords(claimed.transactionId()).stream()
+              .filter(record -> record.branchId() == claimed.branchId())
+              .findAny()
+              .orElse(null);
+      if (current == null
+          || current.progress().getMeasuredLeaseMs() == 0
+          || System.nanoTime() - startNanos >= options.callbackLease().toNanos()) {
+        return;
+      }
     }
   }
 

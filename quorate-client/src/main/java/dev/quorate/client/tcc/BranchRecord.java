@@ -39,7 +39,8 @@ public record BranchRecord(
    * The state of phase two.
    *
    * @param isClaimed true once a confirm or a cancel may have started
-   * @param leaseExpiryMs 0 unless a callback may be running; until then the record is not due
+   * @param leaseExpiryMs 0 unless a callback may be running; until then the record is not due. A
+   *     negative value is the negated time for which other instances have seen the lease
    * @param cancelCount the cancels that have succeeded since the try state last changed
    * @param repeatTimeMs when to run a callback without an order, or {@link #NEVER}
    */
@@ -48,6 +49,10 @@ public record BranchRecord(
     public static final long NEVER = Long.MAX_VALUE;
 
     static final Progress INITIAL = new Progress(false, 0, 0, NEVER);
+
+    long getMeasuredLeaseMs() {
+      return Math.max(0, -leaseExpiryMs);
+    }
   }
 
   /** Its version is negative, so that no update of a deleted record can match it. */

@@ -4,7 +4,6 @@ import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static dev.quorate.jdbc.tcc.TccInstance.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.TccOptions;
 import dev.quorate.client.tcc.TccStore;
@@ -26,39 +25,6 @@ class KnownIssueTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void recordOfAnInstanceThatDiedInItsTryIsDeleted() throws Exception {
     assertThat(readRecordsAfterCancel(BranchRecord.TryState.RUNNING)).isEmpty();
-  }
-
-  /** Each instance measures a lease from its own first read. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void expiredLeaseEndsInAnInstanceThatRunsForLessThanALease() throws Exception {
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, 1);
-        ScratchDatabase database = new ScratchDatabase(Engine.SQLITE)) {
-      TccStore store = JdbcTccStore.open(database.getName(), database.createDataSource(""));
-      try (TccInstance instance =
-          new TccInstance(cluster.getSeeds(), store, new ExternalSystem(), TccOptions.DEFAULTS)) {
-        store.insertRecord(
-            new BranchRecord(
-                1,
-                1,
-                0,
-                1,
-                instance.gateway.shipment.getName(),
-                "{}",
-                BranchRecord.TryState.SUCCEEDED,
-                null,
-                new BranchRecord.Progress(true, 1, 0, BranchRecord.Progress.NEVER)));
-        var undo = new PhaseTwoBatch.Undo(1, List.of(), 1, PhaseTwoBatch.UndoMode.VERIFY);
-
-        instance
-            .phaseTwoHandler
-            .applyBatch(new PhaseTwoBatch(1_000, List.of(), List.of(), List.of(undo), List.of()))
-            .toCompletableFuture()
-            .join();
-
-        assertThat(store.readRecords(1).get(0).tryState()).isEqualTo(BranchRecord.TryState.BARRIER);
-      }
-    }
   }
 
   /** Returns what is stored after the 30th cancel of a branch in {@code tryState}. */

@@ -6,6 +6,7 @@ import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.SHIP;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.TRY;
 import static dev.quorate.jdbc.tcc.TccInstance.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
@@ -470,6 +471,47 @@ class TccParticipantTest {
         });
     assertThat(store.readTimeMs())
         .isCloseTo(System.currentTimeMillis(), within(TIMEOUT.toMillis()));
+  }
+
+  @Test
+  void leaseExpiresAmongInstancesThatEachReadItForLessThanALease() throws Exception {
+    instance.payAndShip(order);
+    TccOptions options = new TccOptions(1, Duration.ofMillis(900), TIMEOUT);
+    List<TccInstance> successors = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      successors.add(new TccInstance(cluster.getSeeds(), store, external, options));
+    }
+    instances.addAll(successors);
+    disconnectInstances();
+    database.execute("UPDATE quorate_tcc_branch SET lease_expiry_ms = " + Long.MAX_VALUE + " WHERE sequence_number = 1");
+
+    long startNanos = System.nanoTime();
+    for (TccInstance successor : successors) {
+      deliverConfirm(successor, 1_000);
+      List<Operation> operations = getOperations();
+      if (System.nanoTime() - startNanos < options.callbackLease().toNanos()) {
+        assertThat(operations).containsExactly(TRY);
+      }
+      Thread.sleep(options.callbackLease().toMillis() / successors.size() + 1);
+      deliverConfirm(successor, 1_000);
+    }
+
+    waitUntil(() -> getOperations().equals(List.of(TRY, CONFIRM, SHIP)));
+  }
+
+  @Test
+  void failedCallbackReleasesALeaseThatAnotherInstanceHasMeasured() {
+    instance.payAndShip(order);
+    disconnectInstances();
+    instance.gateway.afterCall =
+        operation -> {
+          assertThatCode(() -> database.execute("UPDATE quorate_tcc_branch SET lease_expiry_ms = -200, version = version + 1 WHERE sequence_number = 1")).doesNotThrowAnyException();
+          throwOutage();
+        };
+
+    deliverConfirm(instance, 1_000);
+
+    waitUntil(() -> getOperations().contains(CONFIRM) && readRecords().get(0).progress().leaseExpiryMs() == 0);
   }
 
   @Test
