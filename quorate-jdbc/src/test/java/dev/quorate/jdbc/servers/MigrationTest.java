@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,55 @@ final class MigrationTest extends EngineTest {
     }
 
     assertThat(database.dumpTable("note")).isEmpty();
+  }
+
+  @Test
+  void waitingMigrationTransactionLetsPhaseTwoWrite() throws Exception {
+    createStock();
+    String backfill = "UPDATE stock SET depot = quantity";
+    for (String firstSql :
+        List.of(backfill, "SELECT quantity FROM stock", "ALTER TABLE stock ADD COLUMN weight INT")) {
+      database.execute("UPDATE stock SET depot = 0");
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "UPDATE stock SET quantity = 7 WHERE id = 1");
+      try (Connection connection = openMigrationConnection(TestCluster.TIMEOUT)) {
+        connection.setAutoCommit(false);
+        FutureTask<Boolean> migration =
+            new FutureTask<>(
+                () -> {
+                  executeSql(connection, firstSql);
+                  executeSql(connection, backfill);
+                  connection.commit();
+                  return true;
+                });
+        Thread thread = new Thread(migration);
+        thread.start();
+        WrappedDatabase.createWait()
+            .until(() -> migration.isDone() || thread.getState() == Thread.State.TIMED_WAITING);
+
+        transaction.rollback();
+        migration.get();
+      }
+      assertThat(database.queryRows("SELECT depot FROM stock WHERE id = 1")).containsExactly("10");
+    }
+  }
+
+  /** Release 0.1 had no checkpoint table, and Liquibase's dropFirst drops all tables. */
+  @Test
+  void migrationContinuesWithoutTheTablesOfQuorate() throws SQLException {
+    createStock();
+    wrapped.getInstance().stopClusterDeliveries();
+    try (Connection connection = openMigrationConnection(TestCluster.TIMEOUT)) {
+      for (String table : List.of("quorate_checkpoint", "quorate_undo")) {
+        executeSql(connection, "DROP TABLE " + table);
+        executeSql(connection, "UPDATE stock SET quantity = quantity + 1");
+      }
+      connection.setAutoCommit(false);
+      executeSql(connection, "UPDATE stock SET quantity = quantity + 1");
+      connection.commit();
+    }
+
+    assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("13");
   }
 
   @Test

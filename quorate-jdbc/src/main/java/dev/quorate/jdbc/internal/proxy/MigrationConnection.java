@@ -29,8 +29,15 @@ import org.jspecify.annotations.Nullable;
  * invalidate an undo, or copy a value that is later undone, passes a {@link MigrationGuard}.
  */
 public final class MigrationConnection extends JdbcProxy {
+  /** A migration may be about to create the schema or the database. */
+  private static final List<String> NO_DEFAULT_SCHEMA_STATES = List.of("3D000", "3F000");
+
   private final Connection delegate;
   private final DataSource pool;
+
+  /** Reads the undo records if the account of {@code pool} may not. */
+  private final @Nullable DataSource recordPool;
+
   private final Dialect dialect;
   private final Duration timeout;
 
@@ -39,13 +46,15 @@ public final class MigrationConnection extends JdbcProxy {
 
   private boolean holdsTableLocks;
   private boolean hasBegunWithSql;
+  private boolean hasDroppedObject;
 
-  /** Whether the open transaction has neither a savepoint nor a read of an application's table. */
+  /** Whether the open transaction has no savepoint, no write and no read of an application's table. */
   private boolean isRestartable = true;
 
   private MigrationConnection(
-      DataSource pool, Connection delegate, Dialect dialect, Duration timeout) {
+      DataSource pool, @Nullable DataSource recordPool, Connection delegate, Dialect dialect, Duration timeout) {
     this.pool = pool;
+    this.recordPool = recordPool;
     this.delegate = delegate;
     this.dialect = dialect;
     this.timeout = timeout;
@@ -53,16 +62,21 @@ public final class MigrationConnection extends JdbcProxy {
 
   /** Returns the dialect of {@code pool}, or null if no branch has ever run there. */
   public static @Nullable Dialect findResourceDialect(DataSource pool) throws SQLException {
-    return queryPool(
-            pool,
-            connection -> {
-              Dialect dialect =
-                  Dialects.findProvider(connection.getMetaData()).createDialect(connection);
-              return dialect
-                  .loadTable(connection, new TableName(dialect.getHomeSchema(), UndoTable.NAME))
-                  .map(table -> dialect);
-            })
-        .orElse(null);
+    try {
+      return queryPool(
+              pool,
+              connection -> {
+                Dialect dialect =
+                    Dialects.findProvider(connection.getMetaData()).createDialect(connection);
+                return dialect.loadTable(connection, getUndoTable(dialect)).map(table -> dialect);
+              })
+          .orElse(null);
+    } catch (SQLException failure) {
+      if (NO_DEFAULT_SCHEMA_STATES.contains(String.valueOf(failure.getSQLState()))) {
+        return null;
+      }
+      throw failure;
+    }
   }
 
   public static boolean hasUndoRecords(DataSource pool) throws SQLException {
@@ -74,12 +88,18 @@ public final class MigrationConnection extends JdbcProxy {
   public static Connection wrapConnection(
       DataSource pool, Connection connection, Dialect dialect, Duration timeout)
       throws SQLException {
+    return wrapConnection(pool, null, connection, dialect, timeout);
+  }
+
+  static Connection wrapConnection(
+      DataSource pool, @Nullable DataSource recordPool, Connection connection, Dialect dialect, Duration timeout)
+      throws SQLException {
     // A snapshot from before a guard could show a write that has been undone since.
     if (dialect.getSingleWriter().isEmpty()
         && connection.getTransactionIsolation() != Connection.TRANSACTION_READ_COMMITTED) {
       connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
     }
-    return new MigrationConnection(pool, connection, dialect, timeout)
+    return new MigrationConnection(pool, recordPool, connection, dialect, timeout)
         .createProxy(Connection.class);
   }
 
@@ -95,6 +115,7 @@ public final class MigrationConnection extends JdbcProxy {
     switch (method.getName()) {
       case "commit", "rollback" -> isRestartable = arguments.size() == 0;
       case "setSavepoint" -> isRestartable = false;
+      case "setAutoCommit" -> isRestartable |= delegate.getAutoCommit();
       default -> {}
     }
     return result instanceof Statement statement
@@ -103,7 +124,11 @@ public final class MigrationConnection extends JdbcProxy {
         : result;
   }
 
-  private static <T> T queryPool(DataSource pool, CatalogReader.CatalogQuery<T> query)
+  static TableName getUndoTable(Dialect dialect) {
+    return new TableName(dialect.getHomeSchema(), UndoTable.NAME);
+  }
+
+  static <T> T queryPool(DataSource pool, CatalogReader.CatalogQuery<T> query)
       throws SQLException {
     try (Connection connection = pool.getConnection()) {
       T result = query.runQuery(connection);
@@ -132,8 +157,19 @@ public final class MigrationConnection extends JdbcProxy {
     for (String sql : statements) {
       controlsLocks |= recordControl(sql);
     }
-    if (isInTransaction && dialect.getSingleWriter().isPresent() && mayWrite(statements, effects)) {
+    boolean needsGuard = effects.kind() != MigrationEffects.Kind.NONE || mayWrite(statements, effects);
+    if (needsGuard && hasDroppedObject && !holdsTableLocks && dialect.loadTable(delegate, getUndoTable(dialect)).isEmpty()) {
+      statement.runStatement(); // No branch can commit.
+      return;
+    }
+    hasDroppedObject |= statements.stream().anyMatch(sql -> hasVerb(sql, "DROP"));
+    boolean isInSqliteTransaction = isInTransaction && dialect.getSingleWriter().isPresent();
+    if (needsGuard && isInSqliteTransaction && isRestartable && !hasBegunWithSql) {
+      awaitSqliteWriters(effects);
+    }
+    if (isInSqliteTransaction && mayWrite(statements, effects)) {
       acquireSqliteLock();
+      isRestartable = false;
     }
     if (effects.kind() == MigrationEffects.Kind.NONE) {
       isRestartable &= statements.stream().noneMatch(sql -> hasVerb(sql, "SAVEPOINT"));
@@ -169,6 +205,27 @@ public final class MigrationConnection extends JdbcProxy {
 
   private boolean hasVerb(String sql, String... verbs) {
     return List.of(verbs).contains(MigrationEffects.findVerb(sql, dialect.getSyntax()));
+  }
+
+  /**
+   * A SQLite transaction cannot wait for phase two, which needs its write lock and is invisible in
+   * its snapshot. So it waits before its first access, also for the writers of the tables that its
+   * later statements may name.
+   */
+  private void awaitSqliteWriters(MigrationEffects effects) throws SQLException {
+    MigrationGuard guard = new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
+    if (guard.isEmpty() && (effects.kind() == MigrationEffects.Kind.QUERY || effects.kind() == MigrationEffects.Kind.DATA)) {
+      return;
+    }
+    do {
+      delegate.setAutoCommit(true);
+      try {
+        guard.awaitWritersOfAllTables();
+      } finally {
+        delegate.setAutoCommit(false);
+      }
+      acquireSqliteLock();
+    } while (guard.hasWriters());
   }
 
   /** After a read, any other commit makes a write fail, and phase two commits every second. */
@@ -207,7 +264,9 @@ public final class MigrationConnection extends JdbcProxy {
    * Uses the migration's own connection if that sees the latest records, since a pool may have one.
    */
   private <T> T readRecords(CatalogReader.CatalogQuery<T> query) throws SQLException {
-    if (lockConnection != null) {
+    if (recordPool != null) {
+      return queryPool(recordPool, query);
+    } else if (lockConnection != null) {
       return query.runQuery(lockConnection);
     }
     boolean seesLatestRecords =

@@ -93,6 +93,20 @@ public final class MigrationGuard {
     }
   }
 
+  /** Like {@link #awaitCurrentWriters}, and also waits for those of other tables until the timeout. */
+  public void awaitWritersOfAllTables() throws SQLException {
+    Set<Long> transactionIds = findWriters(/* includesAnyTable= */ true);
+    while (!transactionIds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      sleepPollInterval();
+      transactionIds.retainAll(findWriters(/* includesAnyTable= */ true));
+    }
+    awaitCurrentWriters();
+  }
+
+  public boolean hasWriters() throws SQLException {
+    return !findWriters().isEmpty();
+  }
+
   /** Follows {@link #awaitCurrentWriters}. It fails with 40001 if writers remain at the timeout. */
   public void runStatement(boolean isInTransaction, GuardedStatement statement)
       throws SQLException {
@@ -203,8 +217,12 @@ public final class MigrationGuard {
 
   /** Returns the ids of the transactions with a record of the tables, or of any table. */
   private Set<Long> findWriters() throws SQLException {
+    return findWriters(mayConcernAnyTable);
+  }
+
+  private Set<Long> findWriters(boolean includesAnyTable) throws SQLException {
     Set<Long> transactionIds = new HashSet<>();
-    if (!isEmpty()) {
+    if (includesAnyTable || !tables.isEmpty()) {
       String sql =
           "SELECT transaction_id, payload FROM %s WHERE payload IS NOT NULL"
               .formatted(
@@ -215,7 +233,7 @@ public final class MigrationGuard {
                   reader,
                   sql,
                   row ->
-                      (mayConcernAnyTable || namesTable(row.getBytes(2)))
+                      (includesAnyTable || namesTable(row.getBytes(2)))
                           && transactionIds.add(row.getLong(1))));
     }
     return transactionIds;

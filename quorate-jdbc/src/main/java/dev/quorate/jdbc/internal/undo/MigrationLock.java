@@ -115,6 +115,11 @@ final class MigrationLock {
     try {
       Queries.executeSql(connection, "LOCK TABLES " + keys.formatCheckpointTable() + " WRITE");
       Queries.executeSql(connection, "UNLOCK TABLES");
+    } catch (SQLException failure) {
+      // Without the table, no branch passes its check of the keys.
+      if (!"42S02".equals(failure.getSQLState())) {
+        throw failure;
+      }
     } finally {
       Queries.executeSql(connection, "SET lock_wait_timeout = " + timeoutS);
     }

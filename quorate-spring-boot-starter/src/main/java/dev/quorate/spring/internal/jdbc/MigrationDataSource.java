@@ -3,11 +3,9 @@ package dev.quorate.spring.internal.jdbc;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.proxy.MigrationConnection;
+import dev.quorate.jdbc.internal.proxy.MigrationTarget;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -61,27 +59,23 @@ final class MigrationDataSource extends DelegatingDataSource {
 
   @Override
   public Connection getConnection() throws SQLException {
-    DataSource target = obtainTargetDataSource();
-    Dialect dialect;
-    try {
-      dialect = MigrationConnection.findResourceDialect(target);
-    } catch (SQLFeatureNotSupportedException unsupportedDatabase) {
-      dialect = null;
-    }
-    if (dialect == null) {
-      return target.getConnection();
+    MigrationTarget target = MigrationTarget.findTarget(obtainTargetDataSource());
+    if (target == null) {
+      return super.getConnection();
     }
 
     Collection<ManagedDataSource> sources = managedSources.get();
     for (ManagedDataSource source : sources) {
-      source.startPendingPhaseTwo();
+      if (target.tryAddResource(requireNonNull(source.getTargetDataSource()))) {
+        source.startPendingPhaseTwo();
+      }
     }
     Duration timeout =
         sources.stream()
             .map(ManagedDataSource::getLockWaitTimeout)
             .max(Comparator.naturalOrder())
             .orElse(DataSourceOptions.DEFAULTS.lockWaitTimeout());
-    return MigrationConnection.wrapConnection(target, target.getConnection(), dialect, timeout);
+    return target.openConnection(timeout);
   }
 
   private static boolean isGuarded(DataSource source) {
