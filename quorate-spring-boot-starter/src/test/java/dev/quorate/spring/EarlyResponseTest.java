@@ -22,6 +22,7 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.Filter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
@@ -30,14 +31,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.util.UUID;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import jakarta.servlet.Filter;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +46,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -243,12 +243,18 @@ class EarlyResponseTest {
       if (timing.equals("before-begin")) {
         result.setResult(BODY);
       }
-      CompletableFuture<Void> task = CompletableFuture.runAsync(
-          () -> {
-            var unused = catchThrowable(() -> application.getBean(ResultSetter.class).setResult(result, timing, fails));
-            result.setResult(BODY);
-          },
-          work -> new Thread(work).start());
+      CompletableFuture<Void> task =
+          CompletableFuture.runAsync(
+              () -> {
+                var unused =
+                    catchThrowable(
+                        () ->
+                            application
+                                .getBean(ResultSetter.class)
+                                .setResult(result, timing, fails));
+                result.setResult(BODY);
+              },
+              work -> new Thread(work).start());
       Applications.waitUntilAsserted(() -> assertThat(result.hasResult()).isTrue());
       if (!timing.equals("undecided")) {
         task.join();
@@ -473,9 +479,14 @@ class EarlyResponseTest {
   void earlyResultFailsOnlyIfItIsSetInATransactionThatRollsBack(
       String timing, boolean fails, int expectedStatus) throws Exception {
     ASYNC_REQUEST_COUNT.set(0);
-    URI url = URI.create(Applications.getBaseUrl(application) + "/early-argument/" + timing + "/" + fails);
+    URI url =
+        URI.create(
+            Applications.getBaseUrl(application) + "/early-argument/" + timing + "/" + fails);
 
-    HttpResponse<String> response = application.getBean(HttpClient.class).send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
+    HttpResponse<String> response =
+        application
+            .getBean(HttpClient.class)
+            .send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
 
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
     assertThat(response.body()).isEqualTo(expectedStatus == 200 ? BODY : "");

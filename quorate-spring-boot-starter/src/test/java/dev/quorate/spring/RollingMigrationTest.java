@@ -86,8 +86,7 @@ class RollingMigrationTest {
                           "spring.sql.init.username=owner",
                           "spring.sql.init.password=secret")
                       .close())
-          .hasStackTraceContaining(
-              "could invalidate the undo");
+          .hasStackTraceContaining("could invalidate the undo");
 
       transaction.rollback();
       assertThat(template.queryForObject("SELECT quantity FROM counter", Integer.class))
@@ -107,7 +106,9 @@ class RollingMigrationTest {
   @Test
   void migrationUserNeedsNoUrl(@TempDir Path directory) throws Exception {
     Path script = Files.writeString(directory.resolve("backfill.sql"), BACKFILL);
-    Applications.startWithEntryTable(Service.class, directory, "migration-user", "spring.flyway.user=owner").close();
+    Applications.startWithEntryTable(
+            Service.class, directory, "migration-user", "spring.flyway.user=owner")
+        .close();
     try (ConfigurableApplicationContext application =
         Applications.startWithEntryTable(
             Service.class,

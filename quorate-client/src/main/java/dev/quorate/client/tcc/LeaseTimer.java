@@ -50,6 +50,7 @@ final class LeaseTimer {
     }
     long nowNanos = System.nanoTime();
     Lease lease = new Lease(record.transactionId(), record.branchId(), record.version());
-    return TimeUnit.NANOSECONDS.toMillis(nowNanos - firstReadNanos.computeIfAbsent(lease, absent -> nowNanos));
+    return TimeUnit.NANOSECONDS.toMillis(
+        nowNanos - firstReadNanos.computeIfAbsent(lease, absent -> nowNanos));
   }
 }

@@ -2,7 +2,9 @@ package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
@@ -22,6 +24,7 @@ import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DDL and backfills between a branch's local commit and its rollback. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -135,7 +138,8 @@ final class MigrationTest extends EngineTest {
     createStock();
     String backfill = "UPDATE stock SET depot = quantity";
     for (String firstSql :
-        List.of(backfill, "SELECT quantity FROM stock", "ALTER TABLE stock ADD COLUMN weight INT")) {
+        List.of(
+            backfill, "SELECT quantity FROM stock", "ALTER TABLE stock ADD COLUMN weight INT")) {
       database.execute("UPDATE stock SET depot = 0");
       GlobalTransaction transaction = wrapped.beginTransaction();
       wrapped.execute(transaction, "UPDATE stock SET quantity = 7 WHERE id = 1");
@@ -158,6 +162,44 @@ final class MigrationTest extends EngineTest {
         migration.get();
       }
       assertThat(database.queryRows("SELECT depot FROM stock WHERE id = 1")).containsExactly("10");
+    }
+  }
+
+  /** The record commits after the wait that precedes the DDL. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void ddlOfMigrationDoesNotBlockTheUndoThatItsBackfillAwaits() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "The test uses PostgreSQL's lock queue");
+    createStock();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try (Connection connection = openMigrationConnection(Duration.ofSeconds(2))) {
+      connection.setAutoCommit(false);
+      FutureTask<Boolean> ddl =
+          new FutureTask<>(
+              () ->
+                  connection.createStatement().execute("ALTER TABLE stock ADD COLUMN weight INT"));
+      wrapped
+          .runAsync(
+              transaction,
+              branch -> {
+                branch.setAutoCommit(false);
+                executeSql(branch, "UPDATE stock SET quantity = 7 WHERE id = 1");
+                new Thread(ddl).start();
+                WrappedDatabase.createWait()
+                    .until(
+                        () ->
+                            !database
+                                .queryRows(
+                                    "SELECT 1 FROM pg_locks WHERE relation = 'stock'::regclass AND NOT granted")
+                                .isEmpty());
+                branch.commit();
+              })
+          .join();
+      ddl.get();
+      transaction.rollback();
+
+      assertThatCode(() -> executeSql(connection, "UPDATE stock SET weight = quantity"))
+          .doesNotThrowAnyException();
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.TransactionContext;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -154,6 +155,26 @@ final class UndoKnownIssueTest extends EngineTest {
 
       assertThat(postgresql.getDatabase().dumpTable("quorate_undo")).isEmpty();
     }
+  }
+
+  /** Release 0.1 deleted an applied record, and its orders name no branch ids. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void unreportedUndoOfFirstReleaseIsNotParked() throws SQLException {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.getInstance().stopClusterDeliveries();
+    var undo =
+        new PhaseTwoBatch.Undo(transaction.getId(), List.of(), 1, PhaseTwoBatch.UndoMode.VERIFY);
+
+    var report =
+        (PhaseTwoReport.Applied)
+            wrapped
+                .getInstance()
+                .applyBatch(
+                    new PhaseTwoBatch(1_000, List.of(), List.of(), List.of(undo), List.of()))
+                .join();
+
+    assertThat(report.conflicts()).isEmpty();
   }
 
   @Test

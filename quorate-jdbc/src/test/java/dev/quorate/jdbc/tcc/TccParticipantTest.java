@@ -483,7 +483,10 @@ class TccParticipantTest {
     }
     instances.addAll(successors);
     disconnectInstances();
-    database.execute("UPDATE quorate_tcc_branch SET lease_expiry_ms = " + Long.MAX_VALUE + " WHERE sequence_number = 1");
+    database.execute(
+        "UPDATE quorate_tcc_branch SET lease_expiry_ms = "
+            + Long.MAX_VALUE
+            + " WHERE sequence_number = 1");
 
     long startNanos = System.nanoTime();
     for (TccInstance successor : successors) {
@@ -505,13 +508,20 @@ class TccParticipantTest {
     disconnectInstances();
     instance.gateway.afterCall =
         operation -> {
-          assertThatCode(() -> database.execute("UPDATE quorate_tcc_branch SET lease_expiry_ms = -200, version = version + 1 WHERE sequence_number = 1")).doesNotThrowAnyException();
+          assertThatCode(
+                  () ->
+                      database.execute(
+                          "UPDATE quorate_tcc_branch SET lease_expiry_ms = -200, version = version + 1 WHERE sequence_number = 1"))
+              .doesNotThrowAnyException();
           throwOutage();
         };
 
     deliverConfirm(instance, 1_000);
 
-    waitUntil(() -> getOperations().contains(CONFIRM) && readRecords().get(0).progress().leaseExpiryMs() == 0);
+    waitUntil(
+        () ->
+            getOperations().contains(CONFIRM)
+                && readRecords().get(0).progress().leaseExpiryMs() == 0);
   }
 
   @Test

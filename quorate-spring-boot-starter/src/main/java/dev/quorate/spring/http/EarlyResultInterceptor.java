@@ -21,14 +21,17 @@ final class EarlyResultInterceptor implements DeferredResultProcessingIntercepto
   }
 
   /** The interceptor must be closed when the calling thread leaves {@code request}. */
-  static EarlyResultInterceptor registerInterceptor(ServletRequest request, InitiatorResponse response) {
+  static EarlyResultInterceptor registerInterceptor(
+      ServletRequest request, InitiatorResponse response) {
     EarlyResultInterceptor interceptor = new EarlyResultInterceptor(response);
-    WebAsyncUtils.getAsyncManager(request).registerDeferredResultInterceptor(EarlyResultInterceptor.class, interceptor);
+    WebAsyncUtils.getAsyncManager(request)
+        .registerDeferredResultInterceptor(EarlyResultInterceptor.class, interceptor);
     return interceptor;
   }
 
   @Override
-  public <T> void postProcess(NativeWebRequest request, DeferredResult<T> result, @Nullable Object value) {
+  public <T> void postProcess(
+      NativeWebRequest request, DeferredResult<T> result, @Nullable Object value) {
     if (Thread.currentThread().equals(handlerThread)) {
       response.setResultValidity(EarlyResults.findValidity(result));
     }

@@ -30,7 +30,8 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
 
   private final Lock lock = new ReentrantLock();
   private final DeferredBody body = new DeferredBody();
-  private final AtomicReference<@Nullable CompletableFuture<Boolean>> resultValidity = new AtomicReference<>();
+  private final AtomicReference<@Nullable CompletableFuture<Boolean>> resultValidity =
+      new AtomicReference<>();
 
   /** They follow {@link #body}. Null unless the output waits for a decision. */
   private @Nullable List<Output> deferredOutputs;

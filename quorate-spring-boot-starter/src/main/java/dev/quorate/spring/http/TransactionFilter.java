@@ -87,7 +87,8 @@ final class TransactionFilter extends HttpFilter {
         dispatchCall(request, response, deferred, chain);
       } else if (request.getDispatcherType() == DispatcherType.REQUEST) {
         InitiatorResponse initiatorResponse = new InitiatorResponse(response);
-        try (EarlyResultInterceptor unused = EarlyResultInterceptor.registerInterceptor(request, initiatorResponse)) {
+        try (EarlyResultInterceptor unused =
+            EarlyResultInterceptor.registerInterceptor(request, initiatorResponse)) {
           chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
         }
       } else {

@@ -48,11 +48,17 @@ public final class MigrationConnection extends JdbcProxy {
   private boolean hasBegunWithSql;
   private boolean hasDroppedObject;
 
-  /** Whether the open transaction has no savepoint, no write and no read of an application's table. */
+  /**
+   * Whether the open transaction has no savepoint, no write and no read of an application's table.
+   */
   private boolean isRestartable = true;
 
   private MigrationConnection(
-      DataSource pool, @Nullable DataSource recordPool, Connection delegate, Dialect dialect, Duration timeout) {
+      DataSource pool,
+      @Nullable DataSource recordPool,
+      Connection delegate,
+      Dialect dialect,
+      Duration timeout) {
     this.pool = pool;
     this.recordPool = recordPool;
     this.delegate = delegate;
@@ -92,7 +98,11 @@ public final class MigrationConnection extends JdbcProxy {
   }
 
   static Connection wrapConnection(
-      DataSource pool, @Nullable DataSource recordPool, Connection connection, Dialect dialect, Duration timeout)
+      DataSource pool,
+      @Nullable DataSource recordPool,
+      Connection connection,
+      Dialect dialect,
+      Duration timeout)
       throws SQLException {
     // A snapshot from before a guard could show a write that has been undone since.
     if (dialect.getSingleWriter().isEmpty()
@@ -128,8 +138,7 @@ public final class MigrationConnection extends JdbcProxy {
     return new TableName(dialect.getHomeSchema(), UndoTable.NAME);
   }
 
-  static <T> T queryPool(DataSource pool, CatalogReader.CatalogQuery<T> query)
-      throws SQLException {
+  static <T> T queryPool(DataSource pool, CatalogReader.CatalogQuery<T> query) throws SQLException {
     try (Connection connection = pool.getConnection()) {
       T result = query.runQuery(connection);
       if (!connection.getAutoCommit()) {
@@ -157,19 +166,18 @@ public final class MigrationConnection extends JdbcProxy {
     for (String sql : statements) {
       controlsLocks |= recordControl(sql);
     }
-    boolean needsGuard = effects.kind() != MigrationEffects.Kind.NONE || mayWrite(statements, effects);
-    if (needsGuard && hasDroppedObject && !holdsTableLocks && dialect.loadTable(delegate, getUndoTable(dialect)).isEmpty()) {
+    boolean needsGuard =
+        effects.kind() != MigrationEffects.Kind.NONE || mayWrite(statements, effects);
+    if (needsGuard
+        && hasDroppedObject
+        && !holdsTableLocks
+        && dialect.loadTable(delegate, getUndoTable(dialect)).isEmpty()) {
       statement.runStatement(); // No branch can commit.
       return;
     }
     hasDroppedObject |= statements.stream().anyMatch(sql -> hasVerb(sql, "DROP"));
-    boolean isInSqliteTransaction = isInTransaction && dialect.getSingleWriter().isPresent();
-    if (needsGuard && isInSqliteTransaction && isRestartable && !hasBegunWithSql) {
-      awaitSqliteWriters(effects);
-    }
-    if (isInSqliteTransaction && mayWrite(statements, effects)) {
-      acquireSqliteLock();
-      isRestartable = false;
+    if (needsGuard && isInTransaction) {
+      prepareTransaction(effects, mayWrite(statements, effects));
     }
     if (effects.kind() == MigrationEffects.Kind.NONE) {
       isRestartable &= statements.stream().noneMatch(sql -> hasVerb(sql, "SAVEPOINT"));
@@ -207,14 +215,37 @@ public final class MigrationConnection extends JdbcProxy {
     return List.of(verbs).contains(MigrationEffects.findVerb(sql, dialect.getSyntax()));
   }
 
+  /** Waits for phase two before the open transaction takes a lock that would block it. */
+  private void prepareTransaction(MigrationEffects effects, boolean mayWrite) throws SQLException {
+    if (dialect.getSingleWriter().isPresent()) {
+      if (isRestartable && !hasBegunWithSql) {
+        awaitSqliteWriters(effects);
+      }
+      if (mayWrite) {
+        acquireSqliteLock();
+        isRestartable = false;
+      }
+    } else if (dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
+        && isRestartable
+        && effects.kind() == MigrationEffects.Kind.NONE) {
+      // Additive DDL keeps its table locked while a later backfill waits.
+      new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout)
+          .awaitWritersOfAllTables();
+      isRestartable = false;
+    }
+  }
+
   /**
    * A SQLite transaction cannot wait for phase two, which needs its write lock and is invisible in
    * its snapshot. So it waits before its first access, also for the writers of the tables that its
    * later statements may name.
    */
   private void awaitSqliteWriters(MigrationEffects effects) throws SQLException {
-    MigrationGuard guard = new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
-    if (guard.isEmpty() && (effects.kind() == MigrationEffects.Kind.QUERY || effects.kind() == MigrationEffects.Kind.DATA)) {
+    MigrationGuard guard =
+        new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
+    if (guard.isEmpty()
+        && (effects.kind() == MigrationEffects.Kind.QUERY
+            || effects.kind() == MigrationEffects.Kind.DATA)) {
       return;
     }
     do {

@@ -11,7 +11,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import javax.sql.DataSource;
@@ -46,7 +45,9 @@ public final class MigrationTarget {
     return (dialect != null || queryPool(source, MigrationTarget::hasUndoTable)) ? target : null;
   }
 
-  /** Adds the resource of a service's {@code pool}, or returns false if the tool cannot reach it. */
+  /**
+   * Adds the resource of a service's {@code pool}, or returns false if the tool cannot reach it.
+   */
   public boolean tryAddResource(DataSource pool) throws SQLException {
     Dialect dialect;
     try {
@@ -60,7 +61,8 @@ public final class MigrationTarget {
     if (dialect == null || !describeServer(pool).equals(describeServer(source))) {
       return false;
     }
-    resourcesBySchema.put(dialect.getHomeSchema(), new Resource(dialect, canReadRecords(dialect) ? null : pool));
+    resourcesBySchema.put(
+        dialect.getHomeSchema(), new Resource(dialect, canReadRecords(dialect) ? null : pool));
     return true;
   }
 
@@ -68,13 +70,17 @@ public final class MigrationTarget {
   public Connection openConnection(Duration timeout) throws SQLException {
     Connection connection = source.getConnection();
     for (Resource resource : resourcesBySchema.values()) {
-      connection = MigrationConnection.wrapConnection(source, resource.recordPool, connection, resource.dialect, timeout);
+      connection =
+          MigrationConnection.wrapConnection(
+              source, resource.recordPool, connection, resource.dialect, timeout);
     }
     return connection;
   }
 
   private boolean canReadRecords(Dialect dialect) throws SQLException {
-    String sql = "SELECT payload FROM %s WHERE 0 = 1".formatted(dialect.quoteTable(MigrationConnection.getUndoTable(dialect)));
+    String sql =
+        "SELECT payload FROM %s WHERE 0 = 1"
+            .formatted(dialect.quoteTable(MigrationConnection.getUndoTable(dialect)));
     try {
       return queryPool(source, connection -> Queries.queryStrings(connection, sql)).isEmpty();
     } catch (SQLException failure) {
@@ -97,6 +103,11 @@ public final class MigrationTarget {
   }
 
   private static String describeServer(DataSource pool) throws SQLException {
-    return queryPool(pool, connection -> Dialects.findProvider(connection.getMetaData()).getServerInspector().describeServer(connection));
+    return queryPool(
+        pool,
+        connection ->
+            Dialects.findProvider(connection.getMetaData())
+                .getServerInspector()
+                .describeServer(connection));
   }
 }

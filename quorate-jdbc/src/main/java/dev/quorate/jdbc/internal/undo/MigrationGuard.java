@@ -93,7 +93,9 @@ public final class MigrationGuard {
     }
   }
 
-  /** Like {@link #awaitCurrentWriters}, and also waits for those of other tables until the timeout. */
+  /**
+   * Like {@link #awaitCurrentWriters}, and also waits for those of other tables until the timeout.
+   */
   public void awaitWritersOfAllTables() throws SQLException {
     Set<Long> transactionIds = findWriters(/* includesAnyTable= */ true);
     while (!transactionIds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {

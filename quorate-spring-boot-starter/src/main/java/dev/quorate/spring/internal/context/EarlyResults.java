@@ -24,7 +24,9 @@ public final class EarlyResults {
   private static final int MAX_FIELD_DEPTH = 3;
 
   private static final boolean IS_WEB_PRESENT =
-      ClassUtils.isPresent("org.springframework.web.context.request.async.DeferredResult", EarlyResults.class.getClassLoader());
+      ClassUtils.isPresent(
+          "org.springframework.web.context.request.async.DeferredResult",
+          EarlyResults.class.getClassLoader());
   private static final Map<Object, CompletableFuture<Boolean>> VALIDITY_BY_RESULT =
       Collections.synchronizedMap(new WeakHashMap<>());
 
@@ -54,7 +56,8 @@ public final class EarlyResults {
   public void recordDecision(boolean isCommitted) {
     for (Object result : results) {
       boolean isValid = isCommitted || !((DeferredResult<?>) result).hasResult();
-      CompletableFuture<Boolean> validity = isValid ? VALIDITY_BY_RESULT.remove(result) : VALIDITY_BY_RESULT.get(result);
+      CompletableFuture<Boolean> validity =
+          isValid ? VALIDITY_BY_RESULT.remove(result) : VALIDITY_BY_RESULT.get(result);
       requireNonNull(validity).complete(isValid);
     }
   }
@@ -62,7 +65,8 @@ public final class EarlyResults {
   private void trackValue(@Nullable Object value, int depth) {
     if (value instanceof DeferredResult<?> result) {
       // The outermost of nested transactions decides.
-      if (!result.hasResult() && VALIDITY_BY_RESULT.putIfAbsent(result, new CompletableFuture<>()) == null) {
+      if (!result.hasResult()
+          && VALIDITY_BY_RESULT.putIfAbsent(result, new CompletableFuture<>()) == null) {
         results.add(result);
       }
     } else if (value != null && depth < MAX_FIELD_DEPTH && isClosureOrRecord(value.getClass())) {

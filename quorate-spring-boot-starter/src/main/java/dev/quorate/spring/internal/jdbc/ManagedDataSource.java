@@ -35,8 +35,10 @@ import org.springframework.util.StringUtils;
  */
 public final class ManagedDataSource extends DelegatingDataSource {
   private static final ThreadLocal<Boolean> IS_UNWRAPPED = ThreadLocal.withInitial(() -> false);
-  private static final String BUILDER_CLASS_NAME = "org.springframework.boot.jdbc.DataSourceBuilder";
-  private static final StackWalker STACK_WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+  private static final String BUILDER_CLASS_NAME =
+      "org.springframework.boot.jdbc.DataSourceBuilder";
+  private static final StackWalker STACK_WALKER =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   @FunctionalInterface
   private interface ConnectionFactory {
@@ -97,7 +99,8 @@ public final class ManagedDataSource extends DelegatingDataSource {
    */
   @Override
   public <T> T unwrap(Class<T> type) throws SQLException {
-    return type == DataSource.class && STACK_WALKER.getCallerClass().getName().equals(BUILDER_CLASS_NAME)
+    return type == DataSource.class
+            && STACK_WALKER.getCallerClass().getName().equals(BUILDER_CLASS_NAME)
         ? type.cast(getPool())
         : super.unwrap(type);
   }
