@@ -17,7 +17,7 @@ final class AccountService implements AutoCloseable {
   final QuorateClient client = TestCluster.connectClient();
   final HikariDataSource pool = new HikariDataSource();
 
-  private final QuorateDataSource dataSource;
+  final QuorateDataSource dataSource;
 
   AccountService(String resourceName, String url) throws SQLException {
     this(resourceName, url, DataSourceOptions.builder());
@@ -64,10 +64,14 @@ final class AccountService implements AutoCloseable {
 
   /** Returns an undecided transaction that has debited 10. */
   GlobalTransaction debitAccount() throws SQLException {
+    return prepareWrite("UPDATE account SET balance = balance - 10 WHERE id = 1");
+  }
+
+  GlobalTransaction prepareWrite(String sql) throws SQLException {
     GlobalTransaction transaction = client.beginAsync(TestCluster.TIMEOUT.multipliedBy(5)).join();
     try (TransactionContext.Scope ignored = transaction.getContext().bind();
         Connection connection = dataSource.getConnection()) {
-      Queries.executeSql(connection, "UPDATE account SET balance = balance - 10 WHERE id = 1");
+      Queries.executeSql(connection, sql);
     }
     TestCluster.waitForVotes(transaction.getId());
     return transaction;

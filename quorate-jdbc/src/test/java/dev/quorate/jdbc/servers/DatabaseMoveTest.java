@@ -40,6 +40,43 @@ final class DatabaseMoveTest {
 
   @ParameterizedTest
   @EnumSource(names = {"POSTGRESQL", "MARIADB"})
+  void ordersThatPrecedeARebindReachOnlyTheCopy(Engine engine) throws Exception {
+    try (ScratchDatabase previous = new ScratchDatabase(engine);
+        ScratchDatabase copy = new ScratchDatabase(engine)) {
+      String name = previous.getName();
+      var options = DataSourceOptions.builder().addReservableColumn("account", "balance", 0);
+      createAccount(previous.getUrl());
+      createAccount(copy.getUrl());
+      previous.execute("INSERT INTO account VALUES (2, 100), (3, 100)");
+      try (AccountService first = new AccountService(name, previous.getUrl(), options)) {
+        String credit = "UPDATE account SET balance = balance + 30 WHERE id = ";
+        GlobalTransaction write = first.prepareWrite("UPDATE account SET balance = 0 WHERE id = 1");
+        GlobalTransaction committedCredit = first.prepareWrite(credit + 2);
+        GlobalTransaction undoneCredit = first.prepareWrite(credit + 3);
+        first.dataSource.close();
+        write.rollback();
+        committedCredit.commit();
+        undoneCredit.rollback();
+      }
+      Throwable refusal = catchThrowable(() -> new AccountService(name, copy.getUrl()));
+      copy.execute(
+          "DELETE FROM account",
+          "INSERT INTO account SELECT * FROM " + name + ".account",
+          "INSERT INTO quorate_undo SELECT * FROM " + name + ".quorate_undo");
+      TestCluster.rebindResource(name, refusal.getMessage());
+
+      try (AccountService ignored = new AccountService(name, copy.getUrl(), options)) {
+        TestCluster.waitUntilIdle(name);
+      }
+
+      String query = "SELECT balance FROM account ORDER BY id";
+      assertThat(copy.queryRows(query)).containsExactly("100", "130", "100");
+      assertThat(previous.queryRows(query)).containsExactly("0", "130", "130");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"POSTGRESQL", "MARIADB"})
   void undoIsAppliedToTheReboundCopyOfAnotherName(Engine engine) throws Exception {
     try (ScratchDatabase previous = new ScratchDatabase(engine);
         ScratchDatabase copy = new ScratchDatabase(engine)) {

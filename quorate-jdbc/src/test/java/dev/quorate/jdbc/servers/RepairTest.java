@@ -8,6 +8,7 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,12 +94,13 @@ final class RepairTest extends EngineTest {
         "CREATE TABLE note (id INT " + key + ", amount INT)", "INSERT INTO note VALUES (1, 10)");
     wrapped.execute(transaction, "UPDATE note SET " + assignment);
     database.execute(outsideWrite);
+    List<String> expectedRows = database.queryRows("SELECT * FROM note");
     assertThatThrownBy(() -> resolveRecords(Resolution.ROLLBACK)).hasMessageContaining("outside");
 
     assertThatThrownBy(() -> resolveRecords(Resolution.RESTORE))
         .hasMessageContaining("Nothing was restored");
 
-    assertThat(database.queryRows("SELECT * FROM note")).doesNotContain("1,10");
+    assertThat(database.queryRows("SELECT * FROM note")).isEqualTo(expectedRows);
   }
 
   private void resolveRecords(Resolution resolution) throws SQLException {
