@@ -30,8 +30,10 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.context.event.EventListener;
 import org.springframework.core.task.SimpleAsyncTaskExecutor;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
+import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
@@ -184,6 +186,46 @@ class LifecycleTest {
                   .hasStackTraceContaining("cannot be undone"));
       assertThatThrownBy(() -> postProcessor.postProcessAfterInitialization(router, "router"))
           .hasMessageContaining("declare each target as a bean");
+    }
+  }
+
+  @Test
+  void replacedTargetOfDelegatingDataSourceIsVerified() throws Exception {
+    try (var service = Applications.startWithEntryTable(Service.class, directory, "delegate")) {
+      DataSourcePostProcessor postProcessor = service.getBean(DataSourcePostProcessor.class);
+      Transactions transactions = service.getBean(Transactions.class);
+      DataSource wrapped = service.getBean(DataSource.class);
+      DataSource unwrapped =
+          new DriverManagerDataSource(Applications.formatUrl(directory.resolve("delegate.db")));
+      for (DataSource source :
+          List.of(
+              new DelegatingDataSource(wrapped),
+              new LazyConnectionDataSourceProxy(wrapped),
+              new TransactionAwareDataSourceProxy(wrapped))) {
+        var bean =
+            (DelegatingDataSource) postProcessor.postProcessAfterInitialization(source, "proxy");
+        transactions.runGlobal(() -> insertEntry(bean, source.getClass().getSimpleName()));
+        transactions.runAndRollBack(() -> insertEntry(bean, "undone"));
+        bean.setTargetDataSource(unwrapped);
+        transactions.assertRollback(
+            () ->
+                assertThatThrownBy(() -> insertEntry(bean, "unwrapped"))
+                    .hasStackTraceContaining("cannot be undone"));
+      }
+      assertThat(Applications.readSettledEntries(wrapped))
+          .hasSize(3)
+          .doesNotContain("undone", "unwrapped");
+
+      LazyConnectionDataSourceProxy lazySource = new LazyConnectionDataSourceProxy(wrapped);
+      lazySource.setReadOnlyDataSource(unwrapped);
+      var bean = (DataSource) postProcessor.postProcessAfterInitialization(lazySource, "proxy");
+      transactions.runGlobal(
+          () -> {
+            try (Connection replica = bean.getConnection()) {
+              replica.setReadOnly(true);
+              replica.createStatement().close();
+            }
+          });
     }
   }
 

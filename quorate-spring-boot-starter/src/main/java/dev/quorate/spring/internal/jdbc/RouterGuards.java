@@ -6,32 +6,47 @@ import java.lang.reflect.Modifier;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.jdbc.datasource.ConnectionProxy;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 
-/** Verifies a router's targets for each connection, because they can change after the startup. */
+/**
+ * Verifies the targets of a routing or delegating data source for each connection, because they can
+ * change after the startup.
+ */
 final class RouterGuards {
   private RouterGuards() {}
 
   /** Returns {@code source}, whose targets are wrapped now, or its replacement. */
   static DataSource addGuard(DataSource source, String beanName) {
+    if (source instanceof DelegatingDataSource && !(source instanceof ManagedDataSource)) {
+      return createGuard(guardRouters(source, beanName), beanName);
+    }
+    return guardRouters(source, beanName);
+  }
+
+  private static DataSource guardRouters(DataSource source, String beanName) {
     if (source instanceof DelegatingDataSource proxy && !(source instanceof ManagedDataSource)) {
       DataSource target = proxy.getTargetDataSource();
       if (target != null && !AopUtils.isAopProxy(target)) {
-        proxy.setTargetDataSource(addGuard(target, beanName));
+        proxy.setTargetDataSource(guardRouters(target, beanName));
       }
     }
-    if (!(source instanceof AbstractRoutingDataSource router)) {
-      return source;
-    }
+    return source instanceof AbstractRoutingDataSource ? createGuard(source, beanName) : source;
+  }
+
+  private static DataSource createGuard(DataSource router, String beanName) {
     if (Modifier.isFinal(router.getClass().getModifiers())) {
       throw new IllegalStateException(
-          "The class of routing data source bean '%s' must not be final".formatted(beanName));
+          "The class of routing or delegating data source bean '%s' must not be final"
+              .formatted(beanName));
     }
     ProxyFactory factory = new ProxyFactory(router);
     factory.setProxyTargetClass(true);
@@ -48,7 +63,7 @@ final class RouterGuards {
               Object result = call.proceed();
               return result instanceof Connection connection
                       && !(result instanceof QuorateConnection)
-                  ? guardConnection(connection, beanName)
+                  ? guardConnection(connection, hasLazyProxy(router), beanName)
                   : result;
             });
     return (DataSource) factory.getProxy(router.getClass().getClassLoader());
@@ -56,17 +71,24 @@ final class RouterGuards {
 
   /**
    * A router may select a target that it has not registered, and a connection may be older than the
-   * global transaction. A lazy connection has no target before its first statement.
+   * global transaction. A lazy connection has no target before its first statement. With {@code
+   * isLazy}, a read-only connection may use the proxy's unwrapped {@code readOnlyDataSource}.
    */
-  private static Connection guardConnection(Connection connection, String beanName) {
+  private static Connection guardConnection(
+      Connection connection, boolean isLazy, String beanName) {
+    AtomicBoolean isReplica = new AtomicBoolean();
     ProxyFactory factory = new ProxyFactory(connection);
     factory.setInterfaces(
         connection instanceof ConnectionProxy ? ConnectionProxy.class : Connection.class);
     factory.addAdvice(
         (MethodInterceptor)
             call -> {
+              if (isLazy && call.getMethod().getName().equals("setReadOnly")) {
+                isReplica.set(Boolean.TRUE.equals(call.getArguments()[0]));
+              }
               TransactionContext context = TransactionContext.getCurrent();
               if (context != null
+                  && !isReplica.get()
                   && Statement.class.isAssignableFrom(call.getMethod().getReturnType())
                   && !connection.isWrapperFor(QuorateConnection.class)) {
                 throw recordRefusal(context, beanName);
@@ -76,10 +98,16 @@ final class RouterGuards {
     return (Connection) factory.getProxy(RouterGuards.class.getClassLoader());
   }
 
+  private static boolean hasLazyProxy(@Nullable DataSource source) {
+    return source instanceof LazyConnectionDataSourceProxy
+        || (source instanceof DelegatingDataSource proxy
+            && hasLazyProxy(proxy.getTargetDataSource()));
+  }
+
   private static SQLException recordRefusal(TransactionContext context, String beanName) {
     context.markRollbackOnly("a routing data source has an unwrapped target");
     return new SQLException(
-        "Routing data source bean '%s' has a target whose writes cannot be undone. Declare each target as a bean, or wrap it with QuorateDataSource.wrap"
+        "Data source bean '%s' has a target whose writes cannot be undone. Declare each target as a bean, or wrap it with QuorateDataSource.wrap"
             .formatted(beanName));
   }
 }
