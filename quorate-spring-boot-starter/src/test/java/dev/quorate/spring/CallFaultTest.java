@@ -56,7 +56,10 @@ import org.springframework.context.annotation.Import;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.HttpStatusCode;
 import org.springframework.http.ResponseEntity;
+import org.springframework.http.client.BufferingClientHttpRequestFactory;
 import org.springframework.http.client.ClientHttpRequestInterceptor;
+import org.springframework.http.client.ClientHttpResponse;
+import org.springframework.http.client.InterceptingClientHttpRequestFactory;
 import org.springframework.http.client.JdkClientHttpRequestFactory;
 import org.springframework.http.client.reactive.JdkClientHttpConnector;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
@@ -481,6 +484,30 @@ class CallFaultTest {
       withExceptions = AssertionError.class)
   void repeatedRelayWithoutReceiptWhoseCallsDifferRollsBack() {
     transactions.assertRollback(() -> sendWithoutReceipt(Fault.REPEAT, "/caching-relay/"));
+  }
+
+  @Test
+  void previewOfBufferedBodyDoesNotHideMissingBytes() {
+    ClientHttpRequestInterceptor firstByteReader =
+        (request, body, execution) -> {
+          ClientHttpResponse response = execution.execute(request, body);
+          response.getBody().skipNBytes(1);
+          return response;
+        };
+    // Below the buffer, the interceptor shortens the body. Above it, it is a preview.
+    RestTemplate template =
+        new RestTemplate(
+            new BufferingClientHttpRequestFactory(
+                new InterceptingClientHttpRequestFactory(
+                    new JdkClientHttpRequestFactory(), List.of(firstByteReader))));
+    template.getInterceptors().add(firstByteReader);
+    TransactionRequestInterceptor.addTo(template);
+
+    transactions.assertRollback(
+        () ->
+            assertThatThrownBy(
+                    () -> template.getForObject(baseUrl + "/debit/" + orderId, String.class))
+                .hasStackTraceContaining("1 bytes early"));
   }
 
   @Test

@@ -34,7 +34,7 @@ final class ObservedBodies {
   }
 
   /**
-   * Java 17's HttpURLConnection ends a body early without an exception. All streams of one response
+   * Java 17's HttpURLConnection ends a body early without an exception. Streams with one position
    * share {@code missingBytes}.
    */
   static InputStream observeStream(InputStream body, AtomicLong missingBytes, RemoteCall call) {

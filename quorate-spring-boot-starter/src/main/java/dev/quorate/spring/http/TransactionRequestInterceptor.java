@@ -4,10 +4,13 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.springframework.core.Ordered;
 import org.springframework.http.HttpRequest;
@@ -103,16 +106,22 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
             request.getMethod().name(),
             response.getStatusCode().value(),
             response.getHeaders()::getFirst);
-    AtomicLong missingBytes = new AtomicLong(minByteCount);
+    Map<Object, AtomicLong> missingBytesBySource = new ConcurrentHashMap<>();
     return InterfaceProxies.createProxy(
         ClientHttpResponse.class,
         response,
         (method, target) -> {
           try {
             Object result = target.proceed();
-            return result instanceof InputStream body
-                ? ObservedBodies.observeStream(body, missingBytes, call)
-                : result;
+            if (!(result instanceof InputStream body)) {
+              return result;
+            }
+            // Each stream of a buffered body starts at offset 0. The others share one position.
+            AtomicLong missingBytes =
+                missingBytesBySource.computeIfAbsent(
+                    body instanceof ByteArrayInputStream ? body : response,
+                    source -> new AtomicLong(minByteCount));
+            return ObservedBodies.observeStream(body, missingBytes, call);
           } catch (IOException failure) {
             call.recordBodyFailure();
             throw failure;
