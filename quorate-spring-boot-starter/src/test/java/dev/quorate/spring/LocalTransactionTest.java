@@ -413,6 +413,27 @@ class LocalTransactionTest {
   }
 
   @Test
+  void initiatorDoesNotShareTheBufferOfItsCaller() throws Exception {
+    JpaTransactionManager manager = application.getBean(JpaTransactionManager.class);
+    TransactionTemplate definition = new TransactionTemplate(manager);
+    definition.setPropagationBehavior(TransactionDefinition.PROPAGATION_SUPPORTS);
+
+    var callerScope = manager.getTransaction(definition);
+    try {
+      bufferMessage("before");
+      transactions.runAndRollBack(() -> bufferMessage("declined"));
+      transactions.runGlobal(() -> bufferMessage("global"));
+      transactions.runGlobalAndLocal(() -> bufferMessage("both"));
+      bufferMessage("after");
+    } finally {
+      manager.commit(callerScope);
+    }
+
+    assertThat(CALLS).containsExactly("[declined]", "[global]", "[both]", "[before, after]");
+    assertThat(TransactionSynchronizationManager.getResourceMap()).isEmpty();
+  }
+
+  @Test
   void synchronizationInScopeOfCallerFollowsTheOutcome() throws Exception {
     JpaTransactionManager manager = application.getBean(JpaTransactionManager.class);
     TransactionTemplate definition = new TransactionTemplate(manager);

@@ -60,6 +60,9 @@ final class DeferredSynchronizations implements IntConsumer {
 
   @Override
   public void accept(int status) {
+    // The initiator's caller may have its own resources under the same keys.
+    List<Runnable> resumeActions =
+        resources.keySet().stream().map(LocalSuspension::suspendBinding).toList();
     resources.forEach(TransactionSynchronizationManager::bindResource);
     try {
       if (status == TransactionSynchronization.STATUS_COMMITTED) {
@@ -67,7 +70,7 @@ final class DeferredSynchronizations implements IntConsumer {
       }
       invokeEach(synchronization -> synchronization.afterCompletion(status));
     } finally {
-      resources.keySet().forEach(TransactionSynchronizationManager::unbindResourceIfPossible);
+      resumeActions.forEach(Runnable::run);
     }
   }
 

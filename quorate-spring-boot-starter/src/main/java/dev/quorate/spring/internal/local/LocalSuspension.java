@@ -98,6 +98,17 @@ public final class LocalSuspension implements AutoCloseable {
         });
   }
 
+  /** Unbinds the resource of {@code key}, if any. The result restores the current binding. */
+  static Runnable suspendBinding(Object key) {
+    Object resource = TransactionSynchronizationManager.unbindResourceIfPossible(key);
+    return () -> {
+      TransactionSynchronizationManager.unbindResourceIfPossible(key);
+      if (resource != null) {
+        TransactionSynchronizationManager.bindResource(key, resource);
+      }
+    };
+  }
+
   private void suspendResource(Object key, Object resource, boolean replacesEntityManagers) {
     TransactionSynchronizationManager.unbindResourceIfPossible(key);
     resumeActions.push(() -> TransactionSynchronizationManager.bindResource(key, resource));

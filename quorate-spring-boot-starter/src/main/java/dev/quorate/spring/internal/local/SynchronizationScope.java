@@ -5,6 +5,7 @@ import dev.quorate.spring.internal.context.Invocation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -27,6 +28,14 @@ public final class SynchronizationScope {
     Deque<Runnable> resumeActions = new ArrayDeque<>();
     try {
       LocalSuspension.suspendSynchronizations(resumeActions);
+      // A synchronization without a suspend method leaves its resource bound.
+      Map.copyOf(TransactionSynchronizationManager.getResourceMap())
+          .forEach(
+              (key, resource) -> {
+                if (!PersistenceContexts.isPersistenceContext(resource)) {
+                  resumeActions.push(LocalSuspension.suspendBinding(key));
+                }
+              });
       TransactionSynchronizationManager.initSynchronization();
       TransactionSynchronizationManager.setCurrentTransactionReadOnly(isReadOnly);
       TransactionSynchronizationManager.registerSynchronization(
