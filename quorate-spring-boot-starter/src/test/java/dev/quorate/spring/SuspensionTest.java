@@ -35,6 +35,8 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.support.JdbcTransactionManager;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
 import org.springframework.transaction.PlatformTransactionManager;
@@ -44,9 +46,14 @@ import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.util.function.ThrowingConsumer;
+import org.springframework.web.bind.annotation.PostMapping;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.client.RestClient;
 
 /** Code outside a suspended global transaction neither flushes nor discards its buffered writes. */
 class SuspensionTest {
+  private static final AtomicReference<Work> HANDLER = new AtomicReference<>();
+
   private static ConfigurableApplicationContext application;
   private static Transactions transactions;
   private static TransactionTemplate independentTransactions;
@@ -57,8 +64,20 @@ class SuspensionTest {
   private EntityManagerHolder requestEntities;
 
   @EnableAutoConfiguration
-  @Import({Transactions.class, CallbackAction.class})
+  @Import({Transactions.class, CallbackAction.class, WebSecurity.class})
+  @RestController
   static class Service {
+    @PostMapping("/body")
+    String respondWithBody() throws Exception {
+      HANDLER.get().run();
+      return "saved";
+    }
+
+    @PostMapping("/void")
+    void respondWithoutBody() throws Exception {
+      HANDLER.get().run();
+    }
+
     @Bean
     PersistenceManagedTypes managedTypes() {
       return PersistenceManagedTypes.of(
@@ -79,6 +98,7 @@ class SuspensionTest {
             "quorate.resource-name=suspension",
             "quorate.requires-new=independent",
             "spring.autoconfigure.exclude=",
+            "spring.main.web-application-type=servlet",
             "spring.jpa.hibernate.ddl-auto=update",
             "spring.datasource.url="
                 + DatabaseServers.createDatabase(DatabaseProduct.POSTGRESQL, "suspension"));
@@ -189,6 +209,53 @@ class SuspensionTest {
           entities.merge(account.get());
         });
     assertThat(readSettledBalance()).isEqualTo(110);
+  }
+
+  @Test
+  void handlerMaySaveAnEntityAfterAnotherCommit() {
+    assertThat(requestCredit("/body", false)).isEqualTo(500);
+    assertThat(requestCredit("/void", false)).isEqualTo(500);
+    assertThat(requestCredit("/body", true)).isEqualTo(200);
+    assertThat(requestCredit("/void", true)).isEqualTo(200);
+    assertThat(readSettledBalance()).isEqualTo(120);
+  }
+
+  @Test
+  void laterGlobalTransactionDoesNotCommitWithoutAnEarlierChange() {
+    Work handler =
+        () -> {
+          findDetachedAccount().balance += 10;
+          transactions.runGlobalAndLocal(() -> insertEntry(database, "purchase"));
+        };
+    assertThat(sendRequest("/body", handler)).isEqualTo(500);
+    assertThat(readSettledEntries(database)).isEmpty();
+  }
+
+  @Test
+  void secondTransactionManagerRunsBesideAnUnflushedChange() throws Exception {
+    var beanFactory = application.getAutowireCapableBeanFactory();
+    TransactionTemplate auditTransactions =
+        new TransactionTemplate(
+            (PlatformTransactionManager)
+                beanFactory.initializeBean(
+                    new JdbcTransactionManager(new DelegatingDataSource(database)),
+                    "auditManager"));
+    Work credit =
+        () -> {
+          findAccount().balance += 10;
+          auditTransactions.executeWithoutResult(status -> {});
+        };
+
+    transactions.runAndRollBack(() -> transactions.runOutside(() -> transactions.runLocal(credit)));
+    TransactionSynchronizationManager.unbindResource(factory);
+    try {
+      transactions.runAndRollBack(
+          () -> transactions.runOutside(() -> transactions.runLocal(credit)));
+    } finally {
+      TransactionSynchronizationManager.bindResource(factory, requestEntities);
+    }
+
+    assertThat(readSettledBalance()).isEqualTo(120);
   }
 
   @Test
@@ -352,6 +419,33 @@ class SuspensionTest {
             runInIndependentTransaction(work);
           }
         });
+  }
+
+  private static int requestCredit(String path, boolean isMerged) {
+    return sendRequest(
+        path,
+        () -> {
+          Account account = findDetachedAccount();
+          account.balance += 10;
+          transactions.runLocal(() -> {});
+          if (isMerged) {
+            transactions.runLocal(() -> entities.merge(account));
+          }
+        });
+  }
+
+  private static int sendRequest(String path, Work handler) {
+    HANDLER.set(handler);
+    return RestClient.create(Applications.getBaseUrl(application))
+        .post()
+        .uri(path)
+        .exchangeForRequiredValue((request, response) -> response.getStatusCode().value());
+  }
+
+  private static Account findDetachedAccount() throws Exception {
+    AtomicReference<Account> account = new AtomicReference<>();
+    transactions.runGlobal(() -> transactions.runOutside(() -> account.set(findAccount())));
+    return account.get();
   }
 
   private static Account findAccount() {

@@ -79,7 +79,8 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
 
   private void registerObserver(DefaultTransactionStatus status) {
     if (status.isNewSynchronization() && status.hasTransaction()) {
-      RequestEntities.listBound()
+      RequestEntities.listBound().stream()
+          .map(RequestEntities::createCommitCheck)
           .forEach(TransactionSynchronizationManager::registerSynchronization);
     }
     TransactionContext context = TransactionContext.getCurrent();

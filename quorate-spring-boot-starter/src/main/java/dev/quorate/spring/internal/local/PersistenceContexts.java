@@ -76,7 +76,9 @@ public final class PersistenceContexts {
     }
     TransactionContext owner = suspended.get(0);
     for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
+      // A new local transaction does not reuse a synchronized entity manager.
       if (isPersistenceContext(resource)
+          && !((EntityManagerHolder) resource).isSynchronizedWithTransaction()
           && !Objects.equals(SUSPENDED_IDS.get(resource), owner.getTransactionId())
           && createDirtyChecks(resource).values().stream()
               .anyMatch(BooleanSupplier::getAsBoolean)) {
