@@ -487,6 +487,7 @@ class CallFaultTest {
   }
 
   @Test
+  @SuppressWarnings("removal")
   void previewOfBufferedBodyDoesNotHideMissingBytes() {
     ClientHttpRequestInterceptor firstByteReader =
         (request, body, execution) -> {
