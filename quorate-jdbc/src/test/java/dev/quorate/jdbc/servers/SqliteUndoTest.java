@@ -132,6 +132,21 @@ final class SqliteUndoTest extends EngineTest {
         "UPDATE wallet SET cents = cents - 3 WHERE id = 1");
   }
 
+  @Test
+  void lowerBoundAppliesToFractionInIntegerColumn() throws SQLException {
+    database.execute(
+        "CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents INTEGER)",
+        "INSERT INTO wallet VALUES (1, 10), (2, 10.5)");
+
+    for (String suffix : List.of("300 WHERE id = 2", "110.5 WHERE id = 1", "9e999 WHERE id = 1")) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      assertThatThrownBy(() -> wrapped.execute(transaction, "UPDATE wallet SET cents = cents - " + suffix))
+          .hasMessageContaining("lower bound");
+      wrapped.rollBack(transaction);
+    }
+    wrapped.assertUndone("wallet", "UPDATE wallet SET cents = cents - 110 WHERE id = 2");
+  }
+
   @Override
   DataSourceOptions.Builder createOptions() {
     return super.createOptions().addReservableColumn("wallet", "cents", -100);

@@ -297,12 +297,12 @@ public final class Capture implements SessionSupplier {
           Comparator.comparing(
               image ->
                   Objects.requireNonNullElse(
-                      Counters.toDecimal(image.getValue(bound.getKey())), bound.getValue()));
+                      convertForComparison(image.getValue(bound.getKey())), bound.getValue()));
       List<Tuple> oldRows = before.stream().sorted(byValue).toList();
       List<Tuple> newRows = after.stream().sorted(byValue).toList();
       for (int index = 0; index < newRows.size(); index++) {
-        BigDecimal oldValue = Counters.toDecimal(oldRows.get(index).getValue(bound.getKey()));
-        BigDecimal newValue = Counters.toDecimal(newRows.get(index).getValue(bound.getKey()));
+        BigDecimal oldValue = convertForComparison(oldRows.get(index).getValue(bound.getKey()));
+        BigDecimal newValue = convertForComparison(newRows.get(index).getValue(bound.getKey()));
         if (newValue != null
             && newValue.compareTo(bound.getValue()) < 0
             && (oldValue == null || newValue.compareTo(oldValue) < 0)) {
@@ -310,5 +310,12 @@ public final class Capture implements SessionSupplier {
         }
       }
     }
+  }
+
+  /** SQLite's integer column can hold a float, and even an infinite one. */
+  private static @Nullable BigDecimal convertForComparison(@Nullable Object value) {
+    return value instanceof Double number
+        ? BigDecimal.valueOf(Math.max(-Double.MAX_VALUE, Math.min(number, Double.MAX_VALUE)))
+        : Counters.toDecimal(value);
   }
 }
