@@ -10,7 +10,8 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.References;
 import java.sql.SQLException;
-import java.util.Arrays;
+import dev.quorate.jdbc.internal.phasetwo.KeylessPlan.RowValue;
+import java.util.Comparator;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -94,20 +95,34 @@ final class CascadeCheck {
                 .toList(),
             "");
     if (!child.hasKey()) {
-      Map<Tuple, Integer> ownCounts = new HashMap<>();
-      streamChanges(child)
-          .map(RowChange::after)
-          .filter(Objects::nonNull)
-          .map(row -> new Tuple(Arrays.copyOf(row.copyValues(), child.getStoredColumns().size())))
-          .forEach(row -> ownCounts.merge(row, 1, Integer::sum));
-      children.removeIf(
-          image ->
-              ownCounts.merge(child.getStoredColumns().selectValues(image), -1, Integer::sum) >= 0);
+      removeOwnKeylessRows(child, children);
       return children;
     }
     Set<Tuple> keys = ownKeys.computeIfAbsent(key, absent -> collectOwnKeys(key, child));
     children.removeIf(image -> keys.contains(child.getKey().selectValues(image)));
     return children;
+  }
+
+  /** A layout with more columns matches fewer rows, so it takes its rows first. */
+  private void removeOwnKeylessRows(Table child, List<Tuple> children) throws SQLException {
+    LayoutBindings bindings = new LayoutBindings(session, schema);
+    List<List<RowChange>> insertGroups =
+        streamChanges(child)
+            .filter(change -> change.after() != null)
+            .collect(Collectors.groupingBy(RowChange::layout))
+            .values().stream()
+            .sorted(Comparator.comparingInt(group -> -group.get(0).layout().columns().size()))
+            .toList();
+    for (List<RowChange> inserts : insertGroups) {
+      LayoutBinding binding = bindings.getBinding(inserts.get(0));
+      Map<RowValue, Integer> ownCounts = new HashMap<>();
+      for (RowChange insert : inserts) {
+        Tuple image = KeylessPlan.createImage(binding, Objects.requireNonNull(insert.after()));
+        ownCounts.merge(RowValue.create(insert, binding, image), 1, Integer::sum);
+      }
+      children.removeIf(
+          image -> ownCounts.merge(RowValue.create(inserts.get(0), binding, image), -1, Integer::sum) >= 0);
+    }
   }
 
   private Set<Tuple> collectOwnKeys(ForeignKey key, Table child) {

@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reverts the inserts and deletes of tables without a key, by counting equal rows. */
 final class KeylessPlan {
-  private record RowValue(Layout layout, Tuple values) {
-    /** Ignores SQLite's row id. */
-    static RowValue create(RowChange change, LayoutBinding binding, Tuple recorded) {
-      @Nullable Object[] values = recorded.copyValues();
+  record RowValue(Layout layout, Tuple values) {
+    /** Ignores SQLite's row id, and the columns of {@code image} that {@code change} predates. */
+    static RowValue create(RowChange change, LayoutBinding binding, Tuple image) {
+      @Nullable Object[] values = binding.selectLayout(image).copyValues();
       for (int position = 0; position < values.length; position++) {
         int columnIndex = binding.columnIndexes().get(position);
         if (columnIndex >= 0 && binding.table().getColumn(columnIndex).hasTrait(Trait.ROW_ID)) {
@@ -39,6 +40,9 @@ final class KeylessPlan {
 
   /** As they are after the operations planned so far. */
   private final Map<RowValue, Integer> rowCounts = new HashMap<>();
+
+  /** One insert per layout. A table has several layouts if a column was added between branches. */
+  private final List<RowChange> layoutInserts = new ArrayList<>();
 
   KeylessPlan(LayoutBindings bindings, ConflictReport report) {
     this.bindings = bindings;
@@ -57,6 +61,7 @@ final class KeylessPlan {
             .collect(
                 Collectors.groupingBy(RowChange::layout, LinkedHashMap::new, Collectors.toList()));
     for (List<RowChange> group : inserts.values()) {
+      layoutInserts.add(group.get(0));
       LayoutBinding binding = bindings.getBinding(group.get(0));
       List<Tuple> images =
           group.stream()
@@ -64,7 +69,7 @@ final class KeylessPlan {
               .toList();
       for (Tuple row : new KeylessRows(binding.table()).lockScope(session, images)) {
         rowCounts.merge(
-            RowValue.create(group.get(0), binding, binding.selectLayout(row)), 1, Integer::sum);
+            RowValue.create(group.get(0), binding, row), 1, Integer::sum);
       }
     }
   }
@@ -73,22 +78,28 @@ final class KeylessPlan {
     LayoutBinding binding = bindings.getBinding(change);
     Tuple before = change.before();
     if (before != null) {
-      rowCounts.merge(RowValue.create(change, binding, before), 1, Integer::sum);
+      adjustRowCounts(change, createImage(binding, before), 1);
       return Optional.of(
           new RowOperation.Insert(binding.table(), before, binding.selectWritableValues(before)));
     }
-    Tuple after = requireNonNull(change.after());
-    RowValue row = RowValue.create(change, binding, after);
-    if (rowCounts.getOrDefault(row, 0) == 0) {
+    Tuple image = createImage(binding, requireNonNull(change.after()));
+    if (rowCounts.getOrDefault(RowValue.create(change, binding, image), 0) <= 0) {
       report.addChangedRow(change, null, List.of());
       return Optional.empty();
     }
-    rowCounts.merge(row, -1, Integer::sum);
-    return Optional.of(
-        new RowOperation.KeylessDelete(binding.table(), createImage(binding, after)));
+    adjustRowCounts(change, image, -1);
+    return Optional.of(new RowOperation.KeylessDelete(binding.table(), image));
   }
 
-  private static Tuple createImage(LayoutBinding binding, Tuple recorded) {
+  private void adjustRowCounts(RowChange change, Tuple image, int delta) throws SQLException {
+    for (RowChange insert : layoutInserts) {
+      if (insert.layout().table().equals(change.layout().table())) {
+        rowCounts.merge(RowValue.create(insert, bindings.getBinding(insert), image), delta, Integer::sum);
+      }
+    }
+  }
+
+  static Tuple createImage(LayoutBinding binding, Tuple recorded) {
     @Nullable Object[] image = binding.table().createUnknownImage();
     binding
         .selectWritableValues(recorded)
