@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.capture;
 import dev.quorate.jdbc.internal.capture.WriteExecutor.Outcome;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.session.BufferedRows;
@@ -236,7 +237,9 @@ final class InsertPlan implements Plan.Write {
     if (!keyRequest.isRequested() || outcome.result().rows() != null) {
       return outcome.result();
     }
-    int columnIndex = InsertedRowFinder.findCounterColumn(table);
+    int lastIndex = table.getColumnCount() - 1;
+    int columnIndex =
+        table.getColumn(lastIndex).hasTrait(Trait.ROW_ID) ? lastIndex : InsertedRowFinder.findCounterColumn(table);
     if (columnIndex < 0) {
       return outcome.result();
     }

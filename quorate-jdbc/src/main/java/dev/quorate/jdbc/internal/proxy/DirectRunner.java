@@ -321,7 +321,9 @@ record DirectRunner(
       step = createStep(Access.WRITE, false);
       step.runStatement();
     }
-    step.expectFurtherResults();
+    if (getDialect().getSingleWriter().isEmpty()) { // A statement of SQLite has only one result.
+      step.expectFurtherResults();
+    }
     return createExecution(step);
   }
 
