@@ -35,7 +35,8 @@ final class AddedColumnTest extends EngineTest {
         "CREATE TABLE purchase (id INT PRIMARY KEY)",
         "CREATE TABLE tag (purchase_id INT, name TEXT, FOREIGN KEY (purchase_id) REFERENCES purchase (id) ON DELETE CASCADE)");
     GlobalTransaction transaction = wrapped.beginTransaction();
-    wrapped.execute(transaction, "INSERT INTO purchase VALUES (5)", "INSERT INTO tag VALUES (5, 'gift')");
+    wrapped.execute(
+        transaction, "INSERT INTO purchase VALUES (5)", "INSERT INTO tag VALUES (5, 'gift')");
     database.execute("ALTER TABLE tag ADD weight INT DEFAULT 0");
     return transaction;
   }

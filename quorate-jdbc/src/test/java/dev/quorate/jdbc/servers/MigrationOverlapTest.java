@@ -154,6 +154,95 @@ final class MigrationOverlapTest {
     }
   }
 
+  @Test
+  void indexDropBlocksOnlyTheTableOfAUniqueIndex() throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, SHORT_TIMEOUT)) {
+      wrapped
+          .getDatabase()
+          .execute(
+              "CREATE INDEX plain_quantity ON stock (quantity)",
+              "CREATE UNIQUE INDEX unique_quantity ON stock (quantity)");
+      for (String prefix : List.of("DROP INDEX CONCURRENTLY ", "DROP INDEX IF EXISTS missing, ")) {
+        runGuarded(
+            wrapped,
+            prefix + "plain_quantity",
+            TestCluster.TIMEOUT,
+            () -> wrapped.assertUndone("stock", UPDATE_SQL));
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        runGuarded(
+            wrapped,
+            prefix + "unique_quantity",
+            TestCluster.TIMEOUT,
+            () -> {
+              wrapped.assertUndone("note", "INSERT INTO note VALUES (1)");
+              assertThatThrownBy(() -> wrapped.execute(transaction, UPDATE_SQL))
+                  .hasMessageContaining("migration");
+            });
+        wrapped.rollBack(transaction);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(ENGINES)
+  void backupTransactionDoesNotBlockTheMigrationLock(Engine engine) throws Exception {
+    String ddl = "ALTER TABLE stock DROP COLUMN quantity";
+    try (WrappedDatabase wrapped = createDatabase(engine, SHORT_TIMEOUT);
+        Connection backup = DriverManager.getConnection(wrapped.getDatabase().getUrl())) {
+      backup.setAutoCommit(false);
+      executeSql(backup, "SELECT * FROM quorate_checkpoint");
+
+      runGuarded(wrapped, ddl, TestCluster.TIMEOUT, () -> wrapped.getDatabase().execute(ddl));
+
+      assertThat(wrapped.getDatabase().queryRows("SELECT * FROM stock")).containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(ENGINES)
+  void indirectCopyOfRowsWaitsForTheirWriter(Engine engine) throws Exception {
+    List<String> statements =
+        new ArrayList<>(List.of("CREATE TABLE total AS SELECT get_quantity() AS n"));
+    statements.addAll(
+        engine.isMysqlFamily()
+            ? List.of(
+                "ALTER TABLE stock ADD n INT DEFAULT (quantity * 100)",
+                "ALTER TABLE stock ADD n INT DEFAULT quantity",
+                "ALTER TABLE stock ADD (m INT, n INT DEFAULT abs(quantity))",
+                "SET STATEMENT max_statement_time = 60 FOR UPDATE stock SET id = quantity",
+                "SET STATEMENT lock_wait_timeout = 5 FOR ALTER TABLE stock DROP quantity")
+            : List.of(
+                "ALTER TABLE note ADD n INT DEFAULT 1 + get_quantity()",
+                "ALTER TABLE note ALTER id TYPE BIGINT USING get_quantity()",
+                "CREATE TABLE total AS VALUES (get_quantity())",
+                "CREATE TABLE total AS EXECUTE prepared_query",
+                "CREATE MATERIALIZED VIEW total AS SELECT get_quantity()"));
+    try (WrappedDatabase wrapped = createDatabase(engine, SHORT_TIMEOUT)) {
+      wrapped
+          .getDatabase()
+          .execute(
+              "CREATE FUNCTION get_quantity() RETURNS INT %s RETURN (SELECT quantity FROM stock)"
+                  .formatted(engine.isMysqlFamily() ? "READS SQL DATA" : ""));
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, UPDATE_SQL);
+
+      for (String sql : statements) {
+        assertThatThrownBy(() -> runGuarded(wrapped, sql, Duration.ZERO, () -> {}), "%s", sql)
+            .hasMessageContaining("could invalidate the undo");
+      }
+      for (String definition :
+          List.of(
+              "a VARCHAR(9) DEFAULT NULL",
+              "b TIMESTAMP(6) DEFAULT CURRENT_TIMESTAMP(6)",
+              "c TIMESTAMP DEFAULT now()",
+              "d BOOLEAN DEFAULT FALSE NOT NULL")) {
+        String sql = "ALTER TABLE stock ADD " + definition;
+        runGuarded(wrapped, sql, Duration.ZERO, () -> wrapped.getDatabase().execute(sql));
+      }
+      wrapped.rollBack(transaction);
+    }
+  }
+
   private static WrappedDatabase createDatabase(Engine engine, Duration lockWaitTimeout)
       throws Exception {
     ScratchDatabase database = new ScratchDatabase(engine);

@@ -17,12 +17,15 @@ final class SqliteResultTest extends EngineTest {
   @Test
   void generatedKeyIsTheImplicitRowId() throws SQLException {
     for (String constraint : List.of("PRIMARY KEY", "")) {
-      database.execute("DROP TABLE IF EXISTS note", "CREATE TABLE note (code INT " + constraint + ", body TEXT)");
+      database.execute(
+          "DROP TABLE IF EXISTS note",
+          "CREATE TABLE note (code INT " + constraint + ", body TEXT)");
       List<Long> keys = new ArrayList<>();
       try (Connection connection = wrapped.getInstance().getDataSource().getConnection();
           Statement statement = connection.createStatement()) {
         for (String values : List.of("(7)", "(9), (8)")) {
-          statement.executeUpdate("INSERT INTO note (code) VALUES " + values, Statement.RETURN_GENERATED_KEYS);
+          statement.executeUpdate(
+              "INSERT INTO note (code) VALUES " + values, Statement.RETURN_GENERATED_KEYS);
           for (ResultSet rows = statement.getGeneratedKeys(); rows.next(); ) {
             keys.add(rows.getLong("last_insert_rowid()"));
           }

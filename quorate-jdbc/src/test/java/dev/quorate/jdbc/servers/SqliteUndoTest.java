@@ -140,7 +140,8 @@ final class SqliteUndoTest extends EngineTest {
 
     for (String suffix : List.of("300 WHERE id = 2", "110.5 WHERE id = 1", "9e999 WHERE id = 1")) {
       GlobalTransaction transaction = wrapped.beginTransaction();
-      assertThatThrownBy(() -> wrapped.execute(transaction, "UPDATE wallet SET cents = cents - " + suffix))
+      assertThatThrownBy(
+              () -> wrapped.execute(transaction, "UPDATE wallet SET cents = cents - " + suffix))
           .hasMessageContaining("lower bound");
       wrapped.rollBack(transaction);
     }

@@ -239,7 +239,9 @@ final class InsertPlan implements Plan.Write {
     }
     int lastIndex = table.getColumnCount() - 1;
     int columnIndex =
-        table.getColumn(lastIndex).hasTrait(Trait.ROW_ID) ? lastIndex : InsertedRowFinder.findCounterColumn(table);
+        table.getColumn(lastIndex).hasTrait(Trait.ROW_ID)
+            ? lastIndex
+            : InsertedRowFinder.findCounterColumn(table);
     if (columnIndex < 0) {
       return outcome.result();
     }

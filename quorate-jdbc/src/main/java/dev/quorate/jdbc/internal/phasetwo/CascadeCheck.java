@@ -5,14 +5,14 @@ import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.phasetwo.KeylessPlan.RowValue;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.References;
 import java.sql.SQLException;
-import dev.quorate.jdbc.internal.phasetwo.KeylessPlan.RowValue;
-import java.util.Comparator;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -110,7 +110,8 @@ final class CascadeCheck {
         streamChanges(child)
             .filter(change -> change.after() != null)
             .collect(Collectors.groupingBy(RowChange::layout))
-            .values().stream()
+            .values()
+            .stream()
             .sorted(Comparator.comparingInt(group -> -group.get(0).layout().columns().size()))
             .toList();
     for (List<RowChange> inserts : insertGroups) {
@@ -121,7 +122,9 @@ final class CascadeCheck {
         ownCounts.merge(RowValue.create(insert, binding, image), 1, Integer::sum);
       }
       children.removeIf(
-          image -> ownCounts.merge(RowValue.create(inserts.get(0), binding, image), -1, Integer::sum) >= 0);
+          image ->
+              ownCounts.merge(RowValue.create(inserts.get(0), binding, image), -1, Integer::sum)
+                  >= 0);
     }
   }
 

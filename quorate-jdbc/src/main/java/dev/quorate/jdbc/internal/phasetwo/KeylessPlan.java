@@ -68,8 +68,7 @@ final class KeylessPlan {
               .map(change -> createImage(binding, requireNonNull(change.after())))
               .toList();
       for (Tuple row : new KeylessRows(binding.table()).lockScope(session, images)) {
-        rowCounts.merge(
-            RowValue.create(group.get(0), binding, row), 1, Integer::sum);
+        rowCounts.merge(RowValue.create(group.get(0), binding, row), 1, Integer::sum);
       }
     }
   }
@@ -94,7 +93,8 @@ final class KeylessPlan {
   private void adjustRowCounts(RowChange change, Tuple image, int delta) throws SQLException {
     for (RowChange insert : layoutInserts) {
       if (insert.layout().table().equals(change.layout().table())) {
-        rowCounts.merge(RowValue.create(insert, bindings.getBinding(insert), image), delta, Integer::sum);
+        rowCounts.merge(
+            RowValue.create(insert, bindings.getBinding(insert), image), delta, Integer::sum);
       }
     }
   }

@@ -12,8 +12,8 @@ import java.util.Set;
 /**
  * How a statement that takes no global locks can invalidate a pending undo.
  *
- * @param relations the tables concerned, and possibly other names
- * @param calls the functions that a query or a write may call
+ * @param relations the tables or indexes concerned, and possibly other names
+ * @param calls the functions that a query, a write or DDL may call
  */
 public record MigrationEffects(
     Kind kind, List<RelationName> relations, List<FunctionCalls.Call> calls) {
@@ -74,7 +74,10 @@ public record MigrationEffects(
           || Scripts.isAnonymousBlock(tokens)) {
         return UNKNOWN;
       } else if (tokens.isKeyword(0, "CREATE", "ALTER", "DROP", "RENAME")) {
-        return findDefinitionEffects(tokens, QueryStructure.createsTableFromQuery(sql, syntax));
+        return findDefinitionEffects(tokens, sql, syntax);
+      } else if (tokens.isKeyword(0, "SET") && tokens.isKeyword(1, "STATEMENT")) {
+        return findEffects(
+            tokens.sliceFrom(tokens.findKeyword(2, "FOR") + 1).toFragment().text(), syntax);
       }
       RelationScanner scanner = new RelationScanner(tokens, Set.of());
       List<RelationName> names = new ArrayList<>(scanner.getWrittenNames());
@@ -95,8 +98,9 @@ public record MigrationEffects(
     }
   }
 
-  private static MigrationEffects findDefinitionEffects(Tokens tokens, boolean copiesRows)
+  private static MigrationEffects findDefinitionEffects(Tokens tokens, String sql, SqlSyntax syntax)
       throws SQLException {
+    boolean copiesRows = QueryStructure.createsTableFromQuery(sql, syntax);
     int typeIndex =
         tokens.findKeyword(
             1,
@@ -123,11 +127,22 @@ public record MigrationEffects(
         return NONE;
       }
       addName(names, tokens, tokens.findKeyword(typeIndex, "ON") + 1);
+      // On PostgreSQL an index is a relation.
+      if (tokens.isKeyword(0, "DROP")
+          && tokens.isKeyword(1, "INDEX")
+          && syntax.hasFeature(SqlSyntax.Feature.DOLLAR_QUOTES)
+          && !tokens.containsMatch(index -> tokens.isKeyword(index, "CASCADE"))) {
+        for (Tokens name :
+            tokens.sliceFrom(tokens.isKeyword(2, "CONCURRENTLY") ? 3 : 2).splitList()) {
+          addName(names, name, 0);
+        }
+      }
       Kind kind =
           tokens.isKeyword(typeIndex + 1, "CONCURRENTLY") ? Kind.CONCURRENT : Kind.DEFINITION;
       return names.isEmpty() ? UNKNOWN : new MigrationEffects(kind, names);
     } else if (copiesRows && tokens.isKeyword(typeIndex, "VIEW")) {
-      return new MigrationEffects(Kind.DATA, new RelationScanner(tokens, Set.of()).getReadNames());
+      FunctionCalls query = FunctionCalls.findCalls(sql, syntax);
+      return new MigrationEffects(Kind.DATA, query.relations(), query.calls());
     } else if (!tokens.isKeyword(typeIndex, "TABLE", "TABLES")) {
       return !isCreation && tokens.isKeyword(typeIndex, "TYPE", "DOMAIN", "SCHEMA", "DATABASE")
           ? UNKNOWN
@@ -152,14 +167,27 @@ public record MigrationEffects(
     if (copiesRows) {
       names.addAll(new RelationScanner(tokens, Set.of()).getReadNames());
     }
-    Kind kind = Kind.DEFINITION;
+    int sourceIndex = tokens.findKeyword(nameIndex, "AS") + 1;
+    if (isCreation && tokens.isKeyword(sourceIndex, "EXECUTE")) {
+      return UNKNOWN;
+    }
+    copiesRows |= isCreation && tokens.isKeyword(sourceIndex, "VALUES");
+    boolean fillsColumn =
+        tokens.isKeyword(0, "ALTER")
+            && tokens.containsMatch(
+                index ->
+                    tokens.isKeyword(index, "DEFAULT", "USING")
+                        && !tokens.isKeyword(index - 1, "SET"));
+    List<FunctionCalls.Call> calls =
+        copiesRows || fillsColumn ? FunctionCalls.findCalls(sql, syntax).calls() : List.of();
+    Kind kind = names.isEmpty() ? Kind.DATA : Kind.DEFINITION;
     if (tokens.isKeyword(typeIndex - 1, "TEMPORARY")) {
       // Unlike LOCK TABLES, it does not commit, and it changes no real table.
-      return copiesRows && !names.isEmpty() ? new MigrationEffects(Kind.DATA, names) : NONE;
+      return copiesRows ? new MigrationEffects(Kind.DATA, names, calls) : NONE;
     } else if (tokens.isKeyword(tokens.size() - 1, "CONCURRENTLY")) {
       kind = Kind.CONCURRENT;
     }
-    return names.isEmpty() ? NONE : new MigrationEffects(kind, names);
+    return names.isEmpty() && calls.isEmpty() ? NONE : new MigrationEffects(kind, names, calls);
   }
 
   /** Returns whether an {@code action} of ALTER TABLE leaves every recorded row restorable. */
@@ -171,6 +199,8 @@ public record MigrationEffects(
         action.containsMatch(
             index -> action.isKeyword(index, "NOT") && action.isKeyword(index + 1, "NULL"));
     return (!isNotNull || action.findKeyword(0, "DEFAULT") < action.size())
+        && !action.containsMatch(
+            index -> action.isKeyword(index, "DEFAULT") && mayReadRows(action.sliceFrom(index + 1)))
         && !action.containsMatch(
             index ->
                 action.isKeyword(
@@ -184,6 +214,26 @@ public record MigrationEffects(
                     "SERIAL",
                     "PERIOD",
                     "VERSIONING"));
+  }
+
+  /** Returns whether the default that starts {@code definition} may use a column or a function. */
+  private static boolean mayReadRows(Tokens definition) {
+    return definition.containsMatch(
+        index ->
+            definition.isIdentifier(index)
+                && !definition.isKeyword(
+                    index,
+                    "NULL",
+                    "TRUE",
+                    "FALSE",
+                    "NOW",
+                    "CURRENT_TIMESTAMP",
+                    "CURRENT_DATE",
+                    "CURRENT_TIME",
+                    "LOCALTIMESTAMP")
+                && (index == 0
+                    || definition.isSymbol(index - 1, "(+-*/%|")
+                    || definition.isSymbol(index + 1, "(")));
   }
 
   private static void addName(List<RelationName> names, Tokens tokens, int startIndex)

@@ -73,7 +73,9 @@ public final class MigrationGuard {
       TableName resolved =
           dialect.resolveTable(connection, name.schema(), name.name()).orElse(null);
       if (resolved != null) {
-        addTable(resolved);
+        for (TableName table : resolveIndex(resolved)) {
+          addTable(table);
+        }
       }
     }
     mayConcernAnyTable = mayConcernAnyTable || callsStoredFunction(effects.calls());
@@ -180,6 +182,28 @@ public final class MigrationGuard {
       lock.releaseAfterFailure(failure);
       throw failure;
     }
+  }
+
+  /**
+   * Returns the table of a unique index, nothing for another index, on which no undo depends, and
+   * otherwise {@code relation} itself.
+   */
+  private List<TableName> resolveIndex(TableName relation) throws SQLException {
+    if (dialect.getConstraintControl() != ConstraintControl.POSTGRESQL) {
+      return List.of(relation);
+    }
+    return Queries.queryRows(
+        connection,
+        """
+        SELECT n.nspname, t.relname FROM pg_class c
+        JOIN pg_namespace n ON n.oid = c.relnamespace
+        LEFT JOIN pg_index i ON i.indexrelid = c.oid
+        JOIN pg_class t ON t.oid = coalesce(i.indrelid, c.oid)
+        WHERE n.nspname = ? AND c.relname = ? AND i.indisunique IS NOT FALSE
+        """,
+        row -> new TableName(row.getString(1), row.getString(2)),
+        relation.schema(),
+        relation.name());
   }
 
   private void addTable(TableName name) throws SQLException {

@@ -37,7 +37,7 @@ public final class MigrationKeys {
   /**
    * Returns false if a migration holds one of the keys. Otherwise a later one waits for the end of
    * the open transaction. MariaDB and MySQL have no shared advisory lock, so there it waits for the
-   * metadata lock of the checkpoint table. SQLite's write lock needs no check.
+   * metadata write lock of the checkpoint table. SQLite's write lock needs no check.
    */
   public boolean tryShareKeys(Connection connection) throws SQLException {
     if (keys.isEmpty() || dialect.getSingleWriter().isPresent()) {
@@ -47,7 +47,7 @@ public final class MigrationKeys {
         connection,
         dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
             ? formatKeys("pg_try_advisory_xact_lock_shared(%s)", " AND ")
-            : "%s AND count(*) = 0 FROM %s WHERE 0"
+            : "%s AND count(*) = 0 FROM %s WHERE 0 FOR UPDATE"
                 .formatted(
                     formatKeys("IS_FREE_LOCK('quorate_%s')", " AND "), formatCheckpointTable()));
   }

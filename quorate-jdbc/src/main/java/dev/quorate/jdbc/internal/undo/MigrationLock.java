@@ -113,7 +113,7 @@ final class MigrationLock {
     String timeoutS = Queries.queryString(connection, "SELECT @@lock_wait_timeout");
     Queries.executeSql(connection, "SET lock_wait_timeout = 1");
     try {
-      Queries.executeSql(connection, "LOCK TABLES " + keys.formatCheckpointTable() + " WRITE");
+      lockCheckpointTable();
       Queries.executeSql(connection, "UNLOCK TABLES");
     } catch (SQLException failure) {
       // Without the table, no branch passes its check of the keys.
@@ -124,5 +124,21 @@ final class MigrationLock {
       Queries.executeSql(connection, "SET lock_wait_timeout = " + timeoutS);
     }
     return true;
+  }
+
+  /**
+   * A READ lock does not wait for readers such as a backup, but overlapping branches of other
+   * tables can starve it. A WRITE lock has priority over them.
+   */
+  private void lockCheckpointTable() throws SQLException {
+    String sql = "LOCK TABLES " + keys.formatCheckpointTable();
+    try {
+      Queries.executeSql(connection, sql + " READ");
+    } catch (SQLException failure) {
+      if (dialect.classifyFailure(failure) != FailureKind.LOCK_TIMEOUT) {
+        throw failure;
+      }
+      Queries.executeSql(connection, sql + " WRITE");
+    }
   }
 }
