@@ -2,9 +2,6 @@ package dev.quorate.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.spring.http.TransactionRequestInterceptor;
-import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -18,12 +15,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Import;
-import org.springframework.http.HttpMethod;
-import org.springframework.http.StreamingHttpOutputMessage;
-import org.springframework.http.client.SimpleClientHttpRequestFactory;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
-import org.springframework.web.client.RestTemplate;
 
 /** The open limits of the starter. The README lists them as known issues. */
 @SuppressWarnings("removal") // Spring Boot 4 deprecates RestTemplate.
@@ -89,19 +82,6 @@ class KnownIssueTest {
       testEnd.complete(null);
       initiator.get();
     }
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void uploadOutsideATransactionIsStreamed() throws IOException {
-    RestTemplate template = new RestTemplate(new SimpleClientHttpRequestFactory());
-    TransactionRequestInterceptor.addTo(template);
-    // The request is never sent.
-    assertThat(
-            template
-                .getRequestFactory()
-                .createRequest(URI.create("http://127.0.0.1/"), HttpMethod.POST))
-        .isInstanceOf(StreamingHttpOutputMessage.class);
   }
 
   private static void registerAfterCommit(Runnable callback) {

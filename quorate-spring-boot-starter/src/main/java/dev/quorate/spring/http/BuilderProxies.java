@@ -13,7 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param <B> the builder
  * @param <C> the client, whose {@code mutate} method returns another builder
  */
-record BuilderProxies<B, C>(Class<B> builderType, Class<C> clientType, Consumer<B> filterSorter) {
+record BuilderProxies<B, C>(
+    Class<B> builderType,
+    Class<C> clientType,
+    Consumer<B> filterSorter,
+    Consumer<C> clientInitializer) {
+  BuilderProxies(Class<B> builderType, Class<C> clientType, Consumer<B> filterSorter) {
+    this(builderType, clientType, filterSorter, client -> {});
+  }
+
   B wrapBuilder(B builder) {
     filterSorter.accept(builder);
     return createBuilderProxy(builder);
@@ -26,7 +34,9 @@ record BuilderProxies<B, C>(Class<B> builderType, Class<C> clientType, Consumer<
         (method, target) -> {
           if (method.getReturnType() == clientType) {
             filterSorter.accept(builder);
-            return createClientProxy(clientType.cast(requireNonNull(target.proceed())));
+            C client = clientType.cast(requireNonNull(target.proceed()));
+            clientInitializer.accept(client);
+            return createClientProxy(client);
           }
           return wrapResult(target.proceed());
         });

@@ -51,7 +51,8 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     return new BuilderProxies<>(
             RestClient.Builder.class,
             RestClient.class,
-            target -> target.requestInterceptors(this::insertFirst))
+            target -> target.requestInterceptors(this::insertFirst),
+            StreamingRequestFactory::installInClient)
         .wrapBuilder(builder);
   }
 
@@ -59,7 +60,13 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     List<ClientHttpRequestInterceptor> interceptors = new ArrayList<>(template.getInterceptors());
     insertFirst(interceptors);
     template.setInterceptors(interceptors);
+    StreamingRequestFactory.installInTemplate(template);
     template.getClientHttpRequestInitializers().add(request -> verifyTemplate(template, request));
+  }
+
+  static boolean isOwnInterceptor(ClientHttpRequestInterceptor interceptor) {
+    return interceptor instanceof TransactionRequestInterceptor
+        || RESPONSE_OBSERVER.equals(interceptor);
   }
 
   /** Without this interceptor, a participant would write outside the transaction. */

@@ -1,0 +1,67 @@
+package dev.quorate.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.http.TransactionRequestInterceptor;
+import java.io.IOException;
+import java.net.URI;
+import org.junit.jupiter.api.Test;
+import org.springframework.http.HttpMethod;
+import org.springframework.http.StreamingHttpOutputMessage;
+import org.springframework.http.client.ClientHttpRequestInterceptor;
+import org.springframework.http.client.SimpleClientHttpRequestFactory;
+import org.springframework.web.client.RestClient;
+import org.springframework.web.client.RestTemplate;
+
+/** No request is sent. */
+@SuppressWarnings("removal") // Spring 7 deprecates RestTemplate.
+class UploadStreamingTest {
+  private static final URI URL = URI.create("http://127.0.0.1/");
+  private static final ClientHttpRequestInterceptor APPLICATION_INTERCEPTOR =
+      (request, body, execution) -> execution.execute(request, body);
+
+  @Test
+  void templateStreamsUnlessAnInterceptorIsNeeded() throws IOException {
+    RestTemplate template = new RestTemplate(new SimpleClientHttpRequestFactory());
+    TransactionRequestInterceptor.addTo(template);
+    assertThat(isStreaming(template)).isTrue();
+
+    try (TransactionContext.Scope ignored = TransactionContext.forTransaction(1).bind()) {
+      assertThat(isStreaming(template)).isFalse();
+    }
+    template.getInterceptors().add(APPLICATION_INTERCEPTOR);
+    assertThat(isStreaming(template)).isFalse();
+  }
+
+  @Test
+  void clientStreamsUnlessAnInterceptorIsNeeded() {
+    RestClient client =
+        TransactionRequestInterceptor.addTo(RestClient.builder())
+            .requestFactory(new SimpleClientHttpRequestFactory())
+            .requestInitializer(
+                request -> {
+                  throw new IllegalStateException(
+                      "isStreaming=" + (request instanceof StreamingHttpOutputMessage));
+                })
+            .build();
+    assertStreaming(client, true);
+    assertStreaming(client.mutate().build(), true);
+
+    try (TransactionContext.Scope ignored = TransactionContext.forTransaction(1).bind()) {
+      assertStreaming(client, false);
+    }
+    assertStreaming(client.mutate().requestInterceptor(APPLICATION_INTERCEPTOR).build(), false);
+  }
+
+  private static boolean isStreaming(RestTemplate template) throws IOException {
+    return template.getRequestFactory().createRequest(URL, HttpMethod.POST)
+        instanceof StreamingHttpOutputMessage;
+  }
+
+  private static void assertStreaming(RestClient client, boolean expected) {
+    assertThatThrownBy(() -> client.post().uri(URL).retrieve().toBodilessEntity())
+        .hasMessage("isStreaming=" + expected);
+  }
+}
