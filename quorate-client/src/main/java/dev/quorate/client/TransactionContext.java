@@ -250,7 +250,8 @@ public final class TransactionContext {
   }
 
   String formatHeader(long callId, boolean isReceipted) {
-    return new TransactionHeader(transactionId, signature, getRemainingTime(), callId, isReceipted)
+    return new TransactionHeader(transactionId, signature, getRemainingTime(), callId, isReceipted,
+ CallReceipts.forContext(this).listExecutionIds())
         .formatValue();
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.protocol;
 
+import java.util.stream.LongStream;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,6 +10,9 @@ import java.util.Map;
  * <p>Bit 0 is set if the branch belongs to a call whose receipt reaches the initiator. Bit 1 is set
  * if it belongs to any other call; the id then has, from the top, 32 bits of the call's id, 22 that
  * are random for each execution of the call, and 8 that count its branches. Other ids are random.
+ *
+ * <p>Both bits are set in a marker: an empty branch with which a callee shows one execution of a
+ * caller. It has 26 bits of that call's id and 18 of its execution; the other 18 identify the callee.
  */
 public final class BranchIds {
   public static final int BRANCH_COUNT_PER_CALL_TAG = 1 << 8;
@@ -16,6 +20,9 @@ public final class BranchIds {
   private static final long RECEIPTED_BIT = 1;
   private static final long TAGGED_BIT = 2;
   private static final long EXECUTION_MASK = 0xFFFF_FC00L;
+  private static final long MARKER_BITS = TAGGED_BIT | RECEIPTED_BIT;
+  private static final long MARKER_TAG_MASK = 0x03FF_FFFF_0000_0000L;
+  private static final long MARKER_EXECUTION_MASK = 0xFFFF_C000L;
 
   private BranchIds() {}
 
@@ -31,6 +38,33 @@ public final class BranchIds {
         | (executionBits & EXECUTION_MASK)
         | (long) branchIndex << 2
         | TAGGED_BIT;
+  }
+
+  /** {@code executionId} is a tagged id of the caller. The low 18 bits of {@code calleeTag} count. */
+  public static long createMarkerId(long executionId, int calleeTag) {
+    return (executionId & (MARKER_TAG_MASK | MARKER_EXECUTION_MASK))
+        | (long) (calleeTag >>> 12) << 58
+        | (calleeTag & 0xFFFL) << 2
+        | MARKER_BITS;
+  }
+
+  public static boolean isMarker(long branchId) {
+    return (branchId & MARKER_BITS) == MARKER_BITS;
+  }
+
+  /** Returns whether a marker and another marker or branch show different executions of one call. */
+  public static boolean hasRepeatedCaller(long[] markerIds, long[] branchIds) {
+    Map<Long, Long> executionsByCallTag = new HashMap<>();
+    for (long markerId : markerIds) {
+      executionsByCallTag.put(markerId & MARKER_TAG_MASK, markerId & MARKER_EXECUTION_MASK);
+    }
+    return LongStream.concat(LongStream.of(markerIds), LongStream.of(branchIds))
+        .filter(id -> (id & TAGGED_BIT) != 0)
+        .anyMatch(
+            id -> {
+              Long execution = executionsByCallTag.get(id & MARKER_TAG_MASK);
+              return execution != null && execution != (id & MARKER_EXECUTION_MASK);
+            });
   }
 
   /** Returns whether two of {@code branchIds} are from different executions of one call. */

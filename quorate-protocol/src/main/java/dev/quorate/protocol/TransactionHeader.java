@@ -1,5 +1,8 @@
 package dev.quorate.protocol;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.List;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -15,16 +18,18 @@ import java.util.regex.Pattern;
  *     that the clocks of two services need not agree.
  * @param callId the random id that the call's receipt must repeat, or 0 if the caller expects none
  * @param isReceipted whether the receipt reaches the initiator through every caller in between
+ * @param callerExecutionIds the executions, as in {@link BranchIds}, of the direct and indirect callers
+ *     whose own receipts do not reach the initiator
  */
 public record TransactionHeader(
-    long transactionId, long signature, Duration remainingTime, long callId, boolean isReceipted) {
+    long transactionId, long signature, Duration remainingTime, long callId, boolean isReceipted, List<Long> callerExecutionIds) {
   private static final Pattern SYNTAX =
       Pattern.compile(
-          "(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\d{1,9})(?:-(\\p{XDigit}{16})-([01]))?");
+          "(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\d{1,9})(?:-(\\p{XDigit}{16})-([01])((?:-\\p{XDigit}{16})*+))?");
 
   /** Creates a header that asks for no receipt. */
   public TransactionHeader(long transactionId, long signature, Duration remainingTime) {
-    this(transactionId, signature, remainingTime, 0, false);
+    this(transactionId, signature, remainingTime, 0, false, List.of());
   }
 
   /**
@@ -36,14 +41,18 @@ public record TransactionHeader(
     Matcher parts = SYNTAX.matcher(value);
     if (!parts.matches()) {
       throw new IllegalArgumentException(
-          "A transaction header has the form ID-SIGNATURE-MILLISECONDS[-CALL-FLAG]");
+          "A transaction header has the form ID-SIGNATURE-MILLISECONDS[-CALL-FLAG[-CALLER]...]");
     }
     return new TransactionHeader(
         TransactionIds.parse(parts.group(1)),
         HexFormat.fromHexDigitsToLong(parts.group(2)),
         Duration.ofMillis(Long.parseLong(parts.group(3))),
         parts.group(4) == null ? 0 : HexFormat.fromHexDigitsToLong(parts.group(4)),
-        Objects.equals(parts.group(5), "1"));
+        Objects.equals(parts.group(5), "1"),
+        Stream.of(Objects.requireNonNullElse(parts.group(6), "").split("-", -1))
+            .skip(1)
+            .map(HexFormat::fromHexDigitsToLong)
+            .toList());
   }
 
   public String formatValue() {
@@ -54,7 +63,10 @@ public record TransactionHeader(
         + remainingTime.toMillis()
         + (callId == 0
             ? ""
-            : '-' + HexFormat.of().toHexDigits(callId) + (isReceipted ? "-1" : "-0"));
+            : '-' + HexFormat.of().toHexDigits(callId) + (isReceipted ? "-1" : "-0"))
+        + callerExecutionIds.stream()
+            .map(executionId -> '-' + HexFormat.of().toHexDigits(executionId))
+            .collect(Collectors.joining());
   }
 
   /** Omits the signature. */

@@ -479,11 +479,26 @@ class CallFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Calls are identified by their order",
-      withExceptions = AssertionError.class)
   void repeatedRelayWithoutReceiptWhoseCallsDifferRollsBack() {
-    transactions.assertRollback(() -> sendWithoutReceipt(Fault.REPEAT, "/caching-relay/"));
+    assertThatThrownBy(() -> transactions.runGlobal(() -> sendWithoutReceipt(Fault.REPEAT, "/caching-relay/")))
+        .hasMessageContaining("RECEIPT_MISMATCH");
+    assertDebitCount(0);
+  }
+
+  @Test
+  void repeatedInnerRelayWithoutReceiptWhoseCallsDifferRollsBack() throws Exception {
+    transactions.runGlobal(() -> relayWithoutReceipt(Fault.NONE, "/relay/"));
+    assertThatThrownBy(() -> transactions.runGlobal(() -> relayWithoutReceipt(Fault.REPEAT, "/caching-relay/")))
+        .hasMessageContaining("RECEIPT_MISMATCH");
+    assertDebitCount(2);
+  }
+
+  private void relayWithoutReceipt(Fault fault, String path) {
+    String header = TransactionContext.getCurrent().getHeaderValue();
+    try (TransactionContext.Scope ignored = TransactionContext.fromHeader(header).bind()) {
+      sendWithoutReceipt(Fault.NONE, "/debit/");
+      sendWithoutReceipt(fault, path);
+    }
   }
 
   @Test

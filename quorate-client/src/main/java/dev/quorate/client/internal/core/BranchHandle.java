@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.core;
 
+import dev.quorate.protocol.BranchIds;
 import static dev.quorate.client.internal.core.LockConversions.NO_WAIT;
 import static dev.quorate.client.internal.core.LockConversions.convertWaitToMs;
 
@@ -53,11 +54,16 @@ final class BranchHandle implements Branch {
   private long admissionNanos = -1;
 
   BranchHandle(Dispatcher dispatcher, ResourceHandle resource, TransactionContext context) {
+    this(dispatcher, resource, context,
+        CallReceipts.forContext(context).createBranchId(dispatcher.getEnvironment().nextRandomLong()));
+  }
+
+  private BranchHandle(Dispatcher dispatcher, ResourceHandle resource, TransactionContext context, long branchId) {
     this.dispatcher = dispatcher;
     this.resource = resource;
     this.context = context;
     receipts = CallReceipts.forContext(context);
-    branchId = receipts.createBranchId(dispatcher.getEnvironment().nextRandomLong());
+    this.branchId = branchId;
   }
 
   ResourceRoute getResource() {
@@ -280,7 +286,32 @@ final class BranchHandle implements Branch {
       return call.getResult();
     }
     isAcquireOutstanding = true;
-    return call.submitTo(dispatcher);
+    if (!receipts.needsMarkers() || BranchIds.isMarker(branchId)) {
+      return call.submitTo(dispatcher);
+    }
+    // The markers are members before this branch can write (R13).
+    var unused =
+        receipts
+            .enlistMarkers(this::enlistMarker)
+            .whenComplete(
+                (ignored, failure) -> {
+                  if (failure == null) {
+                    var unusedResult = call.submitTo(dispatcher);
+                  } else {
+                    call.handleFailure(
+                        failure.getCause() instanceof QuorateException cause
+                            ? cause
+                            : new QuorateException(ErrorCode.CLOSED, "A marker branch failed: " + failure));
+                  }
+                });
+    return call.getResult();
+  }
+
+  private CompletableFuture<?> enlistMarker(long markerId) {
+    BranchHandle marker = new BranchHandle(dispatcher, resource, context, markerId);
+    return marker
+        .acquireAsync(List.of(), List.of())
+        .whenComplete((ignored, failure) -> marker.vote(BranchVote.READ_ONLY));
   }
 
   private @Nullable QuorateException findLocalRefusal(AcquireCall<?> call) {

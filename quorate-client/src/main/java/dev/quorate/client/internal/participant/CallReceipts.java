@@ -1,5 +1,9 @@
 package dev.quorate.client.internal.participant;
 
+import java.util.function.LongFunction;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.List;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.TransactionHeader;
@@ -24,6 +28,8 @@ public final class CallReceipts {
 
   private final long incomingCallId;
   private final boolean isReceipted;
+  private final List<Long> callerExecutionIds;
+  private final long executionBits = ThreadLocalRandom.current().nextLong();
 
   /** The same in every execution of the incoming call. */
   private int callTag;
@@ -34,9 +40,10 @@ public final class CallReceipts {
   private int openCallCount;
   private int callCount;
   private int branchCount;
-  private long executionBits;
+  private @Nullable CompletableFuture<Void> markerEnlistment;
 
-  private CallReceipts(long incomingCallId, boolean isReceipted) {
+  private CallReceipts(long incomingCallId, boolean isReceipted, List<Long> callerExecutionIds) {
+    this.callerExecutionIds = callerExecutionIds;
     this.incomingCallId = incomingCallId;
     this.isReceipted = isReceipted;
     callTag =
@@ -48,11 +55,11 @@ public final class CallReceipts {
   /** Precedes any other use of a {@code context} that was created from {@code header}. */
   public static void attachToContext(TransactionContext context, TransactionHeader header) {
     context.getAttachment(
-        CallReceipts.class, () -> new CallReceipts(header.callId(), header.isReceipted()));
+        CallReceipts.class, () -> new CallReceipts(header.callId(), header.isReceipted(), header.callerExecutionIds()));
   }
 
   public static CallReceipts forContext(TransactionContext context) {
-    return context.getAttachment(CallReceipts.class, () -> new CallReceipts(0, false));
+    return context.getAttachment(CallReceipts.class, () -> new CallReceipts(0, false, List.of()));
   }
 
   public void markInitiator() {
@@ -90,10 +97,33 @@ public final class CallReceipts {
     if (isReceipted || incomingCallId == 0) {
       return BranchIds.createId(randomBits, isReceipted);
     }
-    int branchIndex = branchCount++;
-    if (branchIndex == 0) {
-      executionBits = randomBits;
+    return createTaggedId(branchCount++);
+  }
+
+  /** Returns {@link TransactionHeader#callerExecutionIds} for an outgoing call. */
+  public synchronized List<Long> listExecutionIds() {
+    return isReceipted || incomingCallId == 0
+        ? List.of()
+        : Stream.concat(callerExecutionIds.stream(), Stream.of(createTaggedId(0))).toList();
+  }
+
+  /** Passes the id of each caller's marker to {@code enlistment}, once for this context. */
+  public synchronized CompletableFuture<Void> enlistMarkers(LongFunction<CompletableFuture<?>> enlistment) {
+    if (markerEnlistment == null) {
+      markerEnlistment =
+          CompletableFuture.allOf(
+              callerExecutionIds.stream()
+                  .map(executionId -> enlistment.apply(BranchIds.createMarkerId(executionId, callTag)))
+                  .toArray(CompletableFuture<?>[]::new));
     }
+    return markerEnlistment;
+  }
+
+  public boolean needsMarkers() {
+    return !callerExecutionIds.isEmpty();
+  }
+
+  private long createTaggedId(int branchIndex) {
     return BranchIds.createTaggedId(
         deriveTag(-(branchIndex / BranchIds.BRANCH_COUNT_PER_CALL_TAG)),
         executionBits,
