@@ -10,3 +10,5 @@
 check of the types, as they did before. Denying them orders was rejected, since their branches would have to be refused too.
 
 **Test.** `UndoEncodingTest#columnTypesHaveAKindThatThePreviousReleaseReads`.
+
+**Reverted**, with its test. Nodes now refuse instances of 0.2, so column types have their own change kind again.

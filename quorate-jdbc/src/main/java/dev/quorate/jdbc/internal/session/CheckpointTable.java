@@ -15,7 +15,7 @@ import java.util.Optional;
  *
  * <p>One row has the checkpoint. Another has a leader's signed position in {@code cluster_id}, and
  * the checkpoint that came with it in {@code log_index}. Its {@code resource_name} is no valid
- * resource name, so instances of release 0.2 ignore it.
+ * resource name, so it collides with no checkpoint.
  */
 public final class CheckpointTable {
   public static final String NAME = "quorate_checkpoint";

@@ -49,13 +49,7 @@ public final class UndoEncoding {
   private static final int VERSION_CHANGE = 5;
   private static final int ORPHANED_VALUE = 6;
   private static final int CREATED_OBJECT = 7;
-
-  /**
-   * Column types are stored as a deferred delta of this zero, whose scale no column has. Release
-   * 0.2 ignores that, whereas it parks a record with an unknown kind, so its instances can apply
-   * orders during a rolling upgrade.
-   */
-  private static final BigDecimal COLUMN_TYPES_AMOUNT = BigDecimal.valueOf(0, 1_000_000);
+  private static final int COLUMN_TYPES = 8;
 
   private static final int NULL = 0;
   private static final int LONG = 1;
@@ -141,12 +135,7 @@ public final class UndoEncoding {
   private static void writeChange(
       CodedOutputStream output, Change change, Map<Layout, Integer> layoutIndexes)
       throws IOException {
-    if (change instanceof Change.ColumnTypes) {
-      writeChange(
-          output,
-          new CounterChange(change.layout(), change.getKey(), COLUMN_TYPES_AMOUNT, true),
-          layoutIndexes);
-    } else if (change instanceof CounterChange delta) {
+    if (change instanceof CounterChange delta) {
       output.writeUInt32NoTag(delta.isDeferred() ? DEFERRED_DELTA : APPLIED_DELTA);
       writeLayout(output, delta.layout(), layoutIndexes);
       writeValues(output, delta.key(), 0);
@@ -161,7 +150,9 @@ public final class UndoEncoding {
       output.writeUInt32NoTag(
           change instanceof VersionChange
               ? VERSION_CHANGE
-              : change instanceof OrphanedValue ? ORPHANED_VALUE : CREATED_OBJECT);
+              : change instanceof OrphanedValue
+                  ? ORPHANED_VALUE
+                  : change instanceof CreatedObject ? CREATED_OBJECT : COLUMN_TYPES);
       writeLayout(output, change.layout(), layoutIndexes);
       writeValues(output, change.getKey(), 0);
     }
@@ -181,19 +172,13 @@ public final class UndoEncoding {
         yield new RowChange(
             layout, before, readValues(input, before.copyValues(), layout.keyColumnCount()));
       }
-      case APPLIED_DELTA, DEFERRED_DELTA -> {
-        Tuple key = readKey(input, layout);
-        BigDecimal amount = readDecimal(input);
-        yield kind == DEFERRED_DELTA
-                && amount.signum() == 0
-                && amount.scale() == COLUMN_TYPES_AMOUNT.scale()
-            ? new Change.ColumnTypes(layout, key)
-            : new CounterChange(layout, key, amount, kind == DEFERRED_DELTA);
-      }
+      case APPLIED_DELTA, DEFERRED_DELTA ->
+          new CounterChange(
+              layout, readKey(input, layout), readDecimal(input), kind == DEFERRED_DELTA);
       case VERSION_CHANGE -> new VersionChange(layout, readKey(input, layout));
       case ORPHANED_VALUE -> new OrphanedValue(layout, readKey(input, layout));
       case CREATED_OBJECT -> new CreatedObject(layout, readKey(input, layout));
-
+      case COLUMN_TYPES -> new Change.ColumnTypes(layout, readKey(input, layout));
       default -> throw new IOException("it has the unknown change kind " + kind);
     };
   }

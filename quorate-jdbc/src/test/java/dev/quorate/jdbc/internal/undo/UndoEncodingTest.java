@@ -37,19 +37,6 @@ final class UndoEncodingTest {
     }
   }
 
-  /** Release 0.2 ignores a deferred delta of zero, which has kind 4. */
-  @Example
-  void columnTypesHaveAKindThatThePreviousReleaseReads() throws Exception {
-    UndoRecord record =
-        new UndoRecord(
-            List.of(List.of(new Change.ColumnTypes(createLayout("t"), createTuple(7L)))));
-
-    byte[] payload = UndoEncoding.encodeRecord(record);
-
-    assertThat(HexFormat.of().formatHex(payload)).startsWith("01010104").endsWith("010080897a");
-    assertThat(UndoEncoding.decodeRecord(payload)).isEqualTo(record);
-  }
-
   /** Records of running services are stored in this form, so these bytes never change. */
   @Example
   void versionOneIsStable() {
