@@ -250,8 +250,13 @@ public final class TransactionContext {
   }
 
   String formatHeader(long callId, boolean isReceipted) {
-    return new TransactionHeader(transactionId, signature, getRemainingTime(), callId, isReceipted,
- CallReceipts.forContext(this).listExecutionIds())
+    return new TransactionHeader(
+            transactionId,
+            signature,
+            getRemainingTime(),
+            callId,
+            isReceipted,
+            CallReceipts.forContext(this).listExecutionIds())
         .formatValue();
   }
 

@@ -1,8 +1,8 @@
 package dev.quorate.protocol;
 
-import java.util.stream.LongStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * The layout of a branch id, with which the home group verifies that each call ran once (R13).
@@ -12,7 +12,8 @@ import java.util.Map;
  * are random for each execution of the call, and 8 that count its branches. Other ids are random.
  *
  * <p>Both bits are set in a marker: an empty branch with which a callee shows one execution of a
- * caller. It has 26 bits of that call's id and 18 of its execution; the other 18 identify the callee.
+ * caller. It has 26 bits of that call's id and 18 of its execution; the other 18 identify the
+ * callee.
  */
 public final class BranchIds {
   public static final int BRANCH_COUNT_PER_CALL_TAG = 1 << 8;
@@ -40,7 +41,9 @@ public final class BranchIds {
         | TAGGED_BIT;
   }
 
-  /** {@code executionId} is a tagged id of the caller. The low 18 bits of {@code calleeTag} count. */
+  /**
+   * {@code executionId} is a tagged id of the caller. The low 18 bits of {@code calleeTag} count.
+   */
   public static long createMarkerId(long executionId, int calleeTag) {
     return (executionId & (MARKER_TAG_MASK | MARKER_EXECUTION_MASK))
         | (long) (calleeTag >>> 12) << 58
@@ -52,7 +55,9 @@ public final class BranchIds {
     return (branchId & MARKER_BITS) == MARKER_BITS;
   }
 
-  /** Returns whether a marker and another marker or branch show different executions of one call. */
+  /**
+   * Returns whether a marker and another marker or branch show different executions of one call.
+   */
   public static boolean hasRepeatedCaller(long[] markerIds, long[] branchIds) {
     Map<Long, Long> executionsByCallTag = new HashMap<>();
     for (long markerId : markerIds) {

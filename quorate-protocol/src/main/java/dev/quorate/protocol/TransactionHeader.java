@@ -1,13 +1,13 @@
 package dev.quorate.protocol;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.List;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What one service sends to another to let it join a transaction.
@@ -18,11 +18,16 @@ import java.util.regex.Pattern;
  *     that the clocks of two services need not agree.
  * @param callId the random id that the call's receipt must repeat, or 0 if the caller expects none
  * @param isReceipted whether the receipt reaches the initiator through every caller in between
- * @param callerExecutionIds the executions, as in {@link BranchIds}, of the direct and indirect callers
- *     whose own receipts do not reach the initiator
+ * @param callerExecutionIds the executions, as in {@link BranchIds}, of the direct and indirect
+ *     callers whose own receipts do not reach the initiator
  */
 public record TransactionHeader(
-    long transactionId, long signature, Duration remainingTime, long callId, boolean isReceipted, List<Long> callerExecutionIds) {
+    long transactionId,
+    long signature,
+    Duration remainingTime,
+    long callId,
+    boolean isReceipted,
+    List<Long> callerExecutionIds) {
   private static final Pattern SYNTAX =
       Pattern.compile(
           "(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\d{1,9})(?:-(\\p{XDigit}{16})-([01])((?:-\\p{XDigit}{16})*+))?");

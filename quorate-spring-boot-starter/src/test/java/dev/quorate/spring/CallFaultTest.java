@@ -480,7 +480,8 @@ class CallFaultTest {
 
   @Test
   void repeatedRelayWithoutReceiptWhoseCallsDifferRollsBack() {
-    assertThatThrownBy(() -> transactions.runGlobal(() -> sendWithoutReceipt(Fault.REPEAT, "/caching-relay/")))
+    assertThatThrownBy(
+            () -> transactions.runGlobal(() -> sendWithoutReceipt(Fault.REPEAT, "/caching-relay/")))
         .hasMessageContaining("RECEIPT_MISMATCH");
     assertDebitCount(0);
   }
@@ -488,9 +489,17 @@ class CallFaultTest {
   @Test
   void repeatedInnerRelayWithoutReceiptWhoseCallsDifferRollsBack() throws Exception {
     transactions.runGlobal(() -> relayWithoutReceipt(Fault.NONE, "/relay/"));
-    assertThatThrownBy(() -> transactions.runGlobal(() -> relayWithoutReceipt(Fault.REPEAT, "/caching-relay/")))
+    assertThatThrownBy(
+            () ->
+                transactions.runGlobal(() -> relayWithoutReceipt(Fault.REPEAT, "/caching-relay/")))
         .hasMessageContaining("RECEIPT_MISMATCH");
     assertDebitCount(2);
+  }
+
+  @Test
+  void repeatedCalleeBehindRelayWithoutReceiptRollsBack() {
+    transactions.assertRollback(() -> relayWithoutReceipt(Fault.REPEAT, "/debit/"));
+    assertDebitCount(0);
   }
 
   private void relayWithoutReceipt(Fault fault, String path) {

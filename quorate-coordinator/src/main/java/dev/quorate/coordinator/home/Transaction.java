@@ -191,10 +191,11 @@ public final class Transaction {
             .filter(member -> member.vote() != Vote.READ_ONLY)
             .mapToLong(Member::branchId)
             .toArray();
-    long[] markerIds = listMembers().stream().mapToLong(Member::branchId).filter(BranchIds::isMarker).toArray();
+    long[] markerIds =
+        listMembers().stream().mapToLong(Member::branchId).filter(BranchIds::isMarker).toArray();
     return receiptedBranchCount == Arrays.stream(preparedIds).filter(BranchIds::isReceipted).count()
         && !BranchIds.hasRepeatedCall(preparedIds)
- && !BranchIds.hasRepeatedCaller(markerIds, preparedIds);
+        && !BranchIds.hasRepeatedCaller(markerIds, preparedIds);
   }
 
   void markMembersComplete() {

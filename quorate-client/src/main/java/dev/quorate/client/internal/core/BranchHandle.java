@@ -1,6 +1,5 @@
 package dev.quorate.client.internal.core;
 
-import dev.quorate.protocol.BranchIds;
 import static dev.quorate.client.internal.core.LockConversions.NO_WAIT;
 import static dev.quorate.client.internal.core.LockConversions.convertWaitToMs;
 
@@ -15,6 +14,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
@@ -54,11 +54,16 @@ final class BranchHandle implements Branch {
   private long admissionNanos = -1;
 
   BranchHandle(Dispatcher dispatcher, ResourceHandle resource, TransactionContext context) {
-    this(dispatcher, resource, context,
-        CallReceipts.forContext(context).createBranchId(dispatcher.getEnvironment().nextRandomLong()));
+    this(
+        dispatcher,
+        resource,
+        context,
+        CallReceipts.forContext(context)
+            .createBranchId(dispatcher.getEnvironment().nextRandomLong()));
   }
 
-  private BranchHandle(Dispatcher dispatcher, ResourceHandle resource, TransactionContext context, long branchId) {
+  private BranchHandle(
+      Dispatcher dispatcher, ResourceHandle resource, TransactionContext context, long branchId) {
     this.dispatcher = dispatcher;
     this.resource = resource;
     this.context = context;
@@ -301,7 +306,8 @@ final class BranchHandle implements Branch {
                     call.handleFailure(
                         failure.getCause() instanceof QuorateException cause
                             ? cause
-                            : new QuorateException(ErrorCode.CLOSED, "A marker branch failed: " + failure));
+                            : new QuorateException(
+                                ErrorCode.CLOSED, "A marker branch failed: " + failure));
                   }
                 });
     return call.getResult();

@@ -1,17 +1,17 @@
 package dev.quorate.client.internal.participant;
 
-import java.util.function.LongFunction;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.List;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.TransactionHeader;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,8 @@ public final class CallReceipts {
   /** Precedes any other use of a {@code context} that was created from {@code header}. */
   public static void attachToContext(TransactionContext context, TransactionHeader header) {
     context.getAttachment(
-        CallReceipts.class, () -> new CallReceipts(header.callId(), header.isReceipted(), header.callerExecutionIds()));
+        CallReceipts.class,
+        () -> new CallReceipts(header.callId(), header.isReceipted(), header.callerExecutionIds()));
   }
 
   public static CallReceipts forContext(TransactionContext context) {
@@ -108,12 +109,15 @@ public final class CallReceipts {
   }
 
   /** Passes the id of each caller's marker to {@code enlistment}, once for this context. */
-  public synchronized CompletableFuture<Void> enlistMarkers(LongFunction<CompletableFuture<?>> enlistment) {
+  public synchronized CompletableFuture<Void> enlistMarkers(
+      LongFunction<CompletableFuture<?>> enlistment) {
     if (markerEnlistment == null) {
       markerEnlistment =
           CompletableFuture.allOf(
               callerExecutionIds.stream()
-                  .map(executionId -> enlistment.apply(BranchIds.createMarkerId(executionId, callTag)))
+                  .map(
+                      executionId ->
+                          enlistment.apply(BranchIds.createMarkerId(executionId, callTag)))
                   .toArray(CompletableFuture<?>[]::new));
     }
     return markerEnlistment;
