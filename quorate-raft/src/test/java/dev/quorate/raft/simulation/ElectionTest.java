@@ -178,6 +178,25 @@ class ElectionTest {
         .isLessThan(2_000);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void recentStallOfAllDisksDoesNotDelayFailover() {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(1, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
+    cluster.startLoad(50, 20);
+    cluster.getNodes().forEach(node -> node.setFsyncDelayMs(9_000, 9_000));
+    cluster.runFor(8_000);
+    cluster.getNodes().forEach(node -> node.setFsyncDelayMs(1, 1));
+    cluster.runFor(4_000);
+    SimulatedNode leader = cluster.waitForLeader();
+
+    leader.setFsyncDelayMs(600_000, 600_000);
+    cluster.getNetwork().blockLink(leader.getId(), leader.getId() % 3 + 1);
+    cluster.runFor(3_000);
+
+    assertThat(cluster.findLeader().filter(node -> !node.equals(leader))).isPresent();
+  }
+
   @Property(seed = "72", tries = 20)
   void leaderWhoseQuorumNeedsAStalledFollowerStepsDown(@ForAll long seed) {
     SimulatedCluster cluster =

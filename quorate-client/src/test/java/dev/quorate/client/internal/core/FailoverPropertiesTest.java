@@ -190,6 +190,22 @@ class FailoverPropertiesTest {
     assertThat(cluster.connections).allMatch(link -> link.relayNodeId == 0);
   }
 
+  @Property(tries = 100, seed = "14")
+  void silentNodeDoesNotHideARestartedMajority(@ForAll long seed, @ForAll boolean isPaused) {
+    beginAndFailLeader(seed, true);
+    cluster.crashNode(2);
+    cluster.crashNode(3);
+    listGroupsOfRepeatedBegins();
+    List.of(1, 2, 3).forEach(cluster::restartNode);
+    if (isPaused) {
+      cluster.pauseNode(2);
+    } else {
+      cluster.unreachableNodeIds.add(2);
+    }
+
+    assertThat(cluster.measureMs(() -> beginWithRetries(client))).isLessThan(1_300);
+  }
+
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void manyClientsWithLittleCpuBeginWithinTwoSecondsOfARestartOfAllNodes() {
