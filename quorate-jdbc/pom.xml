@@ -16,6 +16,9 @@
     <maven.compiler.release>17</maven.compiler.release>
     <!-- One test JVM per 4 processors, and at least one. Each starts its own database servers. -->
     <forkCount>0.25C</forkCount>
+    <!-- CI runs these tests in a second build. -->
+    <skipJdbcTests>false</skipJdbcTests>
+    <skipTests>${skipJdbcTests}</skipTests>
   </properties>
 
   <dependencies>

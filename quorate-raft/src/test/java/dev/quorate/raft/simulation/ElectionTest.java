@@ -182,7 +182,8 @@ class ElectionTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void recentStallOfAllDisksDoesNotDelayFailover() {
     SimulatedCluster cluster =
-        SimulatedCluster.startGroup(1, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
+        SimulatedCluster.startGroup(
+            1, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
     cluster.startLoad(50, 20);
     cluster.getNodes().forEach(node -> node.setFsyncDelayMs(9_000, 9_000));
     cluster.runFor(8_000);
