@@ -3,8 +3,10 @@ package dev.quorate.jdbc.servers;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,39 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Reads whose values escape validation. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class ReadKnownIssueTest extends UndecidedWriteTest {
+  private static final String COPY = "INSERT INTO stock VALUES (4, 7, 0)";
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void newRunOfAScanDoesNotHideUndoneValue() throws Exception {
+    String scan = "SELECT MIN(quantity) FROM stock";
+    assertUndoneValueIsNotCopied(scan, connection -> queryString(connection, scan));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retryThatReadsANewRowDoesNotSaveUndoneValue() throws Exception {
+    assertUndoneValueIsNotCopied(
+        "SELECT quantity FROM stock WHERE id = 1",
+        connection -> {
+          var unused = catchThrowable(() -> executeSql(connection, COPY));
+          queryString(connection, "SELECT quantity FROM stock WHERE id = 2");
+        });
+  }
+
+  private void assertUndoneValueIsNotCopied(String query, ConnectionAction afterUndo)
+      throws Exception {
+    createStock();
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      queryString(connection, query);
+      wrapped.rollBack(writer);
+      afterUndo.runAction(connection);
+      var unused = catchThrowable(() -> executeSql(connection, COPY));
+    }
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void readOnlyRequestReturnsNoUndoneValue() throws Exception {
