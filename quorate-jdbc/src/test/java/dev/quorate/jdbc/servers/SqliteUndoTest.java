@@ -148,6 +148,21 @@ final class SqliteUndoTest extends EngineTest {
     wrapped.assertUndone("wallet", "UPDATE wallet SET cents = cents - 110 WHERE id = 2");
   }
 
+  @Test
+  void keylessTableThatHidesItsRowIdIsRefused() throws SQLException {
+    database.execute(
+        "CREATE TABLE note (_rowid_ INT, n INT)",
+        "CREATE TABLE coupon (_rowid_ INT, n INT PRIMARY KEY)");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+
+    assertThatThrownBy(() -> wrapped.execute(transaction, "INSERT INTO note (n) VALUES (1)"))
+        .hasMessageContaining("_rowid_");
+
+    wrapped.rollBack(transaction);
+    assertThat(database.dumpTable("note")).isEmpty();
+    wrapped.assertUndone("coupon", "INSERT INTO coupon (n) VALUES (1)");
+  }
+
   @Override
   DataSourceOptions.Builder createOptions() {
     return super.createOptions().addReservableColumn("wallet", "cents", -100);

@@ -180,7 +180,7 @@ final class SqliteCatalog {
             "SELECT name FROM (SELECT * FROM main.sqlite_schema UNION ALL SELECT * FROM temp.sqlite_schema)"
                 + " WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE",
             table.name()),
-        findRefusalReason(definition, indexParts),
+        findRefusalReason(definition, columnRows, indexParts),
         null,
         List.of(),
         List.of(),
@@ -277,9 +277,13 @@ final class SqliteCatalog {
   }
 
   private @Nullable String findRefusalReason(
-      DefinitionParser definition, List<IndexPart> indexParts) {
+      DefinitionParser definition, List<ColumnRow> columnRows, List<IndexPart> indexParts) {
     if (definition.hasConflictResolution()) {
       return "one of its constraints has an ON CONFLICT clause";
+    }
+    if (columnRows.stream().noneMatch(row -> row.keyPosition > 0)
+        && columnRows.stream().anyMatch(row -> row.name.equalsIgnoreCase("_rowid_"))) {
+      return "it has no primary key, and its column _rowid_ hides the row id";
     }
     List<String> names = columns.stream().map(Column::name).toList();
     for (IndexPart part : indexParts) {
