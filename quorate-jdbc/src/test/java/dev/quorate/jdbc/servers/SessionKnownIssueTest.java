@@ -1,14 +1,22 @@
 package dev.quorate.jdbc.servers;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import javax.sql.DataSource;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +39,43 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
     return super.createOptions()
         .addReservableColumn("stock", "quantity", 0)
         .addVersionColumn("wallet", "version");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void writeBesideAnOpenResultIgnoresAnUndoThatItDidNotSee() throws Exception {
+    createStock();
+    DataSource source = wrapped.getInstance().getDataSource();
+    GlobalTransaction writer = beginWriter("UPDATE stock SET depot = 7 WHERE id = 1");
+    try (Connection earlier = source.getConnection()) {
+      Queries.queryString(earlier, "SELECT depot FROM stock WHERE id = 1");
+    }
+    wrapped.rollBack(writer);
+    try (Connection connection = source.getConnection();
+        Statement query = connection.createStatement();
+        ResultSet rows = query.executeQuery("SELECT id, depot FROM stock ORDER BY id")) {
+      rows.next();
+
+      assertThatCode(() -> executeSql(connection, "UPDATE stock SET depot = 0 WHERE id = 1"))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void surplusParameterIsRejected() throws Exception {
+    createStock();
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection();
+        PreparedStatement update = connection.prepareStatement("UPDATE stock SET depot = ?")) {
+      update.setInt(1, 0);
+
+      assertThatThrownBy(
+              () -> {
+                update.setInt(2, 1);
+                update.executeUpdate();
+              })
+          .isInstanceOf(SQLException.class);
+    }
   }
 
   @Test
