@@ -4,7 +4,7 @@
 
 **Symptom.** 39 of 776 checks differ. Most accept or return more than the driver, as for a surplus parameter. One write beside an open result failed with 40001.
 
-**Cause.** That write probably followed an undo of its row, by less than the age of the client's read position. An open result cannot be compared with a repetition.
+**Cause.** Probably an earlier query of that thread, which an open result does not replace; the test reproduces the error that way. An undo after the open query alone did not cause it.
 
 **Fix.** Open, and not attempted.
 

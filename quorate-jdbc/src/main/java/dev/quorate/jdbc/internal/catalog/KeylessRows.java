@@ -59,11 +59,23 @@ public record KeylessRows(Table table) {
   /** Returns a statement that deletes one of the rows that equal {@code image}. */
   public SqlBuilder composeDelete(Tuple image, Dialect dialect) {
     SqlBuilder predicate = composePredicate(image);
+    String separator = " ORDER BY ";
     for (int index = 0; index < table.getColumnCount(); index++) {
       if (table.getColumn(index).hasTrait(Trait.ROW_ID)
           && image.getValue(index) instanceof Long rowId) {
         // VACUUM may have changed it, so it only chooses among equal rows.
         predicate.appendText(" ORDER BY _rowid_ <> ?").addLong(rowId);
+      } else if (image.getValue(index) instanceof String value) {
+        // A record of release 0.2 has fewer details, so this too only chooses among equal rows.
+        String difference =
+            table
+                .getColumn(index)
+                .codec()
+                .formatRemainingDifference(table.getImageFormat().getColumnSql(index), value);
+        if (difference != null) {
+          predicate.appendText(separator + difference);
+          separator = ", ";
+        }
       }
     }
     return new SqlBuilder(dialect.formatSingleRowDelete(table.getSqlName(), predicate.getText()))

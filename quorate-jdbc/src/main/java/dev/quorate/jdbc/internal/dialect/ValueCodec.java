@@ -85,4 +85,9 @@ public interface ValueCodec {
   default @Nullable ValueCodec getLockCodec() {
     return null;
   }
+
+  /** Returns a condition for the differences that {@link #formatExactComparison} misses, if any. */
+  default @Nullable String formatRemainingDifference(String columnSql, Object value) {
+    return null;
+  }
 }

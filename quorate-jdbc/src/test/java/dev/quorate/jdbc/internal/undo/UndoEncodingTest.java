@@ -37,15 +37,16 @@ final class UndoEncodingTest {
     }
   }
 
-  /** Records of running services are stored in this form, so these bytes never change. */
   @Example
   void columnTypesSurviveARoundTrip() throws Exception {
     UndoRecord record =
-        new UndoRecord(List.of(List.of(new Change.ColumnTypes(createLayout("t"), createTuple(7L)))));
+        new UndoRecord(
+            List.of(List.of(new Change.ColumnTypes(createLayout("t"), createTuple(7L)))));
 
     assertThat(UndoEncoding.decodeRecord(UndoEncoding.encodeRecord(record))).isEqualTo(record);
   }
 
+  /** Records of running services are stored in this form, so these bytes never change. */
   @Example
   void versionOneIsStable() {
     RowChange update = new RowChange(createLayout("t"), createTuple(7L, 10L), createTuple(7L, "x"));

@@ -89,6 +89,14 @@ final class JsonCodec implements ValueCodec {
   }
 
   @Override
+  public String formatRemainingDifference(String columnSql, Object value) {
+    return "%s <> x'%s'"
+        .formatted(
+            formatSelection(columnSql),
+            HexFormat.of().formatHex(value.toString().getBytes(StandardCharsets.UTF_8)));
+  }
+
+  @Override
   public String formatPlaceholder(@Nullable Object value) {
     StringBuilder replacements = new StringBuilder();
     findTypedScalars(value)
