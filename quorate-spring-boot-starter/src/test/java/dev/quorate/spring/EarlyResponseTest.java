@@ -87,6 +87,12 @@ class EarlyResponseTest {
   private static volatile Runnable afterResponse;
 
   static class ResultSetter {
+    @GlobalTransactional(propagation = GlobalTransactional.Propagation.REQUIRES_NEW)
+    public void setResultAndRollBack(DeferredResult<String> result) {
+      result.setResult(BODY);
+      TransactionContext.getCurrent().markRollbackOnly();
+    }
+
     @GlobalTransactional
     public void setResult(DeferredResult<String> result, String timing, boolean fails) {
       if (!timing.equals("after-decision")) {
@@ -259,6 +265,19 @@ class EarlyResponseTest {
       if (!timing.equals("undecided")) {
         task.join();
       }
+      return result;
+    }
+
+    @RequestMapping("/initiator/inner-result")
+    DeferredResult<String> setResultInInnerTransaction() {
+      DeferredResult<String> result = new DeferredResult<>();
+      startInitiator(
+          () -> {
+            var unused =
+                catchThrowable(
+                    () -> application.getBean(ResultSetter.class).setResultAndRollBack(result));
+          });
+      Applications.waitUntilAsserted(() -> assertThat(result.hasResult()).isTrue());
       return result;
     }
 
@@ -497,6 +516,13 @@ class EarlyResponseTest {
   void earlyResultFromSharedStateFollowsTheOutcome() throws Exception {
     afterResponse = () -> TransactionContext.getCurrent().markRollbackOnly();
     assertThat(fetchBody("initiator/queued-result", HttpResponse.BodyHandlers.ofString()))
+        .isNotEqualTo(BODY);
+  }
+
+  @Test
+  void earlyResultFollowsTheInnerTransactionThatHasSetIt() throws Exception {
+    afterResponse = () -> {};
+    assertThat(fetchBody("initiator/inner-result", HttpResponse.BodyHandlers.ofString()))
         .isNotEqualTo(BODY);
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.spring;
 
 import static dev.quorate.spring.Applications.insertEntry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.InitializingBean;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -30,7 +32,10 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.context.event.EventListener;
 import org.springframework.core.task.SimpleAsyncTaskExecutor;
+import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
@@ -226,6 +231,68 @@ class LifecycleTest {
               replica.createStatement().close();
             }
           });
+    }
+  }
+
+  /** With open-in-view, Hibernate keeps the connection after a read-only local transaction. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void replicaIsReadableAfterReadOnlyTransaction() throws Exception {
+    try (var service = Applications.startWithEntryTable(Service.class, directory, "replica")) {
+      var lazySource = new LazyConnectionDataSourceProxy(service.getBean(DataSource.class));
+      lazySource.setReadOnlyDataSource(
+          new DriverManagerDataSource(Applications.formatUrl(directory.resolve("replica.db"))));
+      var bean =
+          (DataSource)
+              service
+                  .getBean(DataSourcePostProcessor.class)
+                  .postProcessAfterInitialization(lazySource, "proxy");
+      Transactions.Work reads =
+          () -> {
+            try (Connection replica = bean.getConnection()) {
+              replica.setReadOnly(true);
+              replica.prepareStatement("SELECT name FROM entry").close();
+              replica.setReadOnly(false);
+              replica.prepareStatement("SELECT name FROM entry").close();
+            }
+          };
+
+      assertThatCode(() -> service.getBean(Transactions.class).runGlobal(reads))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void transactionAwareProxyUsesTheGuardOfItsTarget() throws Exception {
+    try (var service = Applications.startWithEntryTable(Service.class, directory, "aware")) {
+      DataSourcePostProcessor postProcessor = service.getBean(DataSourcePostProcessor.class);
+      Transactions transactions = service.getBean(Transactions.class);
+      DataSource unwrapped =
+          new DriverManagerDataSource(Applications.formatUrl(directory.resolve("aware.db")));
+      var lazySource = new LazyConnectionDataSourceProxy(service.getBean(DataSource.class));
+      lazySource.setReadOnlyDataSource(unwrapped);
+      var lazyBean = (DataSource) postProcessor.postProcessAfterInitialization(lazySource, "lazy");
+      var awareBean =
+          (DataSource)
+              postProcessor.postProcessAfterInitialization(
+                  new TransactionAwareDataSourceProxy(lazyBean), "aware");
+      var readOnlyTemplate = new TransactionTemplate(new JdbcTransactionManager(lazyBean));
+      readOnlyTemplate.setReadOnly(true);
+      Transactions.Work query =
+          () ->
+              readOnlyTemplate.executeWithoutResult(
+                  status -> new JdbcTemplate(awareBean).execute("SELECT name FROM entry"));
+
+      assertThatCode(() -> transactions.runGlobal(query)).doesNotThrowAnyException();
+
+      lazySource.setTargetDataSource(unwrapped);
+      try (Connection connection = awareBean.getConnection()) {
+        connection.createStatement().close();
+        transactions.assertRollback(
+            () ->
+                assertThatThrownBy(connection::createStatement)
+                    .hasStackTraceContaining("cannot be undone"));
+      }
     }
   }
 

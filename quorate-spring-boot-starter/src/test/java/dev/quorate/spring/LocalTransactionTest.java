@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
@@ -410,6 +411,45 @@ class LocalTransactionTest {
         });
 
     assertThat(CALLS).containsExactly("afterCommit", "committed");
+  }
+
+  @Test
+  void initiatorKeepsResourceThatPrecedesTheScopeOfItsCaller() throws Exception {
+    JpaTransactionManager manager = application.getBean(JpaTransactionManager.class);
+    TransactionTemplate definition = new TransactionTemplate(manager);
+    definition.setPropagationBehavior(TransactionDefinition.PROPAGATION_SUPPORTS);
+
+    TransactionSynchronizationManager.bindResource("tenant", "north");
+    var callerScope = manager.getTransaction(definition);
+    try {
+      String tenant =
+          transactions.callGlobal(
+              () -> String.valueOf(TransactionSynchronizationManager.getResource("tenant")));
+      assertThat(tenant).isEqualTo("north");
+    } finally {
+      manager.commit(callerScope);
+      TransactionSynchronizationManager.unbindResource("tenant");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void initiatorKeepsResourceThatIsBoundInTheScopeOfItsCaller() throws Exception {
+    JpaTransactionManager manager = application.getBean(JpaTransactionManager.class);
+    TransactionTemplate definition = new TransactionTemplate(manager);
+    definition.setPropagationBehavior(TransactionDefinition.PROPAGATION_SUPPORTS);
+
+    var callerScope = manager.getTransaction(definition);
+    TransactionSynchronizationManager.bindResource("tenant", "north");
+    try {
+      String tenant =
+          transactions.callGlobal(
+              () -> String.valueOf(TransactionSynchronizationManager.getResource("tenant")));
+      assertThat(tenant).isEqualTo("north");
+    } finally {
+      TransactionSynchronizationManager.unbindResource("tenant");
+      manager.commit(callerScope);
+    }
   }
 
   @Test

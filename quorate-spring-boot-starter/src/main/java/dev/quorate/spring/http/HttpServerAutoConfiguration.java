@@ -22,7 +22,6 @@ import org.springframework.core.Ordered;
 import org.springframework.web.servlet.HandlerExceptionResolver;
 import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
-import org.springframework.web.servlet.handler.MappedInterceptor;
 
 /** Joins incoming requests to their callers' transactions. */
 @AutoConfiguration
@@ -101,21 +100,6 @@ public final class HttpServerAutoConfiguration {
         Exception exception) {
       TransactionFilter.recordException(request, exception);
       return null;
-    }
-  }
-
-  @Configuration(proxyBeanMethods = false)
-  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
-  @ConditionalOnClass(MappedInterceptor.class)
-  static class EntityVerification {
-    @Bean
-    RequestEntityVerifier quorateRequestEntityVerifier() {
-      return new RequestEntityVerifier();
-    }
-
-    @Bean
-    MappedInterceptor quorateRequestEntityInterceptor(RequestEntityVerifier verifier) {
-      return new MappedInterceptor(null, verifier);
     }
   }
 

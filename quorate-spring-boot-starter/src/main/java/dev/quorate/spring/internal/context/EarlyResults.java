@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -32,6 +33,9 @@ public final class EarlyResults {
 
   private final List<Object> results = new ArrayList<>();
 
+  /** The results that an enclosing transaction tracks. This one can only invalidate them. */
+  private final Map<DeferredResult<?>, CompletableFuture<Boolean>> outerResults = new HashMap<>();
+
   private EarlyResults() {}
 
   /** Precedes the initiator's method. {@link #recordDecision} must follow. */
@@ -54,8 +58,16 @@ public final class EarlyResults {
   }
 
   public void recordDecision(boolean isCommitted) {
+    outerResults.forEach(
+        (result, validity) -> {
+          if (!isCommitted && result.hasResult()) {
+            validity.complete(false);
+          }
+        });
     for (Object result : results) {
-      boolean isValid = isCommitted || !((DeferredResult<?>) result).hasResult();
+      boolean isValid =
+          (isCommitted || !((DeferredResult<?>) result).hasResult())
+              && requireNonNull(VALIDITY_BY_RESULT.get(result)).getNow(true);
       CompletableFuture<Boolean> validity =
           isValid ? VALIDITY_BY_RESULT.remove(result) : VALIDITY_BY_RESULT.get(result);
       requireNonNull(validity).complete(isValid);
@@ -64,10 +76,14 @@ public final class EarlyResults {
 
   private void trackValue(@Nullable Object value, int depth) {
     if (value instanceof DeferredResult<?> result) {
-      // The outermost of nested transactions decides.
-      if (!result.hasResult()
-          && VALIDITY_BY_RESULT.putIfAbsent(result, new CompletableFuture<>()) == null) {
-        results.add(result);
+      if (!result.hasResult()) {
+        CompletableFuture<Boolean> outerValidity =
+            VALIDITY_BY_RESULT.putIfAbsent(result, new CompletableFuture<>());
+        if (outerValidity == null) {
+          results.add(result);
+        } else {
+          outerResults.put(result, outerValidity);
+        }
       }
     } else if (value != null && depth < MAX_FIELD_DEPTH && isClosureOrRecord(value.getClass())) {
       ReflectionUtils.doWithLocalFields(

@@ -77,7 +77,6 @@ public final class UnmanagedEntities {
     if (!context.isRollbackOnly()) {
       IdentityHashMap<Object, BooleanSupplier> checks = new IdentityHashMap<>(dirtyChecks);
       refuseChange(removeAndFindChanged(checks.keySet()));
-      RequestEntities.listBound().forEach(request -> refuseChange(request.removeUnflushed()));
       requests.forEach(request -> request.addChecks(checks));
     }
   }

@@ -6,6 +6,9 @@ import java.lang.reflect.Modifier;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
+import org.springframework.aop.framework.Advised;
+import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -22,6 +25,9 @@ import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
  * change after the startup.
  */
 final class RouterGuards {
+  /** Identifies the advice of {@link #createGuard}. */
+  private interface DataSourceGuard extends MethodInterceptor {}
+
   private RouterGuards() {}
 
   /** Returns {@code source}, whose targets are wrapped now, or its replacement. */
@@ -51,7 +57,7 @@ final class RouterGuards {
     ProxyFactory factory = new ProxyFactory(router);
     factory.setProxyTargetClass(true);
     factory.addAdvice(
-        (MethodInterceptor)
+        (DataSourceGuard)
             call -> {
               if (!call.getMethod().getName().equals("getConnection")) {
                 return call.proceed();
@@ -63,6 +69,7 @@ final class RouterGuards {
               Object result = call.proceed();
               return result instanceof Connection connection
                       && !(result instanceof QuorateConnection)
+ && !usesGuardedConnections(router)
                   ? guardConnection(connection, hasLazyProxy(router), beanName)
                   : result;
             });
@@ -96,6 +103,14 @@ final class RouterGuards {
               return call.proceed();
             });
     return (Connection) factory.getProxy(RouterGuards.class.getClassLoader());
+  }
+
+  /** Only the target's guard sees a transaction manager's call of {@code setReadOnly}. */
+  private static boolean usesGuardedConnections(DataSource source) {
+    return source.getClass() == TransactionAwareDataSourceProxy.class
+        && ((DelegatingDataSource) source).getTargetDataSource() instanceof Advised target
+        && Arrays.stream(target.getAdvisors())
+            .anyMatch(advisor -> advisor.getAdvice() instanceof DataSourceGuard);
   }
 
   private static boolean hasLazyProxy(@Nullable DataSource source) {

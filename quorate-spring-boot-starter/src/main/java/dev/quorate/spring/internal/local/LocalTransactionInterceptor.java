@@ -79,8 +79,7 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
 
   private void registerObserver(DefaultTransactionStatus status) {
     if (status.isNewSynchronization() && status.hasTransaction()) {
-      RequestEntities.listBound().stream()
-          .map(RequestEntities::createCommitCheck)
+      RequestEntities.listBound()
           .forEach(TransactionSynchronizationManager::registerSynchronization);
     }
     TransactionContext context = TransactionContext.getCurrent();
@@ -89,6 +88,10 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
           status.hasTransaction()
               ? new SavepointObserver(context)
               : new EmptyTransaction(context, callbacks));
+    } else if (status.isNewSynchronization()
+        && !status.hasTransaction()
+        && status.getSuspendedResources() == null) {
+      SynchronizationScope.recordInheritedResources();
     }
   }
 

@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import dev.quorate.spring.LocalSynchronization;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -16,7 +18,27 @@ import org.springframework.transaction.support.TransactionSynchronizationUtils;
  * with the propagation {@code SUPPORTS}. That scope completes regardless of the global outcome.
  */
 public final class SynchronizationScope {
+  /** The resources that were bound before a scope, and thus belong to none of its callbacks. */
+  private record InheritedResources(Set<Object> keys) implements LocalSynchronization {}
+
   private SynchronizationScope() {}
+
+  /** Follows the begin of a scope without a transaction that has suspended no other scope. */
+  static void recordInheritedResources() {
+    Set<Object> keys = Set.copyOf(TransactionSynchronizationManager.getResourceMap().keySet());
+    if (!keys.isEmpty()) {
+      TransactionSynchronizationManager.registerSynchronization(new InheritedResources(keys));
+    }
+  }
+
+  private static Set<Object> getInheritedKeys() {
+    for (var synchronization : TransactionSynchronizationManager.getSynchronizations()) {
+      if (synchronization instanceof InheritedResources resources) {
+        return resources.keys();
+      }
+    }
+    return Set.of();
+  }
 
   /** If the caller has such a scope, runs {@code method} in one that follows {@code context}. */
   public static @Nullable Object runSeparately(
@@ -25,6 +47,7 @@ public final class SynchronizationScope {
       return method.proceed();
     }
     boolean isReadOnly = TransactionSynchronizationManager.isCurrentTransactionReadOnly();
+    Set<Object> inheritedKeys = getInheritedKeys();
     Deque<Runnable> resumeActions = new ArrayDeque<>();
     try {
       LocalSuspension.suspendSynchronizations(resumeActions);
@@ -32,7 +55,7 @@ public final class SynchronizationScope {
       Map.copyOf(TransactionSynchronizationManager.getResourceMap())
           .forEach(
               (key, resource) -> {
-                if (!PersistenceContexts.isPersistenceContext(resource)) {
+                if (!inheritedKeys.contains(key) && !PersistenceContexts.isPersistenceContext(resource)) {
                   resumeActions.push(LocalSuspension.suspendBinding(key));
                 }
               });
