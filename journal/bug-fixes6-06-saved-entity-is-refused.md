@@ -4,8 +4,7 @@
 
 **Cause.** `RequestEntities` refused the change at the first commit.
 
-**Fix.** A change that precedes the local transaction is verified when the handler method returns, or at the next global commit if that comes first. A change within the transaction still rolls it back. So does any change if the handler has the response as a parameter, or is no handler method.
-The cost: if the entity is never saved, the request fails after its other local commits, and if the handler throws, only its own exception is reported.
+**Open.** 9c0351f9 deferred the refusal until the handler returned. That lost data (fixes10/01) and failed some startups (fixes10/06), which is worse than the refusal, so it was reverted.
 An automatic merge was not built: it could overwrite the request's own copy, and would make the version of the application's later merge stale.
 
-**Test.** `SuspensionTest.handlerMaySaveAnEntityAfterAnotherCommit`
+**Test.** `SuspensionTest.handlerMaySaveAnEntityAfterAnotherCommit` is expected to fail.

@@ -7,17 +7,17 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
-import org.springframework.aop.framework.Advised;
-import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.jdbc.datasource.ConnectionProxy;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
+import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 
 /**
@@ -69,7 +69,7 @@ final class RouterGuards {
               Object result = call.proceed();
               return result instanceof Connection connection
                       && !(result instanceof QuorateConnection)
- && !usesGuardedConnections(router)
+                      && !usesGuardedConnections(router)
                   ? guardConnection(connection, hasLazyProxy(router), beanName)
                   : result;
             });

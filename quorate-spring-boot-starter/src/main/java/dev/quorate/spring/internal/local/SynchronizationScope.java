@@ -1,13 +1,13 @@
 package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.LocalSynchronization;
 import dev.quorate.spring.internal.context.Invocation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import dev.quorate.spring.LocalSynchronization;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -55,7 +55,8 @@ public final class SynchronizationScope {
       Map.copyOf(TransactionSynchronizationManager.getResourceMap())
           .forEach(
               (key, resource) -> {
-                if (!inheritedKeys.contains(key) && !PersistenceContexts.isPersistenceContext(resource)) {
+                if (!inheritedKeys.contains(key)
+                    && !PersistenceContexts.isPersistenceContext(resource)) {
                   resumeActions.push(LocalSuspension.suspendBinding(key));
                 }
               });
