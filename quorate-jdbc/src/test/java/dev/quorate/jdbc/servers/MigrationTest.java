@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.proxy.MigrationConnection;
+import dev.quorate.jdbc.internal.proxy.MigrationTarget;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.undo.MigrationGuard;
@@ -219,6 +221,89 @@ final class MigrationTest extends EngineTest {
     }
 
     assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("13");
+  }
+
+  @Test
+  void additiveDdlNeedsNoPrivilegeOnUndoTable() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "The test uses a predefined role of PostgreSQL");
+    database.execute("GRANT ALL ON SCHEMA " + database.getName() + " TO pg_monitor");
+    try (Connection connection = openMigrationConnection(TIMEOUT)) {
+      connection.setAutoCommit(false);
+      executeSql(connection, "SET LOCAL ROLE pg_monitor");
+
+      assertThatCode(() -> executeSql(connection, "CREATE TABLE coupon (id INT PRIMARY KEY)"))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void backfillAfterSetRoleIsGuarded() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "The test uses a predefined role of PostgreSQL");
+    createStock();
+    database.execute(
+        "GRANT ALL ON SCHEMA " + database.getName() + " TO pg_monitor",
+        "GRANT ALL ON stock TO pg_monitor");
+    String backfill = "UPDATE stock SET depot = quantity";
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "UPDATE stock SET quantity = 7 WHERE id = 1");
+    try (Connection connection = openMigrationConnection(TIMEOUT)) {
+      executeSql(connection, "SET ROLE pg_monitor");
+      assertTimesOut(() -> executeSql(connection, backfill));
+      wrapped.rollBack(transaction);
+
+      executeSql(connection, backfill);
+    }
+    assertThat(database.queryRows("SELECT depot FROM stock WHERE id = 1")).containsExactly("10");
+  }
+
+  @Test
+  void migrationKeepsDeferredForeignKeys() throws SQLException {
+    assumeTrue(engine == Engine.SQLITE, "Only SQLite has this pragma");
+    createStock();
+    database.execute(
+        "CREATE TABLE line (stock_id INT REFERENCES stock (id))", "INSERT INTO line VALUES (1)");
+    try (Connection connection = openMigrationConnection(TIMEOUT)) {
+      executeSql(connection, "PRAGMA foreign_keys = ON");
+      connection.setAutoCommit(false);
+      executeSql(connection, "PRAGMA defer_foreign_keys = ON");
+
+      assertThatCode(() -> executeSql(connection, "UPDATE stock SET id = 100 WHERE id = 1"))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void migrationAccountNeedsNoPrivilegeOnAnotherResource() throws Exception {
+    assumeTrue(engine == Engine.MARIADB, "The test uses MariaDB's accounts");
+    try (WrappedDatabase other = new WrappedDatabase(engine)) {
+      createStock();
+      String account = database.getName();
+      database.execute(
+          "CREATE TABLE line (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES stock (id))",
+          "CREATE USER " + account + " IDENTIFIED BY 'secret'",
+          "GRANT ALL ON %1$s.* TO %1$s".formatted(account));
+      try (HikariDataSource pool = new HikariDataSource()) {
+        pool.setJdbcUrl(
+            database
+                .getUrl()
+                .replaceFirst("user=[^&]+(&password=[^&]+)?", "password=secret&user=" + account));
+        MigrationTarget target = MigrationTarget.findTarget(pool);
+        target.tryAddResource(database.createDataSource(""));
+        target.tryAddResource(other.getDatabase().createDataSource(""));
+        try (Connection connection = target.openConnection(TIMEOUT)) {
+          assertThatCode(() -> executeSql(connection, "INSERT INTO line VALUES (1)"))
+              .doesNotThrowAnyException();
+
+          // The other undo table is invisible to the account, but has not been dropped.
+          executeSql(connection, "DROP TABLE IF EXISTS note");
+          other.getDatabase().execute("CREATE TABLE wallet (id INT PRIMARY KEY)");
+          GlobalTransaction transaction = other.beginTransaction();
+          other.execute(transaction, "INSERT INTO wallet VALUES (1)");
+          assertTimesOut(() -> executeSql(connection, "DELETE FROM line"));
+          other.rollBack(transaction);
+        }
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
@@ -35,7 +37,7 @@ public final class MigrationConnection extends JdbcProxy {
   private final Connection delegate;
   private final DataSource pool;
 
-  /** Reads the undo records if the account of {@code pool} may not. */
+  /** Accesses Quorate's tables if the account of {@code pool} may not. */
   private final @Nullable DataSource recordPool;
 
   private final Dialect dialect;
@@ -168,10 +170,7 @@ public final class MigrationConnection extends JdbcProxy {
     }
     boolean needsGuard =
         effects.kind() != MigrationEffects.Kind.NONE || mayWrite(statements, effects);
-    if (needsGuard
-        && hasDroppedObject
-        && !holdsTableLocks
-        && dialect.loadTable(delegate, getUndoTable(dialect)).isEmpty()) {
+    if (needsGuard && hasDroppedObject && !holdsTableLocks && !hasUndoTable()) {
       statement.runStatement(); // No branch can commit.
       return;
     }
@@ -192,7 +191,7 @@ public final class MigrationConnection extends JdbcProxy {
     if (holdsTableLocks || guard.isEmpty()) {
       statement.runStatement();
     } else if (dialect.getConstraintControl() == ConstraintControl.MYSQL) {
-      try (Connection other = pool.getConnection()) {
+      try (Connection other = requireNonNullElse(recordPool, pool).getConnection()) {
         other.setAutoCommit(true);
         lockConnection = other;
         guard.runUnderSessionLock(other, statement);
@@ -204,6 +203,15 @@ public final class MigrationConnection extends JdbcProxy {
     } else {
       guard.runStatement(isInTransaction, statement);
     }
+  }
+
+  /** MariaDB and MySQL hide a table from an account that has no privilege on it. */
+  private boolean hasUndoTable() throws SQLException {
+    CatalogReader.CatalogQuery<Boolean> query =
+        connection -> dialect.loadTable(connection, getUndoTable(dialect)).isPresent();
+    return (recordPool != null && dialect.getConstraintControl() == ConstraintControl.MYSQL)
+        ? queryPool(recordPool, query)
+        : query.runQuery(delegate);
   }
 
   private boolean mayWrite(List<String> statements, MigrationEffects effects) {
@@ -218,12 +226,18 @@ public final class MigrationConnection extends JdbcProxy {
   /** Waits for phase two before the open transaction takes a lock that would block it. */
   private void prepareTransaction(MigrationEffects effects, boolean mayWrite) throws SQLException {
     if (dialect.getSingleWriter().isPresent()) {
+      // A restart of the transaction resets this pragma.
+      boolean defersForeignKeys =
+          isRestartable && "1".equals(Queries.queryString(delegate, "PRAGMA defer_foreign_keys"));
       if (isRestartable && !hasBegunWithSql) {
         awaitSqliteWriters(effects);
       }
       if (mayWrite) {
         acquireSqliteLock();
         isRestartable = false;
+      }
+      if (defersForeignKeys) {
+        Queries.executeSql(delegate, "PRAGMA defer_foreign_keys = ON");
       }
     } else if (dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
         && isRestartable
@@ -295,18 +309,29 @@ public final class MigrationConnection extends JdbcProxy {
    * Uses the migration's own connection if that sees the latest records, since a pool may have one.
    */
   private <T> T readRecords(CatalogReader.CatalogQuery<T> query) throws SQLException {
-    if (recordPool != null) {
-      return queryPool(recordPool, query);
-    } else if (lockConnection != null) {
+    if (lockConnection != null) {
       return query.runQuery(lockConnection);
+    } else if (recordPool != null) {
+      return queryPool(recordPool, query);
     }
     boolean seesLatestRecords =
         switch (dialect.getConstraintControl()) {
           case MYSQL -> false;
-          case POSTGRESQL -> !dialect.hidesNewDefinitions(delegate, null);
+          case POSTGRESQL -> !dialect.hidesNewDefinitions(delegate, null) && !lacksUndoPrivilege();
           case SQLITE -> true; // A transaction with an older snapshot cannot write.
         };
     return seesLatestRecords ? query.runQuery(delegate) : queryPool(pool, query);
+  }
+
+  /** Returns whether PostgreSQL's current role, as after SET ROLE, may not read the undo table. */
+  private boolean lacksUndoPrivilege() throws SQLException {
+    String sql =
+        """
+        SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+        WHERE n.nspname = ? AND c.relname = ?
+          AND NOT (has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT'))
+        """;
+    return !Queries.queryStrings(delegate, sql, dialect.getHomeSchema(), UndoTable.NAME).isEmpty();
   }
 
   private final class MigrationStatement extends JdbcProxy {
