@@ -24,3 +24,33 @@ Models that did not write the changes reviewed most of them; `testing-fixes1.md`
 - (recovery) WireFuzzTest, "Simulate sequences of recoveries, and fuzz positions": the new survivesArbitraryTermsAndIndexes fuzzes positions; the other cases also zero the new term_id and signature fields; survivesDamagedRequestBatches now keeps order reports (stricter).
 - (recovery) MessageCodecTest, ScriptedPeerTest, OfflineRecoveryTest, raft SimulatedNode, "Keep forced recoveries from discarding intact logs": only new constructor and method arguments.
 - DatabaseIdentityTest (3 tests), DatabaseMoveTest (2), "Halt a restored group by a signed position that a database stores": their reads of quorate_checkpoint exclude the new position row, so they still observe the checkpoint alone. Assertions unchanged.
+
+## After ea2fa63c
+
+The verdicts of the models that checked these are in `testing-fixes4.md` to `testing-fixes10.md`.
+
+- TransactionAuthorityTest#headerOfOneTransaction... ("Let the nodes sign transactions"): the denial moved from openBranch to its acquire, as the client has no key; #onlyTheInitiatorCommits now sends the valid signature (stricter).
+- NodeConfigFileTest#fileWithoutAHeaderKey... (same commit): replaced; header_key is ignored. RevocationTest checks the refusal's cluster id instead of its header key.
+- Coordinator TestClient/TimedCluster sign their requests; IdleTimeoutTest, PoolQueueTest, the simulator, the bench's BranchCall and black-box-check/Initiator pass the signature with the id (same commit; no limit, seed or workload changed).
+- Scripts that run clients of 0.1/0.2 against nodes of 0.3 (same commit) are inapplicable from that step on: nodes refuse those clients.
+- BatchingTest#voteAndOutcomeShareTheNextEntry | Commit only what a majority saved in time, and check a batch's leader | expects exactly 2 home entries instead of 1: a commit now takes a second entry (K60). ScriptedReplies answers leader checks; RandomLog also draws the new command.
+- CompletionMeterTest#slowLogIsNoCongestionUpToABound | same commit | the modelled transaction has 6 log writes instead of 5 (duration 12 x latency, exact bound 295 instead of 305); AdmissionTest#slowDisksCauseNoRefusal, unchanged, required the meter to count the new entry.
+- ContentionTest#hotRowCommitsAtItsCapacityAndRefusesTheRestEarly | Log every member before it is accepted | A LIMIT IS LOWERED in one case: > 150/s became the capacity of five rounds, 206/s at 0.5 ms and 145/s at 0.9 ms. With K60 and K30 (both allowed to cost a round) the 0.9 ms case reaches 148.5. Reverting only the K30 commit restores 150.
+- UnloggedMemberTest | Log every member before it is accepted | removed 2 tests of the deleted optimization (grantAndVoteAppendNothing..., grantDoesNotWaitForALoggedEnlistment...); oldTransactionCommitsAfterAFailoverWithoutAScan became MembershipTest#unreachableGroupDoesNotPreventACommitAfterAFailover; scan tests use a format-2 begin; the replaced leader in the two former M3 tests has no quorum, as in reality. MembershipTest no longer ages transactions.
+- DeferredLockTest (4 tests) and ReadValidationRun | Confirm a write's locks before it returns its count | They asserted the deleted deferral; now assert the exact count. The oracle's exemption is removed.
+- LockingReadTest.effectOnSessionIsNotRepeated, SessionKnownIssueTest (session lock) | Close gaps in capture, replay and the starter | A lone acquire is now skipped in a replay; the test asserts that it is held once, and keeps the refusal for a query with a second call. Three CaptureKnownIssueTest cases moved to MysqlCaptureTest (information_schema case limited to its own schema).
+- MemoryBudgetTest#beginsAreRefusedBeforeLocksAndDecisionsFreeTheBudget, #backlogGetsNoneOfTheReserveForOpenTransactions | Recognize repeated requests, probe all holders and bound each resource | they filled the budget through ONE resource, which K29 forbids; they now fill it through 60 small ones, with the same assertions (the final size allows for the 60 empty resources). The coordinator's KnownIssueTest is deleted: its cases are ordinary tests in RepeatedRequestTest, DeadlockProbeTest, MemoryBudgetTest.
+- DecisionTest#outcomeExpiresAfterItsRetentionAndIsNeverGuessed | Keep an outcome until its initiator has learned it | its client now acknowledges the outcome, as the real one does; assertions unchanged.
+- CallFaultTest, FaultProxy ("Roll back calls that are repeated, redirected or cut off"): the matrix now includes REDIRECT_TO_PAGE and two new faults; the proxy forwards all Quorate-* request headers. Stricter.
+- BarrierExpiryTest deleted, replaced by BarrierRetentionTest; DatabaseBindingTest#backlogIsNotRecent... replaced by #instanceOfThePreviousRelease... ("Never delete a barrier by its age"): the expiry and its deadline no longer exist.
+- RoundTripTest expects +1 per write commit; DatabaseMoveTest#backupThatIsRestoredInPlace... (expected failure) became InPlaceRestoreTest; ReplicationTest only passes a new argument ("Refuse writes to a restored backup at once...").
+- MigrationKnownIssueTest moved to MigrationOverlapTest#readerCanWriteWhileDdlWaitsForIt ("Keep branches from committing during any guarded migration statement").
+- TccParticipantTest#swallowedFailureOfTry... expects the record to stay after 32 cancels instead of ending at 23; tcc/KnownIssueTest#tryThatThrew... removed ("Cancel a try that threw without an end").
+- script operator3/06, case keyless_changed, expects an overwrite; `restore` now refuses instead (RepairTest).
+- script core3/05, case increment-of-other-column | Validate the earlier reads of a connection or request at its next write | Inapplicable: the increment itself now gets 40001 on the same connection (it lacks .try). EarlierReadTest.incrementKeepsTheEarlierRead... has the case on a second connection.
+- `FailoverPropertiesTest.restartOfAllNodesCostsAtMostTwoHandshakes` and `silentNodeDoesNotHideARestartedMajority`, "Probe all replicas again after an outage": removed with their mechanism; replaced by `restartOfAllNodesOpensNoTunnel` and an expected failure. No older test changed.
+- UndoEncodingTest.columnTypesHaveAKindThatThePreviousReleaseReads, "Drop the undo encoding for instances of 0.2": deleted with the encoding (exact revert of 6b6bd49b's code). CallFaultTest.repeatedRelayWithoutReceiptWhoseCallsDifferRollsBack, "Detect a repeated call whose own calls differ": no longer an expected failure, and also asserts the cause and the debits.
+- tcc/KnownIssueTest#expiredLeaseEndsInAnInstanceThatRunsForLessThanALease | "Add up the lease measurements of all instances" | (residual) It required that lease_expiry_ms = 1 is expired, and leaseDoesNotDependOnTheClockOfItsHolder requires the opposite. Replaced by TccParticipantTest#leaseExpiresAmongInstancesThatEachReadItForLessThanALease.
+- RollingMigrationTest | "Let Spring Boot 3 derive a migration's data source" | (residual) It asserted the bug's startup error on Boot 3; now it asserts the guard's error on both. migrationUserNeedsNoUrl is an ordinary test.
+- spring KnownIssueTest#uploadOutsideATransactionIsStreamed | "Stream uploads outside a transaction" | (residual) Now an ordinary assertion in UploadStreamingTest.
+- `ExpiredIdTest` logs a wall time in each term; an id in a gap between expired terms of an earlier release is now `EXPIRED`. `DatabaseMoveTest#ordersThatPrecedeARebindReachOnlyTheCopy` completes the replacement of operator/16.
