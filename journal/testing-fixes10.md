@@ -3,7 +3,7 @@
 A model ran these tests. Its scripts are not in this repository.
 
 All finds repeat on Boot 4.2.1 and 3.5.16; their controls pass on 4.2.1. 02 to 06 and 08 pass at ea2fa63c, and 01 with the starter of ce47ffd5.
-Causes and commits come from reading, not from bisection. Commit c6d3babb in `/work/run/co/tester16` has one `@ExpectedToFail` test for each; it adds no README entries.
+Causes and commits come from reading, not from bisection.
 
 | Find | Severity | Commit | Result |
 |---|---|---|---|

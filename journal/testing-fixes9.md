@@ -3,7 +3,7 @@
 A model ran these tests. Its scripts are not in this repository.
 
 Found at c1eb178b, with passing controls. A regression works at ea2fa63c. Nodes and database servers are separate processes; the services are threads of one client process that pass real headers.
-Tests: `FollowUpKnownIssueTest`, commit c7b96565 in `/work/run/co/tester15`.
+Tests: `FollowUpKnownIssueTest`.
 
 | Find | Severity | Result |
 |---|---|---|

@@ -185,6 +185,7 @@ class UnloggedMemberTest {
   @Test
   void voteReachesANewHomeLeaderWithoutATimer() {
     stock.lock(transactionId, 1);
+    home.isQuorumLost = true; // The election discards the vote's entry.
     stock.vote(transactionId, Vote.PREPARED);
 
     home.electLeader();
