@@ -6,4 +6,6 @@
 
 **Fix.** Every transaction that tracks the result invalidates it if it is set during that transaction and no commit is confirmed. The cost: of two parallel transactions with the same result, the rollback of either can give the status 500.
 
-**Test.** `EarlyResponseTest.earlyResultFollowsTheInnerTransactionThatHasSetIt`
+**Test.** `EarlyResponseTest.earlyResultFollowsTheInnerTransactionThatHasSetIt`, and `lateResultFollowsTheInnerTransactionThatHasSetIt` for a result that is set after the handler has returned.
+
+**Not tested.** A result that is not among the inner method's arguments, and direct output, still follow only the outermost transaction.

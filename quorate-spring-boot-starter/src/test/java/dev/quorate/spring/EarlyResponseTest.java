@@ -281,6 +281,20 @@ class EarlyResponseTest {
       return result;
     }
 
+    @RequestMapping("/initiator/late-inner-result")
+    DeferredResult<String> setLateResultInInnerTransaction() {
+      DeferredResult<String> result = new DeferredResult<>();
+      startInitiator(
+          () -> {
+            Applications.waitUntilAsserted(
+                () -> assertThat(result).extracting("resultHandler").isNotNull());
+            var unused =
+                catchThrowable(
+                    () -> application.getBean(ResultSetter.class).setResultAndRollBack(result));
+          });
+      return result;
+    }
+
     @RequestMapping("/initiator/queued-result")
     DeferredResult<String> queueResult() {
       DeferredResult<String> result = new DeferredResult<>();
@@ -523,6 +537,13 @@ class EarlyResponseTest {
   void earlyResultFollowsTheInnerTransactionThatHasSetIt() throws Exception {
     afterResponse = () -> {};
     assertThat(fetchBody("initiator/inner-result", HttpResponse.BodyHandlers.ofString()))
+        .isNotEqualTo(BODY);
+  }
+
+  @Test
+  void lateResultFollowsTheInnerTransactionThatHasSetIt() throws Exception {
+    afterResponse = () -> {};
+    assertThat(fetchBody("initiator/late-inner-result", HttpResponse.BodyHandlers.ofString()))
         .isNotEqualTo(BODY);
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.spring.http;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.EarlyResults;
 import jakarta.servlet.ServletRequest;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,8 @@ final class EarlyResultInterceptor implements DeferredResultProcessingIntercepto
   @Override
   public <T> void postProcess(
       NativeWebRequest request, DeferredResult<T> result, @Nullable Object value) {
-    if (Thread.currentThread().equals(handlerThread)) {
+    // On another thread, an inner transaction can roll back although the outermost one commits.
+    if (Thread.currentThread().equals(handlerThread) || TransactionContext.getCurrent() != null) {
       response.setResultValidity(EarlyResults.findValidity(result));
     }
   }

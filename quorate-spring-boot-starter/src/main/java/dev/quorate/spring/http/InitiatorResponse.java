@@ -127,7 +127,10 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     lock.lock();
     try {
       if (findDeferredOutputs() != null) {
-        deferredEnd = decisionListener;
+        deferredEnd =
+            isOutermostCommitted ->
+                decisionListener.accept(
+                    isOutermostCommitted && (validity == null || validity.getNow(true)));
         return;
       }
     } finally {
