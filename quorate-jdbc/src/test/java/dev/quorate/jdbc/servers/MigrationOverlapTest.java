@@ -208,6 +208,8 @@ final class MigrationOverlapTest {
             ? List.of(
                 "ALTER TABLE stock ADD n INT DEFAULT (quantity * 100)",
                 "ALTER TABLE stock ADD n INT DEFAULT quantity",
+                "ALTER TABLE stock ADD n INT DEFAULT (100 < quantity)",
+                "ALTER TABLE stock ADD n INT DEFAULT (100 DIV quantity)",
                 "ALTER TABLE stock ADD (m INT, n INT DEFAULT abs(quantity))",
                 "SET STATEMENT max_statement_time = 60 FOR UPDATE stock SET id = quantity",
                 "SET STATEMENT lock_wait_timeout = 5 FOR ALTER TABLE stock DROP quantity")

@@ -232,6 +232,9 @@ public record MigrationEffects(
                     "CURRENT_TIME",
                     "LOCALTIMESTAMP")
                 && (index == 0
+                    || (definition.isSymbol(0, "(")
+                        && definition.containsMatch(
+                            endIndex -> endIndex > index && definition.isSymbol(endIndex, ")")))
                     || definition.isSymbol(index - 1, "(+-*/%|")
                     || definition.isSymbol(index + 1, "(")));
   }
