@@ -1,8 +1,11 @@
 package dev.quorate.jdbc.servers;
 
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.protocol.wire.UndoOrder;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,6 +31,44 @@ final class AddedColumnTest extends EngineTest {
 
     assertThat(database.dumpTable("purchase")).isEmpty();
     assertThat(database.dumpTable("tag")).isEmpty();
+  }
+
+  @Test
+  void undoKeepsCommittedKeylessRowThatDiffersInAddedColumn() throws SQLException {
+    GlobalTransaction transaction = insertTagsAndAddColumn("(5)");
+    database.execute(
+        "CREATE INDEX tag_weight ON tag (purchase_id, weight)", "INSERT INTO tag VALUES (5, 3)");
+    String query = "SELECT weight FROM tag WHERE purchase_id = 5 ORDER BY weight";
+    if (engine == Engine.SQLITE) { // The row id identifies the inserted row.
+      wrapped.rollBack(transaction);
+      assertThat(database.queryRows(query)).containsExactly("3");
+      return;
+    }
+    transaction.rollback();
+    assertThat(wrapped.waitForConflict()).contains("differ only in added columns");
+    assertThat(database.queryRows(query)).containsExactly("3", "10");
+
+    createWait()
+        .until(
+            () ->
+                TestCluster.resolveConflict(
+                    database.getName(), transaction.getId(), UndoOrder.Mode.RESTORE));
+    createWait().until(() -> QuorateSchema.listUndoRecords(database.getConnection()).isEmpty());
+    assertThat(database.queryRows(query)).containsExactly("3", "10");
+  }
+
+  @Test
+  void undoDeletesOneOfTheRowsThatAreEqualInAddedColumn() throws SQLException {
+    wrapped.rollBack(insertTagsAndAddColumn("(1), (5), (5)"));
+    assertThat(database.queryRows("SELECT * FROM tag")).containsExactly("1,10");
+  }
+
+  private GlobalTransaction insertTagsAndAddColumn(String valuesSql) throws SQLException {
+    database.execute("CREATE TABLE tag (purchase_id INT)", "INSERT INTO tag VALUES (1)");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "INSERT INTO tag VALUES " + valuesSql);
+    database.execute("ALTER TABLE tag ADD weight INT DEFAULT 10");
+    return transaction;
   }
 
   private GlobalTransaction insertRowsAndAddColumn() throws SQLException {

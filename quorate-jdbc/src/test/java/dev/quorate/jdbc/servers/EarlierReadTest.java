@@ -223,6 +223,40 @@ final class EarlierReadTest extends UndecidedWriteTest {
     assertThat(readQuantities()).containsExactly("7", "20", "7");
   }
 
+  @Test
+  void independentWriteConfirmsNoReadOfTheSuspendedTransaction() throws Exception {
+    createStock();
+    try (Connection connection = openConnection()) {
+      GlobalTransaction writer = beginOtherWriter();
+      String quantity = queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
+      try (TransactionContext.Scope ignoredBinding = writer.getContext().bind();
+          TransactionContext.Scope ignoredSuspension = TransactionContext.join(null)) {
+        executeUpdate(connection, "INSERT INTO stock VALUES (4, 0, 0)");
+      }
+      wrapped.rollBack(writer);
+      assertSerializationFailure(
+          () ->
+              executeUpdate(
+                  connection, "UPDATE stock SET quantity = " + quantity + " WHERE id = 1"));
+    }
+  }
+
+  @Test
+  void retryThatOmitsAnUndoneIndexedQueryKeepsFailing() throws Exception {
+    createStock();
+    database.execute("CREATE INDEX stock_depot ON stock (depot)");
+    String query = "SELECT MIN(quantity) FROM stock WHERE depot = 1";
+    try (Connection connection = openConnection()) {
+      readUndoneValue(connection, query);
+      for (int attempt = 0; attempt < 2; attempt++) {
+        queryString(connection, READ + 2);
+        assertSerializationFailure(() -> executeUpdate(connection, SAVE + 2));
+      }
+      assertThat(queryString(connection, query)).isEqualTo("10");
+      assertThat(executeUpdate(connection, SAVE + 2)).isOne();
+    }
+  }
+
   private GlobalTransaction beginOtherWriter() {
     GlobalTransaction writer = wrapped.beginTransaction();
     wrapped.executeAsync(writer, "UPDATE stock SET quantity = quantity - 3 WHERE id = 1").join();

@@ -68,6 +68,34 @@ final class UndoneDebitTest extends UndecidedWriteTest {
   }
 
   @Test
+  void guardThatIsARightOperandOrArgumentIgnoresUndoneDebit() throws Exception {
+    for (String guard :
+        List.of(
+            "false = (id = 1 AND quantity > 5)",
+            engine == Engine.SQLITE
+                ? "IIF(id = 1 AND quantity > 5, 0, 1)"
+                : "false IN (id = 1 AND (quantity > 5))")) {
+      String sql = DEBIT.replace("6", "1") + " AND " + guard;
+      runAfterUndo(
+          DEBIT,
+          Scope.GLOBAL,
+          connection -> assertThat(executeUpdate(connection, sql)).as(sql).isZero());
+    }
+  }
+
+  @Test
+  void debitWithCommentOrStringBesideItsGuardTakesAReservation() throws Exception {
+    for (String predicate :
+        List.of(
+            "(quantity >= 1) /* guard */ AND id = 1",
+            "(quantity >= 1) -- guard\n AND id = 1",
+            "id = 1 AND 'a(' <> 'b' AND (id IN (1) AND (quantity >= 1))")) {
+      String sql = "UPDATE stock SET quantity = quantity - 1 WHERE " + predicate;
+      wrapped.assertDoesNotWait(sql, sql);
+    }
+  }
+
+  @Test
   void guardDoesNotWaitForAdditionToAnotherRow() throws Exception {
     wrapped.assertDoesNotWait(SALE, SALE.replace("id = 1", "id = 2 AND depot < 50"));
   }

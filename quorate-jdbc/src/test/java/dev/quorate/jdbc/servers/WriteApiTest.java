@@ -78,6 +78,28 @@ final class WriteApiTest extends EngineTest {
     assertThat(database.queryRows("SELECT body FROM note")).isEmpty();
   }
 
+  @Test
+  void executeQueryClassifiesAWriteByItsTokens() throws SQLException {
+    database.execute("ALTER TABLE note ADD is_returning INT");
+    for (String sql :
+        List.of(
+            "/* save */ " + INSERT,
+            INSERT + " -- RETURNING id",
+            "INSERT INTO note (body) VALUES ('returning')",
+            "INSERT INTO note (is_returning) VALUES (1)",
+            "WITH source AS (SELECT 'a') INSERT INTO note (body) SELECT * FROM source")) {
+      assertThatThrownBy(() -> statement.executeQuery(sql)).isInstanceOf(SQLException.class);
+      assertThat(database.queryRows("SELECT id FROM note")).as(sql).isEmpty();
+    }
+    assertThat(readRows(statement.executeQuery("/* save */ " + INSERT + " RETURNING body")))
+        .containsExactly("a", "b");
+    assertThat(
+            readRows(
+                statement.executeQuery(
+                    "WITH source AS (SELECT 1) SELECT REPLACE('a', 'a', 'c') FROM source")))
+        .containsExactly("c");
+  }
+
   private static List<String> readRows(ResultSet result) throws SQLException {
     List<String> rows = new ArrayList<>();
     while (result.next()) {

@@ -315,8 +315,11 @@ final class BranchHandle implements Branch {
 
   private CompletableFuture<?> enlistMarker(long markerId) {
     BranchHandle marker = new BranchHandle(dispatcher, resource, context, markerId);
+    // Only a LockRequest declares its marks; undeclared marks would match every indexed read.
     return marker
-        .acquireAsync(List.of(), List.of())
+        .acquireAsync(
+            new LockRequest(List.of(), List.of(), List.of(), List.of()),
+            dispatcher.getConfig().lockWait())
         .whenComplete((ignored, failure) -> marker.vote(BranchVote.READ_ONLY));
   }
 

@@ -11,6 +11,7 @@ import dev.quorate.jdbc.internal.sql.ColumnUses;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.Operand.Delta;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.internal.sql.Scripts;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import dev.quorate.jdbc.internal.undo.Counters;
 import dev.quorate.jdbc.internal.undo.Versions;
@@ -49,6 +50,8 @@ final class ReservationShape {
 
   private static final Pattern INNERMOST_PARENTHESES = Pattern.compile("\\([^()]*\\)");
   private static final Pattern LOGICAL_OPERATOR = Pattern.compile("(?i)\\b(?:AND|OR)\\b");
+  private static final Pattern CONDITION_START =
+      Pattern.compile("(?i)(?:^|\\b(?:AND|OR)\\b)[\\s(]*");
   private static final Pattern COMPARISON = Pattern.compile("(?i)[<>=]|\\b(?:IN|BETWEEN|LIKE)\\b");
   private static final Pattern CONDITION_AS_OPERAND =
       Pattern.compile("(?i)\\)\\s*+(?!\\)|AND\\b|OR\\b|$)");
@@ -79,7 +82,7 @@ final class ReservationShape {
     }
     if (statement.selection().isJoin() || !statement.selection().limitClause().isEmpty()) {
       exclusionReason = "it has a join or a limit";
-    } else if (!hasOnlyLowerBoundGuards() || mayReturnCounter(syntax)) {
+    } else if (!hasOnlyLowerBoundGuards(syntax) || mayReturnCounter(syntax)) {
       exclusionReason = "it returns that column, or compares it other than with a minimum";
     }
   }
@@ -162,8 +165,9 @@ final class ReservationShape {
   /**
    * Returns whether a row that matches also matches with a higher counter, as with {@code n >= ?}.
    */
-  private boolean hasOnlyLowerBoundGuards() {
-    String predicate = statement.selection().predicate().text();
+  private boolean hasOnlyLowerBoundGuards(SqlSyntax syntax) {
+    String predicate =
+        Scripts.maskCommentsAndStrings(statement.selection().predicate().text(), syntax);
     for (int index : streamPredicateCounters().toArray()) {
       String name = "\\b" + Pattern.quote(table.getColumn(index).name()) + "\\b";
       String remainder = predicate.replaceAll(GUARD_PREFIX + name + GUARD_SUFFIX, " ");
@@ -172,7 +176,10 @@ final class ReservationShape {
           || Pattern.compile(GUARD_PREFIX + name + GUARD_SUFFIX)
               .matcher(predicate)
               .results()
-              .anyMatch(guard -> usesGuardAsOperand(predicate.substring(guard.end())))) {
+              .anyMatch(
+                  guard ->
+                      opensOperand(predicate.substring(0, guard.end()))
+                          || usesGuardAsOperand(predicate.substring(guard.end())))) {
         return false;
       }
     }
@@ -187,12 +194,22 @@ final class ReservationShape {
 
   /** {@code suffix} follows the operator of a guard, as in {@code (n > ?) = false}. */
   private static boolean usesGuardAsOperand(String suffix) {
-    String text = suffix;
+    String text = collapseParentheses(suffix);
+    return CONDITION_AS_OPERAND.matcher(text).find()
+        || COMPARISON.matcher(LOGICAL_OPERATOR.split(text, 2)[0]).find();
+  }
+
+  /** Returns whether {@code prefix} ends inside an operand, as in {@code false = (a AND n >}. */
+  private static boolean opensOperand(String prefix) {
+    return CONDITION_START.matcher(collapseParentheses(prefix)).replaceAll(" ").contains("(");
+  }
+
+  private static String collapseParentheses(String sql) {
+    String text = sql;
     while (INNERMOST_PARENTHESES.matcher(text).find()) {
       text = INNERMOST_PARENTHESES.matcher(text).replaceAll(" ? ");
     }
-    return CONDITION_AS_OPERAND.matcher(text).find()
-        || COMPARISON.matcher(LOGICAL_OPERATOR.split(text, 2)[0]).find();
+    return text;
   }
 
   /** Returns the amount of each counter, or null if the execution needs the write lock. */

@@ -83,6 +83,16 @@ final class ConflictReport {
             current));
   }
 
+  /** Adds an inserted row without a key whose recorded values match rows that are not equal. */
+  void addAmbiguousRow(RowChange change) {
+    entries.add(
+        new Entry(
+            change.layout().table()
+                + " has rows that differ only in added columns, so the inserted one is ambiguous",
+            change,
+            null));
+  }
+
   /** Adds a row that a foreign-key action of the undo would delete or change. */
   void addReferencingRow(Table table, Tuple image, Table parent) {
     ColumnList columns = table.getStoredColumns();

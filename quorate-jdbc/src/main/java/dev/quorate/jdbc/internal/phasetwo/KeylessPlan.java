@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.phasetwo;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.KeylessRows;
+import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.session.Session;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reverts the inserts and deletes of tables without a key, by counting equal rows. */
@@ -40,6 +42,12 @@ final class KeylessPlan {
 
   /** As they are after the operations planned so far. */
   private final Map<RowValue, Integer> rowCounts = new HashMap<>();
+
+  /** Splits {@link #rowCounts} by the values of the columns that a layout predates, if any. */
+  private final Map<RowValue, Map<Tuple, Integer>> addedValueCounts = new HashMap<>();
+
+  /** The inserts that are not yet reverted. */
+  private final Map<RowValue, Integer> pendingInsertCounts = new HashMap<>();
 
   /** One insert per layout. A table has several layouts if a column was added between branches. */
   private final List<RowChange> layoutInserts = new ArrayList<>();
@@ -67,8 +75,11 @@ final class KeylessPlan {
           group.stream()
               .map(change -> createImage(binding, requireNonNull(change.after())))
               .toList();
+      for (Tuple image : images) {
+        pendingInsertCounts.merge(RowValue.create(group.get(0), binding, image), 1, Integer::sum);
+      }
       for (Tuple row : new KeylessRows(binding.table()).lockScope(session, images)) {
-        rowCounts.merge(RowValue.create(group.get(0), binding, row), 1, Integer::sum);
+        adjustLayoutCount(group.get(0), row, 1);
       }
     }
   }
@@ -82,8 +93,16 @@ final class KeylessPlan {
           new RowOperation.Insert(binding.table(), before, binding.selectWritableValues(before)));
     }
     Tuple image = createImage(binding, requireNonNull(change.after()));
-    if (rowCounts.getOrDefault(RowValue.create(change, binding, image), 0) <= 0) {
+    RowValue row = RowValue.create(change, binding, image);
+    int rowCount = rowCounts.getOrDefault(row, 0);
+    int insertCount = pendingInsertCounts.getOrDefault(row, 0);
+    pendingInsertCounts.put(row, insertCount - 1);
+    if (rowCount <= 0) {
       report.addChangedRow(change, null, List.of());
+      return Optional.empty();
+    }
+    if (rowCount > insertCount && isAmbiguous(row, binding)) {
+      report.addAmbiguousRow(change);
       return Optional.empty();
     }
     adjustRowCounts(change, image, -1);
@@ -93,10 +112,38 @@ final class KeylessPlan {
   private void adjustRowCounts(RowChange change, Tuple image, int delta) throws SQLException {
     for (RowChange insert : layoutInserts) {
       if (insert.layout().table().equals(change.layout().table())) {
-        rowCounts.merge(
-            RowValue.create(insert, bindings.getBinding(insert), image), delta, Integer::sum);
+        adjustLayoutCount(insert, image, delta);
       }
     }
+  }
+
+  private void adjustLayoutCount(RowChange insert, Tuple image, int delta) throws SQLException {
+    LayoutBinding binding = bindings.getBinding(insert);
+    RowValue row = RowValue.create(insert, binding, image);
+    rowCounts.merge(row, delta, Integer::sum);
+    Table table = binding.table();
+    int[] addedIndexes =
+        IntStream.range(0, table.getStoredColumns().size())
+            .map(table.getStoredColumns()::getIndex)
+            .filter(index -> !binding.columnIndexes().contains(index))
+            .filter(index -> !table.getColumn(index).hasTrait(Trait.ROW_ID))
+            .toArray();
+    if (addedIndexes.length > 0) {
+      addedValueCounts
+          .computeIfAbsent(row, absent -> new HashMap<>())
+          .merge(image.selectValues(addedIndexes), delta, Integer::sum);
+    }
+  }
+
+  /** Returns whether {@code row} matches unequal rows, and no recorded row id selects one. */
+  private boolean isAmbiguous(RowValue row, LayoutBinding binding) {
+    return addedValueCounts.getOrDefault(row, Map.of()).values().stream()
+                .filter(count -> count > 0)
+                .count()
+            > 1
+        && binding.columnIndexes().stream()
+            .noneMatch(
+                index -> index >= 0 && binding.table().getColumn(index).hasTrait(Trait.ROW_ID));
   }
 
   static Tuple createImage(LayoutBinding binding, Tuple recorded) {

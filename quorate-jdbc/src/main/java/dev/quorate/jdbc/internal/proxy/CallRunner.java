@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** Runs the statements of one call, each with the diagnostics of the one before it. */
 record CallRunner(StatementRouter router) {
   private static final Pattern WRITE_WITHOUT_ROWS =
-      Pattern.compile("(?is)\\s*(?:INSERT|UPDATE|DELETE|REPLACE)\\b(?!.*RETURNING)");
+      Pattern.compile(
+          "(?is)\\s*(?:WITH\\b.*\\)\\s*)?(?:INSERT|UPDATE|DELETE|REPLACE)\\b"
+              + "(?!.*\\bRETURNING\\b(?![`\"\\]][\\s,)=]))");
+  private static final Pattern SELECT_PREFIX = Pattern.compile("(?i)\\s*SELECT\\b");
 
   /** What one statement or batch produced. */
   record Result(Execution execution, @Nullable SQLWarning warnings) {}
@@ -47,7 +50,10 @@ record CallRunner(StatementRouter router) {
   private void checkReturnsRows(Command command, Dialect dialect) throws SQLException {
     if (router.methodName().equals("executeQuery")
         && !dialect.returnsAllColumnsAsGeneratedKeys()
-        && WRITE_WITHOUT_ROWS.matcher(command.sql()).lookingAt()) {
+        && !SELECT_PREFIX.matcher(command.sql()).lookingAt()
+        && WRITE_WITHOUT_ROWS
+            .matcher(Scripts.maskCommentsAndStrings(command.sql(), dialect.getSyntax()))
+            .lookingAt()) {
       throw router
           .connection()
           .recordRefusal(

@@ -5,7 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Splits the text of a call that has several statements. */
+/** Splits and normalizes the SQL text of a call. */
 public final class Scripts {
 
   private Scripts() {}
@@ -39,6 +39,26 @@ public final class Scripts {
       start = end + 1;
     }
     return statements.size() > 1 ? List.copyOf(statements) : List.of();
+  }
+
+  /** Returns {@code sql} with a space for comments, and {@code ?} for each single-quoted string. */
+  public static String maskCommentsAndStrings(String sql, SqlSyntax syntax) {
+    Tokens tokens;
+    try {
+      tokens = Lexer.tokenize(sql, syntax);
+    } catch (SQLException malformed) {
+      return sql; // The parser reports it.
+    }
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.getToken(index);
+      if (index > 0 && tokens.getToken(index - 1).endOffset() < token.startOffset()) {
+        text.append(' ');
+      }
+      String source = sql.substring(token.startOffset(), token.endOffset());
+      text.append(source.startsWith("'") ? "?" : source);
+    }
+    return text.toString();
   }
 
   /** Returns whether {@code statement} starts a compound statement outside a routine. */

@@ -82,8 +82,7 @@ final class ReadScope {
     Set<LockKey> rejectedRows = Set.copyOf(rejected.getCoveringKeys().listRows());
     ReadKeys keys = newQuery.getCoveringKeys();
     long rejectedNumber = requireNonNull(queries.get(rejected));
-    return !rejected.getCoveringKeys().mayReadUnnamedRows()
-        && !keys.mayReadUnnamedRows()
+    return !keys.mayReadUnnamedRows()
         && keys.listRows().stream()
             .allMatch(
                 row ->

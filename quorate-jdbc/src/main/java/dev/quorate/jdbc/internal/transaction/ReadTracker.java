@@ -40,6 +40,10 @@ public final class ReadTracker {
   private final Map<EarlierQuery, Set<LockKey>> threadReadRows = new HashMap<>();
   private final Map<EarlierQuery, ScopeRead> scopeReads = new HashMap<>();
   private final Map<RecordedRead, Runnable> rejectionActions = new HashMap<>();
+
+  /** The reads that may have seen undecided writes of a suspended transaction. */
+  private final Set<RecordedRead> unconfirmedReads = new HashSet<>();
+
   private List<ReadScope> scopes = List.of();
   private boolean needsScopeReads;
   private boolean hasRollbackError;
@@ -181,7 +185,11 @@ public final class ReadTracker {
     if (hasWrite) {
       state.set(TransactionState.EXEMPT);
       scopeReads.forEach(
-          (query, scopeRead) -> query.recordValidation(scopeRead.keys, assignedTables));
+          (query, scopeRead) -> {
+            if (!unconfirmedReads.contains(scopeRead.read)) {
+              query.recordValidation(scopeRead.keys, assignedTables);
+            }
+          });
     }
   }
 
@@ -315,6 +323,7 @@ public final class ReadTracker {
       RecordedRead.Request request = read.createRequest(holder, assignedTables, locks::wasHeld);
       if (request != null && isValidForSuspendedTransaction(request)) {
         read.recordStatus(request, ReadStatus.VALID);
+        unconfirmedReads.add(read);
       } else if (request != null) {
         requests.add(request);
       }
@@ -405,6 +414,7 @@ public final class ReadTracker {
     // An ended transaction stays reachable from its queries.
     rejectionActions.clear();
     scopeReads.clear();
+    unconfirmedReads.clear();
     threadReadRows.clear();
     threadReads.clearReads();
     if (contextReads != null) {
