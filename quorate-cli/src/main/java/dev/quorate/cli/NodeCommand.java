@@ -1,5 +1,6 @@
 package dev.quorate.cli;
 
+import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.ClusterDescription;
 import dev.quorate.server.admin.MembershipAdmin;
@@ -67,10 +68,16 @@ final class NodeCommand {
         throw new IOException(file + " already exists");
       }
       AdminClient client = cluster.createAdminClient();
-      ClusterConfig clusterConfig =
-          addNode(
-              new MembershipAdmin(client, LEADER_TIMEOUT, change -> {}).describeCluster(), node);
-      NodeConfig config = NodeConfig.create(nodeId, Path.of("node-" + nodeId), clusterConfig);
+      ClusterDescription current =
+          new MembershipAdmin(client, LEADER_TIMEOUT, change -> {}).describeCluster();
+      ClusterConfig clusterConfig = addNode(current, node);
+      NodeConfig config =
+          NodeConfig.create(nodeId, Path.of("node-" + nodeId), clusterConfig)
+              .withCoordinator(
+                  new CoordinatorSettings(
+                      Duration.ofMillis(current.outcomeRetentionMs()),
+                      CoordinatorSettings.DEFAULTS.maxBacklogCount(),
+                      CoordinatorSettings.DEFAULTS.maxOpenTransactionCount()));
       Files.createDirectories(directory);
       NodeConfigFile.write(
           client.usesTls() ? config.withTls(prepareTls(files, node)) : config, file);

@@ -210,6 +210,9 @@ class DatabaseBindingTest {
     assertThat(retireResource(true).refusal()).contains("2 connected clients");
     stock.group.electLeader();
     assertThat(retireResource(false).refusal()).contains("1 pending orders");
+    retireResource(true);
+    assertThat(retireResource(true).isDone()).as("before clients can reconnect").isFalse();
+    cluster.runFor(3_000);
 
     retireResource(true);
 
@@ -223,6 +226,7 @@ class DatabaseBindingTest {
 
   @Test
   void requestInProgressDoesNotOutliveItsRetiredResource() {
+    cluster.runFor(3_000);
     long transactionId = cluster.begin();
     cluster.getGroup(0).isQuorumLost = true;
     stock.group.isQuorumLost = true;

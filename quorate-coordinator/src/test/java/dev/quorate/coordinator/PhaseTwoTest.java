@@ -431,6 +431,7 @@ class PhaseTwoTest {
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     stock.group.coordinator.captureSnapshot().writeTo(snapshot);
     stock.group.coordinator.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray())).run();
+    cluster.timeMs += 1L << 32; // Group time jumps after a restart of all replicas.
     stock.group.electLeader();
 
     assertThat(stock.getStatistics().hasRecentLoss()).isTrue();

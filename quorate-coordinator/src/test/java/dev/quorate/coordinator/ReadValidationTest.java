@@ -188,6 +188,7 @@ class ReadValidationTest {
     Read.Builder read = reads.createRead(VALUE_MARK);
     reads.undoTransaction(reads.prepareMarks(VALUE_MARK));
     stock.group.electLeader();
+    cluster.runFor(3_000);
     assertThat(
             stock.group.coordinator.getInspector().retireResource(stock.resource, false).refusal())
         .isNullOrEmpty();

@@ -46,7 +46,7 @@ public final class TransactionTable {
   private static final int MAX_SKIPPED_RANGE_COUNT = 256;
 
   /** A step of group time this large means that no replica knew the time, not that it passed. */
-  private static final long MIN_TIME_JUMP_MS = 1L << 31;
+  public static final long MIN_TIME_JUMP_MS = 1L << 31;
 
   /** While a group retains outcomes, its leader appends a command at least this often. */
   public static final long MAX_COMMAND_INTERVAL_MS = 5_000;

@@ -106,6 +106,9 @@ public final class GroupState {
       snapshotIndex = index + indexOffset - 1;
     }
     clock.startEntry(index + indexOffset, timeMs);
+    if (timeMs - transactions.getTimeMs() >= TransactionTable.MIN_TIME_JUMP_MS) {
+      shiftLossTimes(timeMs - transactions.getTimeMs());
+    }
     transactions.advance(term, timeMs);
     if (commands.hasTermStart()) {
       termHistory.addTerm(commands.getTermStart());
@@ -249,6 +252,14 @@ public final class GroupState {
     conflictResolutions.add(resolution);
     if (conflictResolutions.size() > MAX_RETAINED_RESOLUTION_COUNT) {
       conflictResolutions.remove();
+    }
+  }
+
+  private void shiftLossTimes(long jumpMs) {
+    for (Resource resource : resources.values()) {
+      if (resource.getLastLossMs() instanceof Long lossMs) {
+        resource.setLastLossMs(lossMs + jumpMs);
+      }
     }
   }
 

@@ -117,7 +117,8 @@ public final class AdminService {
         cluster.replicasPerGroup(),
         core.listNodes(),
         core.listGroupLoads(),
-        core.listGroupTerms());
+        core.listGroupTerms(),
+        config.coordinator().outcomeRetention().toMillis());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.

@@ -14,7 +14,8 @@ public record ClusterDescription(
     int replicasPerGroup,
     List<NodeEndpoint> nodes,
     List<Long> groupLoads,
-    List<Long> groupTerms) {
+    List<Long> groupTerms,
+    long outcomeRetentionMs) {
   public List<Integer> listNodeIds() {
     return nodes.stream().map(NodeEndpoint::id).toList();
   }

@@ -17,12 +17,17 @@ import org.jspecify.annotations.Nullable;
 public final class AttachedResources {
   private static final int MAX_RESOURCE_COUNT = 4_096;
 
+  /** A running service has connected to a new leader by then. */
+  private static final long RECONNECT_TIMEOUT_MS = 3_000;
+
   private final LeaderContext context;
+  private final long startMs;
   private final Long2ObjectMap<AttachedResource> resourcesById = new Long2ObjectOpenHashMap<>();
   private final List<AttachedResource> resources = new ArrayList<>();
 
   public AttachedResources(LeaderContext context) {
     this.context = context;
+    startMs = context.nowMs;
     context.state.getResources().forEach(this::addResource);
   }
 
@@ -66,6 +71,9 @@ public final class AttachedResources {
     if (state.getBacklogCount() > 0 && !discardsOrders) {
       return "%s has %d pending orders, of which %d are undos or confirms; let an instance apply them, or pass --discard-orders"
           .formatted(state.getName(), state.getBacklogCount(), state.getPendingCount());
+    }
+    if (context.nowMs - startMs < RECONNECT_TIMEOUT_MS) {
+      return null; // The caller repeats the request.
     }
     context.proposals.add().addRetiredResourceIds(resource.id);
     resourcesById.remove(resource.id);
