@@ -10,8 +10,17 @@ A starting node delays incoming peers, except certificates that it has met on it
 
 **Cost.** With TLS, one broadcast per change, and 500 ms without a majority. A restarted node whose reachable peers have all moved waits 10 s.
 
-**What no fix can do.** A node that reaches no holder of the revocation has the same input as one whose peers have failed without any revocation. The latter must report
-`unavailable` to operators, serve groups that have a quorum, and accept a moved peer. So the script's check that the status is refused still fails.
-Requiring every node to confirm a revocation would make it impossible just when a node is lost or stolen.
+## Failing closed
 
-**Tests.** `RevocationTest.nodeWithoutAMajorityMakesNoChange` and `nodeThatMissedARevocationReadsNothingFromTheRevokedPeer`; `nodeWithoutAMajorityShowsNoStatus` is expected to fail.
+That left three cases. A cut-off node showed its status. A group's leader sufficed, although its quorum could lack the revocation. And a revoked peer was accepted.
+
+**Fix.** Every operator's and monitor's request now fetches the revocations. Instead of a leader, the query needs a quorum of a group, and the command confirms only once every such quorum has a holder.
+
+**Peers.** A node that hears only the holder of a stolen node key has the same input as one whose other peer has failed, and the thief's answer completes its majority. No check on that node can separate the two.
+So the revocation of a node's certificate is confirmed only by all other nodes. It takes effect on the reachable ones regardless; until the command succeeds, the named ones can accept the peer.
+Refusing every peer that has not answered at its known address was rejected without a run: it stops a cluster whose nodes have moved, and a stolen key has usually answered there before.
+
+**Cost.** With TLS, one broadcast per status request or scrape. A node without a majority and without a group's quorum has no status, console or metrics, and refuses after 1.5 s.
+The command fails while a group lacks its quorum. A service's requests are not checked one by one: after a partition heals, a leader can serve it until the next gossip with a holder.
+
+**Tests.** `RevocationTest.nodeWithoutAMajorityMakesNoChange`, `nodeWithoutAMajorityShowsNoStatus`, `revocationNeedsAMemberOfEveryQuorum` and `nodeThatMissedARevocationReadsNothingFromTheRevokedPeer`.

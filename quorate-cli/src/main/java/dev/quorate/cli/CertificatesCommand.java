@@ -140,7 +140,7 @@ final class CertificatesCommand {
     public Integer call() throws IOException {
       String serialNumber = SerialNumbers.readNumber(certificateFile);
       new MembershipAdmin(cluster.createAdminClient(), AdminClient.DEFAULT_TIMEOUT, _ -> {})
-          .revokeCertificate(SerialNumbers.readRevocationId(certificateFile));
+          .revokeCertificate(certificateFile);
       printResult(
           Map.of("serial_number", serialNumber),
           () -> getOutput().println("Certificate " + serialNumber + " is revoked."));

@@ -1,5 +1,9 @@
 package dev.quorate.server;
 
+import dev.quorate.server.admin.AdminRequest;
+import dev.quorate.server.admin.AdminClient;
+import static java.util.Objects.requireNonNull;
+import dev.quorate.server.admin.ClusterStatus;
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.RawConnection.createHello;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,18 +61,21 @@ class RevocationTest {
     CertificateAuthority authority = CertificateAuthority.create(certificates);
     operator = authority.issueOperatorCertificate("operator");
     leaked = authority.issueOperatorCertificate("leaked");
-    for (int nodeId = 1; nodeId <= 4; nodeId++) {
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
       authority.issueNodeCertificate(nodeId, List.of("127.0.0.1"));
     }
-    cluster =
-        EmbeddedCluster.start(
-            directory,
-            3,
-            1,
-            node ->
-                node.withTls(
-                    CertificateAuthority.locateFiles(certificates, "node-" + node.nodeId())),
-            operator);
+    cluster = startNodes(directory, 3);
+  }
+
+  private EmbeddedCluster startNodes(Path clusterDirectory, int nodeCount) throws IOException {
+    Path certificates = directory.resolve("certificates");
+    return EmbeddedCluster.start(
+        clusterDirectory,
+        nodeCount,
+        1,
+        node ->
+            node.withTls(CertificateAuthority.locateFiles(certificates, "node-" + node.nodeId())),
+        operator);
   }
 
   @AfterEach
@@ -113,7 +120,10 @@ class RevocationTest {
             .issueCertificate(
                 "leaked-node", new Identity.Node(2), List.of("127.0.0.1"), Duration.ofDays(1));
     cluster.stopNode(3);
-    revokeCertificate(leakedNode.certificateFile(), TIMEOUT);
+    assertThatIOException()
+        .isThrownBy(() -> revokeCertificate(leakedNode.certificateFile(), Duration.ZERO))
+        .withMessageContaining("Only 2 of 3 nodes")
+        .withMessageContaining("[3] can accept the certificate as a peer");
     cluster.killNode(2);
     cluster.killNode(1);
     cluster.startNode(3);
@@ -140,12 +150,76 @@ class RevocationTest {
 
   /** Node 3 has the same input as if a partition had hidden a revocation of {@code leaked}. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void nodeWithoutAMajorityShowsNoStatus() throws IOException {
     cluster.killNode(1);
     cluster.killNode(2);
 
     assertThat(getPage(3, leaked, "/api/history")).doesNotStartWith("HTTP/1.1 200");
+    assertThat(getPage(3, leaked, "/metrics")).startsWith("HTTP/1.1 503");
+    assertThat(getPage(3, leaked, "/health")).startsWith("HTTP/1.1 200");
+    ClusterStatus status = cluster.getAdminClient().getClusterStatus();
+    assertThat(status.describeHealth()).isEqualTo("unavailable");
+    assertThat(status.nodes().getLast().replicas()).isEmpty();
+    assertThat(status.nodes().getLast().failure()).contains("reaches too few nodes");
+    assertThat(
+            cluster
+                .getAdminClient()
+                .collectRecoveryEvidence(status.clusterId())
+                .getInconclusiveFailures())
+        .containsOnlyKeys(cluster.getConfig(3).getAdvertisedAddress());
+
+    cluster.startNode(2);
+    cluster.waitUntil(ClusterStatus::isAvailable);
+    assertThat(getPage(3, operator, "/api/history")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void revocationNeedsAMemberOfEveryQuorum() throws IOException {
+    cluster.close();
+    cluster = startNodes(directory.resolve("five-nodes"), 5);
+    List<Integer> voterIds =
+        cluster.getAdminClient().getClusterStatus().groups().getFirst().voterNodeIds();
+    cluster.killNode(voterIds.get(0));
+    cluster.killNode(voterIds.get(1));
+
+    assertThatIOException()
+        .isThrownBy(() -> revokeCertificate(leaked.certificateFile(), Duration.ZERO))
+        .withMessageContaining("Only 3 of 5 nodes")
+        .withMessageContaining("can serve group 0");
+
+    cluster.startNode(voterIds.get(0));
+    revokeCertificate(leaked.certificateFile(), TIMEOUT);
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      if (nodeId != voterIds.get(0) && nodeId != voterIds.get(1)) {
+        cluster.killNode(nodeId);
+      }
+    }
+    cluster.startNode(voterIds.get(1));
+    cluster.waitUntil(status -> status.nodes().get(voterIds.get(1) - 1).isReachable());
+    assertThatIOException().isThrownBy(() -> sendHello(voterIds.get(1), leaked));
+  }
+
+  /** Release 0.2 stored no digest. */
+  @Test
+  void revocationWithOnlyASerialNumberIsEnforced() throws IOException {
+    AdminRequest request =
+        new AdminRequest.RevokeCertificate(SerialNumbers.readNumber(leaked.certificateFile()));
+    AdminClient client = cluster.getAdminClient();
+
+    assertThat(client.callReachableNodes(client.getClusterStatus(), request, Boolean.class))
+        .containsExactly(true, true, true);
+    assertThatIOException().isThrownBy(() -> sendHello(3, leaked));
+  }
+
+  @Test
+  void revocationOfANodeCertificateDoesNotNeedThatNode() throws IOException {
+    cluster.killNode(3);
+    revokeCertificate(directory.resolve("certificates/node-3.pem"), TIMEOUT);
+
+    cluster.startNode(3);
+
+    assertThatIOException()
+        .isThrownBy(() -> sendHello(1, requireNonNull(cluster.getConfig(3).tls())));
   }
 
   @Test
@@ -216,7 +290,7 @@ class RevocationTest {
 
   private void revokeCertificate(Path certificateFile, Duration timeout) throws IOException {
     new MembershipAdmin(cluster.getAdminClient(), timeout, _ -> {})
-        .revokeCertificate(SerialNumbers.readRevocationId(certificateFile));
+        .revokeCertificate(certificateFile);
   }
 
   private Welcome sendHello(int nodeId, TlsConfig tls) throws IOException {

@@ -108,7 +108,7 @@ class TlsTest {
       assertThat(open.sendHello(createHello(Purpose.CLIENT)).getRefusal()).isEmpty();
 
       new MembershipAdmin(AdminClient.create(List.of(address), operator, TIMEOUT), TIMEOUT, _ -> {})
-          .revokeCertificate(SerialNumbers.readNumber(leaked.certificateFile()));
+          .revokeCertificate(leaked.certificateFile());
 
       for (int nodeId = 1; nodeId <= 3; nodeId++) {
         Address node = cluster.getConfig(nodeId).getAdvertisedAddress();

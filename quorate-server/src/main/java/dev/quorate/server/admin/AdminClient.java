@@ -111,6 +111,8 @@ public final class AdminClient {
       switch (answer.getValue()) {
         case Answer.Success success when !success.welcome().getClusterId().equals(clusterId) ->
             evidence.addFailure(address, new AdminException("The node belongs to another cluster"));
+        case Answer.Success success when success.status().failure() instanceof String reason ->
+            evidence.addFailure(address, new AdminException(reason));
         case Answer.Success success ->
             evidence.addAnswer(
                 success.status(),
@@ -145,12 +147,22 @@ public final class AdminClient {
         status.nodes().stream()
             .filter(NodeStatus::isReachable)
             .map(
-                node ->
-                    CompletableFuture.supplyAsync(
-                        () -> tryRequest(node.address(), request, resultType),
-                        Thread::startVirtualThread))
+node -> startRequest(node, request, resultType))
             .toList();
     return calls.stream().flatMap(call -> call.join().stream()).toList();
+  }
+
+  /** Asks all {@code nodes} in parallel, and returns the ids of those that answer true. */
+  List<Integer> listConfirmingNodeIds(List<NodeStatus> nodes, AdminRequest request) {
+    Map<Integer, CompletableFuture<Optional<Boolean>>> calls = new TreeMap<>();
+    nodes.forEach(node -> calls.put(node.nodeId(), startRequest(node, request, Boolean.class)));
+    return calls.entrySet().stream().filter(call -> call.getValue().join().orElse(false)).map(Map.Entry::getKey).toList();
+  }
+
+  private <R> CompletableFuture<Optional<R>> startRequest(
+      NodeStatus node, AdminRequest request, Class<R> resultType) {
+    return CompletableFuture.supplyAsync(
+        () -> tryRequest(node.address(), request, resultType), Thread::startVirtualThread);
   }
 
   private <R> Optional<R> tryRequest(Address address, AdminRequest request, Class<R> resultType) {

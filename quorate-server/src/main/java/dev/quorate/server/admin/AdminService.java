@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's side of the admin protocol. Any thread may call it. */
 public final class AdminService {
+  /** The refusal if {@link #fetchRevocations} fails. */
+  public static final String UNVERIFIED_CERTIFICATE_REFUSAL =
+      "The node runs, but reaches too few nodes to verify that the certificate is not revoked";
+
   private static final long REQUEST_TIMEOUT_S = 10;
 
   private final NodeConfig config;
@@ -64,12 +68,12 @@ public final class AdminService {
     return result.orTimeout(REQUEST_TIMEOUT_S, TimeUnit.SECONDS);
   }
 
-  /** Completes with whether this node now knows the revocations that precede {@code change}. */
+  /** Completes with whether this node now knows the revocations that precede this call. */
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
-  public CompletableFuture<Boolean> fetchRevocations(AdminRequest change) {
+  public CompletableFuture<Boolean> fetchRevocations(boolean requiresMajority) {
     return loops
         .callOnLoop(
-            0, core -> core.fetchRevocations(change instanceof AdminRequest.RevokeCertificate))
+            0, core -> core.fetchRevocations(requiresMajority))
         .thenCompose(isCurrent -> isCurrent);
   }
 
@@ -99,6 +103,12 @@ public final class AdminService {
                         .flatMap(List::stream)
                         .sorted(Comparator.comparingInt(ReplicaStatus::groupId))
                         .toList()));
+  }
+
+  /** Returns a status that has only {@code reason}, and what the Welcome has. */
+  public NodeStatus createRefusedStatus(String reason) {
+    return new NodeStatus(
+        config.nodeId(), config.getAdvertisedAddress(), null, reason, 0, List.of());
   }
 
   private @Nullable String findOwnZone() {

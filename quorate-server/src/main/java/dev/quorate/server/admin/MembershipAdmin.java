@@ -1,5 +1,9 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.server.security.SerialNumbers;
+import dev.quorate.server.security.Identity;
+import java.util.function.Predicate;
+import java.nio.file.Path;
 import dev.quorate.raft.MembershipChangeResult;
 import dev.quorate.server.config.Zones;
 import java.io.IOException;
@@ -41,25 +45,54 @@ public final class MembershipAdmin {
   }
 
   /**
-   * Tells every reachable node, and returns once a majority of all nodes has stored the revocation.
-   * The others learn it from their peers.
+   * Tells every node, and returns once no node that lacks the revocation can grant its certificate
+   * anything. The others learn it from their peers.
    */
-  public void revokeCertificate(String serialNumber) throws IOException {
-    var request = new AdminRequest.RevokeCertificate(serialNumber);
+  public void revokeCertificate(Path certificateFile) throws IOException {
+    var request =
+        new AdminRequest.RevokeCertificate(SerialNumbers.readRevocationId(certificateFile));
+    Identity holder = SerialNumbers.readIdentity(certificateFile);
     Retries.retryUntilTimeout(
         stepTimeout,
         () -> {
           ClusterStatus status = client.getClusterStatus();
-          int storedCount =
-              Collections.frequency(
-                  client.callReachableNodes(status, request, Boolean.class), true);
-          if (2 * storedCount <= status.nodes().size()) {
-            throw new IOException(
-                "Only %d of %d nodes confirmed the revocation; repeat it when a majority runs"
-                    .formatted(storedCount, status.nodes().size()));
-          }
-          return storedCount;
+          List<Integer> storedIds = client.listConfirmingNodeIds(status.nodes(), request);
+          checkRevocation(status, storedIds, holder);
+          return storedIds;
         });
+  }
+
+  private static void checkRevocation(
+      ClusterStatus status, List<Integer> storedIds, Identity holder) throws IOException {
+    String summary =
+        "Only %d of %d nodes confirmed the revocation"
+            .formatted(storedIds.size(), status.nodes().size());
+    if (2 * storedIds.size() <= status.nodes().size()) {
+      throw new IOException(summary + "; repeat it when a majority runs");
+    }
+    List<Integer> missingIds =
+        status.nodes().stream()
+            .map(NodeStatus::nodeId)
+            .filter(nodeId -> !storedIds.contains(nodeId))
+            .toList();
+    Predicate<GroupStatus> hasUninformedQuorum =
+        group ->
+            group.voterNodeIds().isEmpty()
+                ? !missingIds.isEmpty()
+                : 2 * group.voterNodeIds().stream().filter(missingIds::contains).count()
+                    > group.voterNodeIds().size();
+    if (status.groups().stream().anyMatch(hasUninformedQuorum)) {
+      throw new IOException(
+          "%s, and the nodes %s can serve %s without them; repeat it when those run"
+              .formatted(summary, missingIds, status.describeGroups(hasUninformedQuorum)));
+    }
+    // A peer's own answer completes a majority, so no node can verify a peer's certificate.
+    if (holder instanceof Identity.Node node
+        && !List.of(node.nodeId()).containsAll(missingIds)) {
+      throw new IOException(
+          "%s, and the nodes %s can accept the certificate as a peer; start or remove them, and repeat it"
+              .formatted(summary, missingIds.stream().filter(id -> id != node.nodeId()).toList()));
+    }
   }
 
   /** Gives the running node {@code nodeId} its share of the replicas. */

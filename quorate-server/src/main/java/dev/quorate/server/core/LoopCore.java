@@ -1,5 +1,7 @@
 package dev.quorate.server.core;
 
+import dev.quorate.raft.Member;
+import dev.quorate.server.wire.VoterSet;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
@@ -53,7 +55,6 @@ public final class LoopCore {
   private final LeaderBalancer balancer;
   private final RevocationSync revocationSync;
   private final RevocationQueries revocationQueries;
-  private final long startTimeMs;
 
   private final List<HostedGroup> groups = new ArrayList<>();
   private final @Nullable HostedGroup[] groupsById;
@@ -90,7 +91,6 @@ public final class LoopCore {
     router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
     nextMaintenanceMs = runtime.getMonotonicTimeMs();
     lastFlushMs = nextMaintenanceMs;
-    startTimeMs = nextMaintenanceMs;
     revocationSync = dataDirectory.getRevocationSync();
     // A node with neither a peer nor a replica has an empty disk, and is not a cluster of one.
     if (!dataDirectory.listInitialReplicas().isEmpty()) {
@@ -98,7 +98,7 @@ public final class LoopCore {
     }
     revocationQueries =
         new RevocationQueries(
-            config.nodeId(), directory, router, revocationSync::listLeaderNodeIds);
+            config.nodeId(), directory, router, revocationSync::listLedGroups);
     requestQueue = new RequestQueue(runtime);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
@@ -268,8 +268,8 @@ public final class LoopCore {
   /**
    * Fetches the peers' revocations. Call it on the loop of group 0.
    *
-   * @param requiresMajority if false, the leader of a hosted group suffices when no majority
-   *     answers, as after a forced recovery
+   * @param requiresMajority if false, a quorum of any group that has a leader suffices too, as
+   *     after a forced recovery
    * @return completes with whether enough nodes have answered
    */
   public CompletableFuture<Boolean> fetchRevocations(boolean requiresMajority) {
@@ -378,6 +378,7 @@ public final class LoopCore {
       Directory.Builder reply =
           Directory.newBuilder()
               .setRevocationReplyId(received.getRevocationQueryId())
+              .addAllLedGroups(revocationSync.listLedGroups())
               .addAllRevokedSerialNumbers(dataDirectory.listRevokedSerialNumbers());
       router.sendToNode(
           gossip.senderNodeId(), new PeerMessage.Gossip(config.nodeId(), reply.build()));
@@ -387,7 +388,7 @@ public final class LoopCore {
       if (acceptOrForward(/* groupId= */ 0, gossip)) {
         directory.mergeRevocations(received.getRevokedSerialNumbersList());
         revocationQueries.recordReply(
-            received.getRevocationReplyId(), gossip.senderNodeId(), runtime.getMonotonicTimeMs());
+            received, gossip.senderNodeId(), runtime.getMonotonicTimeMs());
       }
       return;
     }
@@ -401,23 +402,22 @@ public final class LoopCore {
     }
   }
 
-  private List<Integer> listLeaderNodeIds() {
-    return groups.stream().map(group -> group.getReplica().getLeaderNodeId()).toList();
+  private List<VoterSet> listLedGroups() {
+    return groups.stream()
+        .map(HostedGroup::getReplica)
+        .filter(replica -> replica.getLeaderNodeId() == config.nodeId())
+        .map(replica -> replica.getStatus().membership().getVoters().stream().map(Member::nodeId))
+        .map(voterIds -> VoterSet.newBuilder().addAllNodeIds(voterIds.toList()).build())
+        .toList();
   }
 
-  private void continueRevocationSync(long nowMs) {
-    if (loopIndex == 0) {
-      revocationSync.listMissingSources(directory.listPeerIds()).forEach(router::requestDirectory);
-    }
-    for (HostedGroup group : groups) {
-      revocationSync.checkLeader(group.getReplica().getLeaderNodeId(), nowMs - startTimeMs);
-    }
-    // A new node has no group yet, and may be replacing a lost majority.
-    var routes = directory.listRoutes();
-    if (routes.stream()
-        .noneMatch(route -> route.getMemberNodeIdsList().contains(config.nodeId()))) {
-      routes.forEach(
-          route -> revocationSync.checkLeader(route.getLeaderNodeId(), nowMs - startTimeMs));
+  private void continueRevocationSync() {
+    List<Integer> peerIds = directory.listPeerIds();
+    revocationSync.listMissingSources(peerIds).forEach(router::requestDirectory);
+    if (!peerIds.isEmpty()) {
+      var _ =
+          fetchRevocations(/* requiresMajority= */ false)
+              .thenAccept(revocationSync::recordQueryResult);
     }
   }
 
@@ -464,9 +464,9 @@ public final class LoopCore {
       router.reportSchedulingDelay();
       dataDirectory.saveNodes(directory.listNodes());
     }
-    revocationSync.recordLeaders(loopIndex, listLeaderNodeIds());
-    if (!revocationSync.isComplete()) {
-      continueRevocationSync(nowMs);
+    revocationSync.recordLedGroups(loopIndex, listLedGroups());
+    if (loopIndex == 0 && !revocationSync.isComplete()) {
+      continueRevocationSync();
     }
     groups.forEach(group -> group.runMaintenance(nowMs));
     groups.forEach(this::checkMembership);

@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.server.wire.VoterSet;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.server.wire.Directory;
 import java.util.ArrayList;
@@ -10,16 +11,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Fetches the revocations of a majority of the nodes before an operator's change, because this node
- * may have been cut off while that operator's certificate was revoked.
+ * Fetches the revocations that this node may have missed while it was down or cut off. A confirmed
+ * revocation is stored by a majority of the nodes and by a member of every quorum of every group,
+ * so either kind of set has it.
  */
 final class RevocationQueries {
-  private static final long TIMEOUT_MS = Timeouts.HANDSHAKE_MS;
+  /** Below the timeout of an operator's request, so that the refusal reaches the operator. */
+  private static final long TIMEOUT_MS = 1_500;
 
   private final int nodeId;
   private final ClusterDirectory directory;
   private final MessageRouter router;
-  private final Supplier<List<Integer>> leaderNodeIds;
+  private final Supplier<List<VoterSet>> ledGroups;
   private final List<Query> queries = new ArrayList<>();
   private long nextRepetitionMs;
 
@@ -28,17 +31,18 @@ final class RevocationQueries {
       long startMs,
       boolean requiresMajority,
       Set<Integer> sourceNodeIds,
+      Set<VoterSet> groups,
       CompletableFuture<Boolean> result) {}
 
   RevocationQueries(
       int nodeId,
       ClusterDirectory directory,
       MessageRouter router,
-      Supplier<List<Integer>> leaderNodeIds) {
+      Supplier<List<VoterSet>> ledGroups) {
     this.nodeId = nodeId;
     this.directory = directory;
     this.router = router;
-    this.leaderNodeIds = leaderNodeIds;
+    this.ledGroups = ledGroups;
   }
 
   CompletableFuture<Boolean> startQuery(long queryId, boolean requiresMajority, long nowMs) {
@@ -47,7 +51,7 @@ final class RevocationQueries {
             queryId,
             nowMs,
             requiresMajority,
-            new HashSet<>(Set.of(nodeId)),
+            new HashSet<>(Set.of(nodeId)), new HashSet<>(ledGroups.get()),
             new CompletableFuture<>());
     queries.add(query);
     sendQuery(query);
@@ -56,10 +60,10 @@ final class RevocationQueries {
   }
 
   /** Follows the merge of the revocations in the reply of {@code peerId}. */
-  void recordReply(long queryId, int peerId, long nowMs) {
+  void recordReply(Directory reply, int peerId, long nowMs) {
     queries.stream()
-        .filter(query -> query.id() == queryId)
-        .forEach(query -> query.sourceNodeIds().add(peerId));
+        .filter(query -> query.id() == reply.getRevocationReplyId())
+        .forEach(query -> { query.sourceNodeIds().add(peerId); query.groups().addAll(reply.getLedGroupsList()); });
     continueQueries(nowMs);
   }
 
@@ -76,9 +80,13 @@ final class RevocationQueries {
     boolean isAnswered =
         2 * query.sourceNodeIds().size() > directory.listPeerIds().size() + 1
             || (!query.requiresMajority()
-                && elapsedMs >= Timeouts.FAILOVER_MS
-                && leaderNodeIds.get().stream().anyMatch(query.sourceNodeIds()::contains));
+                && query.groups().stream().anyMatch(voters -> hasQuorum(query, voters)));
     return (isAnswered || elapsedMs >= TIMEOUT_MS) && query.result().complete(isAnswered);
+  }
+
+  private static boolean hasQuorum(Query query, VoterSet voters) {
+    return 2 * voters.getNodeIdsList().stream().filter(query.sourceNodeIds()::contains).count()
+        > voters.getNodeIdsCount();
   }
 
   private void sendQuery(Query query) {

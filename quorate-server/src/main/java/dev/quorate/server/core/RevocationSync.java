@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.server.wire.VoterSet;
 import java.security.cert.Certificate;
 import java.util.List;
 import java.util.Map;
@@ -16,19 +17,12 @@ public final class RevocationSync {
       "The node is starting, and has not received the revoked certificates from a majority of the"
           + " nodes";
 
-  /**
-   * After this time a group's leader suffices, because its group may be a minority of the nodes.
-   */
-  private static final long MAJORITY_TIMEOUT_MS = 1_000;
-
-  private final int nodeId;
   private final Set<Integer> sourceNodeIds = ConcurrentHashMap.newKeySet();
   private final Set<Certificate> dialedCertificates = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, List<Integer>> leaderNodeIdsByLoop = new ConcurrentHashMap<>();
+  private final Map<Integer, List<VoterSet>> ledGroupsByLoop = new ConcurrentHashMap<>();
   private volatile boolean isComplete;
 
-  public RevocationSync(int nodeId, boolean usesTls) {
-    this.nodeId = nodeId;
+  public RevocationSync(boolean usesTls) {
     isComplete = !usesTls;
   }
 
@@ -50,13 +44,13 @@ public final class RevocationSync {
     sourceNodeIds.add(peerId);
   }
 
-  void recordLeaders(int loopIndex, List<Integer> leaderNodeIds) {
-    leaderNodeIdsByLoop.put(loopIndex, leaderNodeIds);
+  void recordLedGroups(int loopIndex, List<VoterSet> groups) {
+    ledGroupsByLoop.put(loopIndex, groups);
   }
 
-  /** Returns the leaders of this node's groups, as of each loop's last maintenance. */
-  List<Integer> listLeaderNodeIds() {
-    return leaderNodeIdsByLoop.values().stream().flatMap(List::stream).toList();
+  /** Returns the voters of the groups that this node leads, as of each loop's last maintenance. */
+  List<VoterSet> listLedGroups() {
+    return ledGroupsByLoop.values().stream().flatMap(List::stream).toList();
   }
 
   List<Integer> listMissingSources(List<Integer> peerIds) {
@@ -69,9 +63,8 @@ public final class RevocationSync {
     }
   }
 
-  void checkLeader(int leaderNodeId, long uptimeMs) {
-    if (uptimeMs >= MAJORITY_TIMEOUT_MS
-        && (leaderNodeId == nodeId || sourceNodeIds.contains(leaderNodeId))) {
+  void recordQueryResult(boolean isAnswered) {
+    if (isAnswered) {
       isComplete = true;
     }
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides who may read which path. Nothing that is served over HTTP changes any state. */
 public final class HttpRoutes {
   public static final String HEALTH_PATH = "/health";
+  public static final String READINESS_PATH = "/ready";
 
   private final RunningNode node;
   private final NodeMetrics metrics;
@@ -39,7 +40,7 @@ public final class HttpRoutes {
     try {
       return switch (path) {
         case HEALTH_PATH -> checkHealth();
-        case "/ready" -> checkReadiness();
+        case READINESS_PATH -> checkReadiness();
         case "/metrics" ->
             isOperator || caller instanceof Identity.Monitor
                 ? metrics.scrapeMetrics()

@@ -38,6 +38,15 @@ public final class SerialNumbers {
     }
   }
 
+  /** Returns the role of the first certificate in {@code pemFile}. */
+  public static Identity readIdentity(Path pemFile) throws IOException {
+    try {
+      return Identity.read(PemFiles.readCertificates(pemFile).getFirst());
+    } catch (GeneralSecurityException e) {
+      throw new IOException(pemFile + " has no role. " + e.getMessage(), e);
+    }
+  }
+
   /** Returns the serial number of the first certificate in {@code pemFile}. */
   public static String readNumber(Path pemFile) throws IOException {
     return formatNumber(PemFiles.readCertificates(pemFile).getFirst());

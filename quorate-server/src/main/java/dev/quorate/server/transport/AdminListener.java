@@ -52,26 +52,30 @@ final class AdminListener implements FrameListener {
 
   private CompletableFuture<?> runRequest(AdminRequest request, String operatorName) {
     RevocationFilter filter = channel.getChannel().pipeline().get(RevocationFilter.class);
-    if (filter == null || !(request instanceof AdminRequest.Change)) {
+    if (filter == null) {
       return service.handleRequest(request, operatorName);
     }
     return service
-        .fetchRevocations(request)
+        .fetchRevocations(request instanceof AdminRequest.RevokeCertificate)
         .<Object>thenComposeAsync(
             isCurrent -> {
               if (isCurrent && !filter.isCertificateRevoked()) {
                 return service.handleRequest(request, operatorName).thenApply(result -> result);
               }
-              // A revocation needs only a majority, so one node's refusal must not end the command.
-              return request instanceof AdminRequest.RevokeCertificate revoke
-                  ? service
-                      .confirmKnownRevocation(revoke.serialNumber())
-                      .thenApply(result -> result)
-                  : CompletableFuture.failedFuture(
-                      new AdminException(
-                          isCurrent
-                              ? "The operator's certificate is revoked"
-                              : "The node reaches too few nodes to verify that the operator's certificate is not revoked"));
+              String reason =
+                  isCurrent
+                      ? "The operator's certificate is revoked"
+                      : AdminService.UNVERIFIED_CERTIFICATE_REFUSAL;
+              return switch (request) {
+                // A revocation does not need every node, so a refusal must not end the command.
+                case AdminRequest.RevokeCertificate revoke ->
+                    service
+                        .confirmKnownRevocation(revoke.serialNumber())
+                        .thenApply(result -> result);
+                case AdminRequest.GetStatus _ ->
+                    CompletableFuture.completedFuture(service.createRefusedStatus(reason));
+                default -> CompletableFuture.failedFuture(new AdminException(reason));
+              };
             },
             loop);
   }

@@ -1,5 +1,6 @@
 package dev.quorate.server.transport;
 
+import dev.quorate.server.admin.AdminService;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
@@ -55,10 +56,12 @@ final class HttpGateway {
       Pattern.compile("(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]+)?");
 
   private final HttpRoutes routes;
+  private final AdminService adminService;
   private final Executor background;
   private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT);
 
-  HttpGateway(HttpRoutes routes, Executor background) {
+  HttpGateway(HttpRoutes routes, AdminService adminService, Executor background) {
+ this.adminService = adminService;
     this.routes = routes;
     this.background = background;
   }
@@ -100,13 +103,34 @@ final class HttpGateway {
     if (!requestPermits.tryAcquire()) {
       return refuseRequest(HTTP_UNAVAILABLE, "Too many requests are in progress");
     }
-    return CompletableFuture.supplyAsync(() -> routes.answerRequest(path, caller), background)
+    boolean isPublic = path.equals(HttpRoutes.HEALTH_PATH) || path.equals(HttpRoutes.READINESS_PATH);
+    return (isPublic || caller == null
+            ? CompletableFuture.completedFuture(true)
+            : verifyCertificate(channel))
+        .thenApplyAsync(
+            isVerified ->
+                isVerified
+                    ? routes.answerRequest(path, caller)
+                    : HttpReply.createText(
+                        HTTP_UNAVAILABLE, AdminService.UNVERIFIED_CERTIFICATE_REFUSAL),
+            background)
         .whenComplete((reply, failure) -> requestPermits.release())
         .exceptionally(
             failure -> {
               LOGGER.warn("An HTTP request failed", failure);
               return HttpReply.createText(HTTP_INTERNAL_ERROR, "See the node's log");
             });
+  }
+
+  /** Completes with whether the caller's certificate is known not to be revoked. */
+  private CompletableFuture<Boolean> verifyCertificate(Channel channel) {
+    RevocationFilter filter = channel.pipeline().get(RevocationFilter.class);
+    return filter == null
+        ? CompletableFuture.completedFuture(true)
+        : adminService
+            .fetchRevocations(/* requiresMajority= */ false)
+            .thenApplyAsync(
+                isCurrent -> isCurrent && !filter.isCertificateRevoked(), channel.eventLoop());
   }
 
   private static @Nullable Identity findIdentity(SslHandler tls) {

@@ -112,7 +112,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
             recorder::getHistory,
             context.backgroundExecutor());
     HttpGateway http =
-        new HttpGateway(new HttpRoutes(node, recorder), context.backgroundExecutor());
+        new HttpGateway(new HttpRoutes(node, recorder), adminService, context.backgroundExecutor());
     new Acceptor(context, acceptorLoops, loopThreads, adminService, http).bind(listenAddress);
     loopThreads.startFollowingLoad();
     ReloadingCredentials reloading = credentials;

@@ -35,7 +35,7 @@ final class SocketProvider {
   private final @Nullable ReloadingCredentials credentials;
   private volatile Supplier<List<String>> revokedSerialNumbers = List::of;
   private volatile RevocationSync revocationSync =
-      new RevocationSync(/* nodeId= */ 0, /* usesTls= */ true);
+      new RevocationSync(/* usesTls= */ true);
 
   SocketProvider(
       int loopCount, ChannelCustomizer customizer, @Nullable ReloadingCredentials credentials) {
