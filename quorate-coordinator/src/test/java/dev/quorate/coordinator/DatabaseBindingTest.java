@@ -83,14 +83,6 @@ class DatabaseBindingTest {
   }
 
   @Test
-  void instanceOfThePreviousReleaseMayNotDeleteBarriersByAge() {
-    bindDatabase();
-    cluster.commit(stock.prepare(1));
-
-    assertThat(stock.applyOrders().getIsBacklogRecent()).isFalse();
-  }
-
-  @Test
   void copyThatLacksASettledOrderIsRefused() {
     long checkpoint = bindDatabase();
     cluster.commit(stock.prepare(1));

@@ -98,7 +98,7 @@ class ReadValidationPropertiesTest {
       }
       if (write.isDeclared()) {
         acquire
-            .setDeclaresMarks(true)
+            .clearMarks()
             .addMarks(MarkHashes.hashTable(createKey(write.tableIndex()), 1L + write.indexList()))
             .addMarks(MarkHashes.hashValue(createKey(write.value())));
       }

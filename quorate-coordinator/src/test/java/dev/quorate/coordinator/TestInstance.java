@@ -1,5 +1,6 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.protocol.MarkHashes;
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.GroupStatistics.ResourceStatistics;
 import dev.quorate.protocol.LockKey;
@@ -57,6 +58,7 @@ final class TestInstance extends TestClient {
         .setResourceId(resource.computeId())
         .setTransactionId(transactionId)
         .setBranchId(getBranchId())
+        .addMarks(MarkHashes.UNDECLARED)
         .setWaitMs(WAIT_MS);
   }
 

@@ -27,7 +27,7 @@ record TestReads(TestInstance instance) {
   AcquireRequest.Builder createAcquire(long transactionId, long... marks) {
     return instance
         .createAcquire(transactionId)
-        .setDeclaresMarks(true)
+        .clearMarks()
         .addAllMarks(LongList.of(marks));
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.core;
 
+import dev.quorate.protocol.MarkHashes;
 import static dev.quorate.client.internal.core.LockConversions.NO_WAIT;
 import static dev.quorate.client.internal.core.LockConversions.convertWaitToMs;
 
@@ -254,6 +255,11 @@ final class BranchHandle implements Branch {
 
   private static AcquireRequest.Builder createRequest(
       Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys) {
+    return createKeyRequest(writeKeys, reservationKeys).addMarks(MarkHashes.UNDECLARED);
+  }
+
+  private static AcquireRequest.Builder createKeyRequest(
+      Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys) {
     AcquireRequest.Builder message = AcquireRequest.newBuilder();
     writeKeys.forEach(key -> message.addWriteKeys(key.encoded()));
     reservationKeys.forEach(key -> message.addReservationKeys(key.encoded()));
@@ -261,10 +267,10 @@ final class BranchHandle implements Branch {
   }
 
   private static AcquireRequest.Builder createRequest(LockRequest request) {
-    AcquireRequest.Builder message = createRequest(request.writeKeys(), request.reservationKeys());
+    AcquireRequest.Builder message = createKeyRequest(request.writeKeys(), request.reservationKeys());
     request.marks().forEach(mark -> message.addMarks(mark.hash()));
     request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
-    return message.setDeclaresMarks(true);
+    return message;
   }
 
   private AcquireResult awaitAcquire(AcquireRequest.Builder request, int waitMs) {

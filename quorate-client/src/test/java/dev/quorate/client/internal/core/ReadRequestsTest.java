@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.core;
 
+import dev.quorate.protocol.MarkHashes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.AcquireResult;
@@ -45,8 +46,8 @@ class ReadRequestsTest extends ClientFixture {
     assertThat(getResult(resource.openBranch(context).acquireAsync(request, Duration.ZERO)))
         .isEqualTo(new AcquireResult(true, List.of(ReadStatus.VALID)));
     assertThat(cluster.listRequests(RequestBatch::getAcquiresList))
-        .extracting(AcquireRequest::getDeclaresMarks)
-        .containsExactly(false, true);
+        .extracting(AcquireRequest::getMarksList)
+        .containsExactly(List.of(MarkHashes.UNDECLARED), List.of());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.leader.lock;
 
+import dev.quorate.protocol.MarkHashes;
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.command.Acquire;
@@ -88,9 +89,10 @@ public final class LockService {
         acquire.getBranchId(),
         writeKeys,
         KeyHashes.hashAll(acquire.getReservationKeysList(), writeKeys),
-        acquire.getDeclaresMarks()
-            ? LongArraySets.copyElements(acquire.getMarksCount(), acquire::getMarks)
-            : Acquire.UNDECLARED_MARKS,
+        // The shared array saves memory for each such participation.
+        acquire.getMarksCount() == 1 && acquire.getMarks(0) == MarkHashes.UNDECLARED
+            ? Acquire.UNDECLARED_MARKS
+            : LongArraySets.copyElements(acquire.getMarksCount(), acquire::getMarks),
         acquire.getWaitMs() != 0,
         /* priority= */ 0);
   }
