@@ -11,7 +11,7 @@ lookup for 10 s. A node owns its JVM, so `quorate` lowers both to 1 s. A client 
 | **The JVM's resolver, with the name's case varied each second** | Chosen |
 
 The choice relies on the JDK's cache distinguishing case, which is not specified; `HostResolverTest` fails if that changes. A name of n
-letters has 2^n spellings, so a name with fewer than five letters can meet a stale answer after 2^n seconds of continuous retries.
+letters has 2^n spellings, so a name with fewer than five letters [is looked up less often](bug-K64-short-host-name.md).
 
 We assumed that every resolver ignores case. The first test used `jdk.net.hosts.file` and failed: that resolver compares with
 `String.contains` first. So a failed lookup is repeated with the configured spelling, which is then cached as before.

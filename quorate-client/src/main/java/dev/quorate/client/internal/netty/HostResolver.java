@@ -9,15 +9,29 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The JVM caches an address for 30 s and a failure for 10 s, which outlasts the restart of a
  * node under a new address, and a library must not change that for the whole process. Host names
- * ignore case and the cache does not, so each second uses its own spelling.
+ * ignore case and the cache does not, so each second uses its own spelling. A name of under five
+ * letters has too few spellings for that, and spreads them over the lifetime of the cache.
  */
 final class HostResolver {
+  /** No spelling is used again before this time, when its answer has left the cache. */
+  private static final int SPELLING_CYCLE_S = 32;
+
   private HostResolver() {}
 
   /** Blocks, and returns an unresolved address if the lookup fails. */
   static InetSocketAddress resolveAddress(ServerAddress address, long nowNanos) {
-    long caseBits = TimeUnit.NANOSECONDS.toSeconds(nowNanos);
-    char[] spelling = address.host().toCharArray();
+    var resolved = new InetSocketAddress(selectSpelling(address.host(), nowNanos), address.port());
+    // Unlike DNS and /etc/hosts, the resolver of jdk.net.hosts.file needs the exact spelling.
+    return resolved.isUnresolved()
+        ? new InetSocketAddress(address.host(), address.port())
+        : resolved;
+  }
+
+  static String selectSpelling(String host, long nowNanos) {
+    long letterCount = host.chars().filter(Character::isLetter).count();
+    long intervalS = Math.max(1, SPELLING_CYCLE_S >> Math.min(letterCount, Integer.SIZE - 1));
+    long caseBits = Math.floorDiv(nowNanos, TimeUnit.SECONDS.toNanos(intervalS));
+    char[] spelling = host.toCharArray();
     for (int index = 0; index < spelling.length; index++) {
       char character = spelling[index];
       if (Character.isLetter(character)) {
@@ -28,10 +42,6 @@ final class HostResolver {
         caseBits >>= 1;
       }
     }
-    var resolved = new InetSocketAddress(new String(spelling), address.port());
-    // Unlike DNS and /etc/hosts, the resolver of jdk.net.hosts.file needs the exact spelling.
-    return resolved.isUnresolved()
-        ? new InetSocketAddress(address.host(), address.port())
-        : resolved;
+    return new String(spelling);
   }
 }

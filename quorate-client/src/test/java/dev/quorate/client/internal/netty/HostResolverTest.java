@@ -1,5 +1,10 @@
 package dev.quorate.client.internal.netty;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +20,34 @@ class HostResolverTest {
 
     assertThat(resolveLocalhost(SECONDS.toNanos(6) - 1)).isSameAs(first);
     assertThat(resolveLocalhost(SECONDS.toNanos(6))).isEqualTo(first).isNotSameAs(first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n1, 16", "db1, 8", "srv1, 4", "node1, 2", "quorate-1, 1"})
+  void addressOfAShortNameIsRefreshedAtEvenIntervals(String host, long expectedIntervalS) {
+    assertThat(measureLongestRefreshIntervalS(host)).isEqualTo(expectedIntervalS);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void addressOfANameWithTwoLettersIsRefreshedWithinTwoSeconds() {
+    assertThat(measureLongestRefreshIntervalS("db1")).isLessThanOrEqualTo(2);
+  }
+
+  /** Resolves {@code host} every second, through a cache with the JVM's default of 30 s. */
+  private static long measureLongestRefreshIntervalS(String host) {
+    Map<String, Long> expiriesS = new HashMap<>();
+    long refreshS = 0;
+    long longestIntervalS = 0;
+    for (long nowS = 0; nowS < 200; nowS++) {
+      String spelling = HostResolver.selectSpelling(host, SECONDS.toNanos(nowS));
+      if (nowS >= expiriesS.getOrDefault(spelling, 0L)) {
+        expiriesS.put(spelling, nowS + 30);
+        longestIntervalS = Math.max(longestIntervalS, nowS - refreshS);
+        refreshS = nowS;
+      }
+    }
+    return longestIntervalS;
   }
 
   private static InetAddress resolveLocalhost(long nowNanos) {
