@@ -11,6 +11,10 @@ Every replica records the index of each open grant. A repeated wait still regist
 
 **Cost.** 32 bytes per open participation and 40 per grant, one quorum round per waiting read, and up to 50 ms per repeated one.
 
-**Limit.** The wait covers all holders, as before, if the leader fails before its report arrives, or its successor knows the grants only from a snapshot. An undo that ends before the repetition arrives makes the read stale, because the undo history has no grant indexes; adding them was not tried (`KnownIssueTest`). Without the report, no process knows the order.
+**Limit.** The wait covers all holders, as before, if the leader fails before its report arrives, or its successor knows the grants only from a snapshot. Without the report, no process knows the order.
+
+**An undo before the repetition** made the read stale, because the undo history has no grant indexes. Each resource now keeps its latest 32 KiB of undone participations with their grants, about 200 small ones.
+A repeated read that the history finds stale is checked again against the keys that were granted by its first arrival. If the recent undos do not reach back to its position, it stays stale.
+`RepeatedRequestTest.laterWriterThatIsUndone*` shows it, and `earlierWriterThatIsUndone*` and `confirmBeforeTheRepetition*` the reads that must stay stale.
 
 **Tests.** `RepeatedRequestTest.waitingReadIgnoresHoldersAfterItsFirstArrival`, `waitingCheckIgnoresOnlyHoldersThatAreKnownToBeLater` and `BranchTest.repeatedAcquireNamesItsFirstArrival`.

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.format.GroupMessage;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MemoryBudgetTest {
   private static final long BUDGET_BYTES = 2 << 20;
   private static final long EMPTY_RESOURCE_BYTES = 8 << 10;
+  private static final long OUTCOME_HISTORY_BYTES = 288;
   private static final int KEYS_PER_REQUEST = 100;
 
   private final TestCluster cluster = new TestCluster(CoordinatorSettings.DEFAULTS, BUDGET_BYTES);
@@ -28,6 +30,7 @@ class MemoryBudgetTest {
   void beginsAreRefusedBeforeLocksAndDecisionsFreeTheBudget() {
     long openId = cluster.begin();
     List<TestInstance> instances = connectSmallResources();
+    long emptyBytes = (instances.size() + 2) * EMPTY_RESOURCE_BYTES;
     Reply reply = fillUntilBeginIsRefused(instances);
 
     assertThat(reply.getStatus()).isEqualTo(Status.OVERLOADED);
@@ -38,15 +41,16 @@ class MemoryBudgetTest {
       reply = lockNewRows(selectNextInstance(instances), openId);
     } while (reply.getStatus() == Status.OK);
     assertThat(reply.getStatus()).isEqualTo(Status.OVERLOADED);
+    assertThat(reply.getDetail()).contains("small", "would use");
     assertThat(cluster.memoryBudget.getUsedBytes())
-        .isBetween(BUDGET_BYTES, BUDGET_BYTES * 101 / 100);
+        .isBetween(BUDGET_BYTES * 90 / 100, BUDGET_BYTES * 92 / 100);
 
     wallet.vote(openId, Vote.READ_ONLY);
     instances.forEach(instance -> instance.vote(openId, Vote.READ_ONLY));
     assertThat(cluster.commit(openId).getStatus()).isEqualTo(Status.COMMITTED);
     cluster.runFor(TestCluster.TIMEOUT_MS + 1_000);
     assertThat(cluster.memoryBudget.getUsedBytes())
-        .isLessThan(BUDGET_BYTES / 100 + instances.size() * EMPTY_RESOURCE_BYTES);
+        .isBetween(emptyBytes, emptyBytes + OUTCOME_HISTORY_BYTES);
     assertThat(requestBegin().getStatus()).isEqualTo(Status.OK);
   }
 
@@ -124,6 +128,33 @@ class MemoryBudgetTest {
 
     assertThat(requestBegin().getStatus()).isEqualTo(Status.OK);
     assertThat(cluster.commit(wallet.prepare(1)).getStatus()).isEqualTo(Status.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 2", "120, 32"})
+  void openTransactionsOfManyUnreachableDatabasesLeaveMemoryForTheOthers(
+      int databaseCount, long budgetMib) {
+    TestCluster large = new TestCluster(CoordinatorSettings.DEFAULTS, budgetMib << 20);
+    TestInstance healthy = large.connectInstance(2);
+    List<Long> transactionIds =
+        IntStream.range(0, databaseCount).mapToObj(_ -> large.begin()).toList();
+    for (int index = 0; index < databaseCount; index++) {
+      TestInstance instance = new TestInstance(large, 1, "down" + index + "-");
+      long transactionId = transactionIds.get(index);
+      Reply reply;
+      do {
+        reply = lockNewRows(instance, transactionId);
+        if (reply.getStatus() == Status.LIMIT_EXCEEDED) {
+          transactionId = large.begin();
+        }
+      } while (reply.getStatus() == Status.OK || reply.getStatus() == Status.LIMIT_EXCEEDED);
+      assertThat(reply.getDetail()).contains("memory budget", instance.resource.value());
+    }
+    transactionIds.forEach(large::rollBack);
+
+    assertThat(large.connectToHome().begin(1_000).getStatus()).isEqualTo(Status.OK);
+    assertThat(large.commit(healthy.prepare(1)).getStatus()).isEqualTo(Status.COMMITTED);
+    assertThat(healthy.lock(large.begin(), 2).getStatus()).isEqualTo(Status.OK);
   }
 
   @Test

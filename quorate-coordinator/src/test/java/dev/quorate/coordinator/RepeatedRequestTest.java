@@ -1,5 +1,9 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.protocol.wire.Read;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.MarkHashes;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.TestClient.Call;
@@ -21,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Requests that a client sends again after a reconnect or a failover. */
 class RepeatedRequestTest {
   private static final long MARK = 77;
+  private static final LockKey TABLE = LockKey.inNamespace("table").build();
 
   private final TestCluster cluster = new TestCluster();
   private TestInstance stock = cluster.connectInstance(1);
@@ -96,6 +101,71 @@ class RepeatedRequestTest {
 
     reads.undoTransaction(readerIds.getFirst());
     assertThat(TestReads.getReadResult(calls.getLast())).isEqualTo(ReadResult.READ_STALE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterWriterThatIsUndoneBeforeTheRepetitionLeavesAReadValid(boolean isFailover) {
+    CheckLocksRequest.Builder check = createRepeatedCheck(createReadOfRowAndMarks());
+    for (int count = 0; count < 3; count++) {
+      reads.undoTransaction(reads.prepareMarks(MARK, MarkHashes.hashTable(TABLE, 1)));
+      reads.undoTransaction(stock.prepare(1));
+    }
+    reconnect(isFailover);
+
+    assertThat(validateCheck(check)).isEqualTo(ReadResult.READ_VALID);
+    assertThat(validateCheck(check.clearFirstArrivalIndex())).isEqualTo(ReadResult.READ_STALE);
+  }
+
+  /** 10,000 later marks displace the earlier writer from the recent undos. */
+  @ParameterizedTest
+  @CsvSource({"mark, 1", "table, 1", "row, 1", "undeclared, 1", "mark, 10000"})
+  void earlierWriterThatIsUndoneBeforeTheRepetitionMakesAReadStale(String kind, int markCount) {
+    Read.Builder read = createReadOfRowAndMarks();
+    long writerId = cluster.begin();
+    stock.acquire(
+        switch (kind) {
+          case "mark" -> reads.createAcquire(writerId, MARK);
+          case "table" -> reads.createAcquire(writerId, MarkHashes.hashTable(TABLE, 1));
+          case "row" -> reads.createAcquire(writerId).addAllWriteKeys(TestInstance.createKeys(1));
+          default -> stock.createAcquire(writerId);
+        });
+    CheckLocksRequest.Builder check = createRepeatedCheck(read);
+    reads.undoTransaction(reads.prepareBranch(reads.createAcquire(writerId, MARK + 1)));
+    reads.undoTransaction(reads.prepareMarks(LongStream.range(MARK, MARK + markCount).toArray()));
+
+    assertThat(validateCheck(check)).isEqualTo(ReadResult.READ_STALE);
+  }
+
+  @Test
+  void confirmBeforeTheRepetitionMakesAReadOfItsCounterStale() {
+    long counter = MarkHashes.hashCounter(TABLE);
+    long writerId = cluster.begin();
+    stock.acquire(reads.createAcquire(writerId, counter));
+    CheckLocksRequest.Builder check = createRepeatedCheck(reads.createRead(counter));
+    stock.vote(writerId, Vote.PREPARED_DEFERRED);
+    cluster.commit(writerId);
+    while (stock.getStatistics().lockHoldingBacklogCount() > 0) {
+      stock.applyOrders();
+    }
+
+    assertThat(validateCheck(check)).isEqualTo(ReadResult.READ_STALE);
+  }
+
+  private Read.Builder createReadOfRowAndMarks() {
+    return reads
+        .createRead(MARK, MarkHashes.hashTable(TABLE))
+        .addAllLockKeys(TestInstance.createKeys(1));
+  }
+
+  private CheckLocksRequest.Builder createRepeatedCheck(Read.Builder read) {
+    return CheckLocksRequest.newBuilder()
+        .addReads(read)
+        .setFirstArrivalIndex(cluster.getGroup(1).getAppliedIndex());
+  }
+
+  private ReadResult validateCheck(CheckLocksRequest.Builder check) {
+    return TestReads.getReadResult(reads.sendCheck(check));
   }
 
   @ParameterizedTest

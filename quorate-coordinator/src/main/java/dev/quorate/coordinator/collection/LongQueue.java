@@ -68,6 +68,10 @@ public final class LongQueue {
     return (long) chunks.size() * CHUNK_LENGTH * Long.BYTES;
   }
 
+  public long estimateUnusedBytes() {
+    return estimateSizeBytes() - getSize() * Long.BYTES;
+  }
+
   public void removeBefore(long position) {
     startPosition = Math.clamp(position, startPosition, endPosition);
     int emptyChunkCount = (int) ((startPosition - firstChunkPosition) / CHUNK_LENGTH);

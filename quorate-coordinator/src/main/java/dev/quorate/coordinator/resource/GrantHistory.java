@@ -1,5 +1,8 @@
 package dev.quorate.coordinator.resource;
 
+import java.util.Optional;
+import java.util.Arrays;
+import java.util.ArrayDeque;
 import dev.quorate.coordinator.resource.Participation.Open;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -15,8 +18,27 @@ final class GrantHistory {
   private static final long HOLDER_BYTES = 32;
   private static final long GRANT_BYTES = 40;
 
+  private static final long UNDO_BYTES = 72;
+
+  /** The recent undos only have to span a wait and its repetition. */
+  private static final long MAX_RECENT_UNDO_BYTES = 32 << 10;
+
+  private final ArrayDeque<Undo> recentUndos = new ArrayDeque<>();
   private final Long2ObjectMap<Grant> lastGrants = new Long2ObjectOpenHashMap<>();
   private long grantCount;
+  private long recentUndoBytes;
+  private long lastEvictedUndoIndex;
+
+  @SuppressWarnings("ArrayRecordComponent") // The arrays are never modified.
+  private record Undo(long index, long[] writeKeys, long[] marks, @Nullable Grant lastGrant) {
+    long estimateSizeBytes() {
+      long sizeBytes = UNDO_BYTES + (long) Long.BYTES * (writeKeys.length + marks.length);
+      for (Grant grant = lastGrant; grant != null; grant = grant.previous()) {
+        sizeBytes += GRANT_BYTES;
+      }
+      return sizeBytes;
+    }
+  }
 
   /** The counts are those before the grant, which appends to the arrays of its participation. */
   private record Grant(
@@ -35,6 +57,45 @@ final class GrantHistory {
             lastGrants.get(holder.transactionId())));
   }
 
+  /** Precedes {@link #removeHolder}. */
+  void recordUndo(Participation undone, long index) {
+    Undo undo =
+        new Undo(index, undone.writeKeys(), undone.marks(), lastGrants.get(undone.transactionId()));
+    recentUndos.add(undo);
+    recentUndoBytes += undo.estimateSizeBytes();
+    while (recentUndoBytes > MAX_RECENT_UNDO_BYTES) {
+      Undo evicted = recentUndos.remove();
+      recentUndoBytes -= evicted.estimateSizeBytes();
+      lastEvictedUndoIndex = evicted.index();
+    }
+  }
+
+  /** Returns empty unless the recent undos reach back to {@code position}. */
+  Optional<UndoHistory> findUndosOfEarlierGrants(long position, long grantIndex) {
+    if (position < lastEvictedUndoIndex) {
+      return Optional.empty();
+    }
+    UndoHistory history = new UndoHistory();
+    for (Undo undo : recentUndos) {
+      if (undo.index() > position) {
+        Grant later = findFirstGrantAfter(undo.lastGrant(), grantIndex);
+        history.recordKeys(
+            later == null ? undo.writeKeys() : Arrays.copyOf(undo.writeKeys(), later.writeCount()),
+            later == null ? undo.marks() : Arrays.copyOf(undo.marks(), later.markCount()),
+            undo.index());
+      }
+    }
+    return Optional.of(history);
+  }
+
+  private static @Nullable Grant findFirstGrantAfter(@Nullable Grant lastGrant, long index) {
+    Grant first = null;
+    for (Grant grant = lastGrant; grant != null && grant.index() > index; grant = grant.previous()) {
+      first = grant;
+    }
+    return first;
+  }
+
   void removeHolder(long transactionId) {
     for (Grant grant = lastGrants.remove(transactionId); grant != null; grant = grant.previous()) {
       grantCount--;
@@ -49,9 +110,7 @@ final class GrantHistory {
           case MARK -> holder.marks();
         };
     int startIndex = keys.length;
-    for (Grant grant = lastGrants.get(holder.transactionId());
-        grant != null && grant.index() > index;
-        grant = grant.previous()) {
+    if (findFirstGrantAfter(lastGrants.get(holder.transactionId()), index) instanceof Grant grant) {
       startIndex =
           switch (mode) {
             case WRITE -> grant.writeCount();
@@ -62,7 +121,11 @@ final class GrantHistory {
     return LongArrayList.wrap(keys).subList(startIndex, keys.length);
   }
 
+  long getRecentUndoBytes() {
+    return recentUndoBytes;
+  }
+
   long estimateSizeBytes() {
-    return HOLDER_BYTES * lastGrants.size() + GRANT_BYTES * grantCount;
+    return HOLDER_BYTES * lastGrants.size() + GRANT_BYTES * grantCount + recentUndoBytes;
   }
 }

@@ -306,6 +306,14 @@ public final class Resource {
     return grantHistory.listKeysGrantedAfter(holder, mode, index);
   }
 
+  /**
+   * Returns a history that has every undo after {@code position} of a key that may have been
+   * granted by the entry {@code grantIndex}. It may lack confirms, and its floor is meaningless.
+   */
+  public UndoHistory findUndosOfEarlierGrants(long position, long grantIndex) {
+    return grantHistory.findUndosOfEarlierGrants(position, grantIndex).orElse(undoHistory);
+  }
+
   public long getNextWaiterId() {
     return nextWaiterId;
   }
@@ -396,6 +404,15 @@ public final class Resource {
         + estimateOrderBytes();
   }
 
+  /** Estimates the bounded part of the size that even a resource with little work can have. */
+  public long estimateOverheadBytes() {
+    return HeapSizes.RESOURCE
+        + grantHistory.getRecentUndoBytes()
+        + verificationQueue.estimateUnusedBytes()
+        + cleanupQueue.estimateUnusedBytes()
+        + barrierCleanupQueue.estimateUnusedBytes();
+  }
+
   /** Estimates the part of the size that only phase two can free, from the mean keys per holder. */
   public long estimateBacklogBytes() {
     return estimateOrderBytes()
@@ -445,6 +462,7 @@ public final class Resource {
     boolean isUndone = holder instanceof Pending settled && !settled.isCommitted();
     if (isUndone) {
       undoHistory.recordUndo(holder, clock.getIndex());
+      grantHistory.recordUndo(holder, clock.getIndex());
     } else if (holder instanceof Pending) {
       undoHistory.recordConfirm(holder, clock.getIndex());
     }

@@ -75,10 +75,14 @@ public final class UndoHistory {
       raiseFloor(logIndex); // Eviction would reach this entry anyway.
       return;
     }
-    for (long key : undone.writeKeys()) {
+    recordKeys(undone.writeKeys(), undone.marks(), logIndex);
+  }
+
+  void recordKeys(long[] writeKeys, long[] marks, long logIndex) {
+    for (long key : writeKeys) {
       recordKey(key, logIndex);
     }
-    for (long mark : undone.marks()) {
+    for (long mark : marks) {
       recordKey(mark, logIndex);
       markIndex.addMark(mark);
     }

@@ -23,6 +23,15 @@ public final class MemoryAdmission {
   /** Only a resource of at most this size may use the reserve for open transactions. */
   private static final double SMALL_RESOURCE_SHARE = 0.02;
 
+  /**
+   * That size halves with each such share of the budget that is used of the reserve. So the n-th
+   * large resource gets about 1/n of it, and hundreds of them leave memory for the small ones.
+   */
+  private static final double HALVING_SHARE = 0.01;
+
+  /** Less than an empty resource costs, and enough for a few branches. */
+  private static final long MIN_SMALL_RESOURCE_BYTES = 4 << 10;
+
   private static final int FREE_BYTES_PER_MIN_SHARE_BYTE = 8;
 
   /** A key is 8 bytes in the log, and its request stays in memory until it is answered. */
@@ -78,7 +87,7 @@ public final class MemoryAdmission {
     boolean isTooLarge =
         addedBytes > 0
             && sizeBytes > MAX_BACKLOG_PER_FREE_BYTE * (freeBytes - addedBytes)
-            && sizeBytes > SMALL_RESOURCE_SHARE * budget.getLimitBytes();
+            && sizeBytes - resource.estimateOverheadBytes() > computeSmallResourceBytes(freeBytes);
     long backlogBytes = resource.estimateBacklogBytes();
     if ((backlogBytes > maxBacklogBytes || (isTooLarge && backlogBytes > sizeBytes / 2))
         && resource.find(transactionId) == null) {
@@ -136,6 +145,12 @@ public final class MemoryAdmission {
 
   public void releaseLeaderBytes() {
     addLeaderBytes(-leaderBytes);
+  }
+
+  /** {@code freeBytes} is what is left of the begin share, and negative within the reserve. */
+  private double computeSmallResourceBytes(long freeBytes) {
+    double exponent = Math.min(0, freeBytes) / (HALVING_SHARE * budget.getLimitBytes());
+    return Math.max(MIN_SMALL_RESOURCE_BYTES, SMALL_RESOURCE_SHARE * budget.getLimitBytes() * StrictMath.pow(2, exponent));
   }
 
   /** Returns what any one backlog may use, or the transactions of all groups together. */

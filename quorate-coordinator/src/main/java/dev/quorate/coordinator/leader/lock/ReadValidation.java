@@ -192,26 +192,48 @@ final class ReadValidation {
         position < Math.max(group.getSnapshotIndex(), history.getFloorIndex())
             || position < group.getRecoveryIndex()
             || position > group.getAppliedIndex();
-    for (ByteString encodedKey : read.getLockKeysList()) {
-      long key = KeyHashes.hash(encodedKey);
-      isStale |= history.isKeyUndoneAfter(key, position);
-      state.addDependency(KeyMode.WRITE, key);
+    long[] keys = new long[read.getLockKeysCount()];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = KeyHashes.hash(read.getLockKeys(index));
+      state.addDependency(KeyMode.WRITE, keys[index]);
     }
     for (int index = 0; index < read.getMarkPatternsCount(); index++) {
       long pattern = read.getMarkPatterns(index);
-      isStale |= history.isPatternUndoneAfter(pattern, position);
       for (long mark : resource.state.getLocks().expandPattern(pattern)) {
         state.addDependency(KeyMode.MARK, mark);
       }
     }
     if (read.getMarkPatternsCount() > 0) {
-      isStale |= history.isKeyUndoneAfter(MarkHashes.UNDECLARED, position);
       state.addDependency(KeyMode.MARK, MarkHashes.UNDECLARED);
+    }
+    if (!isStale && isAnyKeyUndone(read, keys, history)) {
+      // The read cannot have seen a write that was granted after its first arrival (V6).
+      isStale =
+          firstArrivalIndex == 0
+              || state.hasMissedConfirm()
+              || isAnyKeyUndone(
+                  read, keys, resource.state.findUndosOfEarlierGrants(position, firstArrivalIndex));
     }
     if (isStale) {
       state.markStale();
     }
     return state;
+  }
+
+  private static boolean isAnyKeyUndone(Read read, long[] keys, UndoHistory history) {
+    long position = read.getPosition();
+    for (long key : keys) {
+      if (history.isKeyUndoneAfter(key, position)) {
+        return true;
+      }
+    }
+    for (int index = 0; index < read.getMarkPatternsCount(); index++) {
+      if (history.isPatternUndoneAfter(read.getMarkPatterns(index), position)) {
+        return true;
+      }
+    }
+    return read.getMarkPatternsCount() > 0
+        && history.isKeyUndoneAfter(MarkHashes.UNDECLARED, position);
   }
 
   private final class ReadState implements DependencyWaits.Listener {
