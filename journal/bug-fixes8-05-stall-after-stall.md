@@ -1,4 +1,4 @@
-# A disk stall soon after a stall of all disks stops its groups for 16 s
+# A disk stall soon after a stall of all disks stopped its groups for 16 s
 
 **Found by** a model, testing the real system.
 
@@ -6,6 +6,11 @@
 
 **Cause.** It doubles the longest recent delay, so that disks that are merely slow cause few elections.
 
-**Fix.** Open, and not attempted. Applying the delay's expiry during the stall would shorten it to 10 s at most, but disks that need over 10 s would then never commit.
+**Fix.** The leader times the replication of one entry after another. If its followers store them within half a second while its own disk stalls, it steps down after one second.
+It does so once until its timeout is back at the minimum, because the balancer can return the group to a disk that is merely slow.
 
-**Test.** `ElectionTest.recentStallOfAllDisksDoesNotDelayFailover` is expected to fail.
+**Failed attempt.** Any follower that was ahead of the leader's disk counted as fast. Two equally slow disks with staggered fsyncs then caused a late election.
+
+**Cost.** One more election if the leader has the only slow disk and a node is down. A third stall within about 10 s, after the same node leads again, still waits for the long timeout.
+
+**Tests.** `ElectionTest.recentStallOfAllDisksDoesNotDelayFailover`. `electionsEndWithSlowDisksWhileANodeIsDown` and `electionsEndIfLeadershipReturnsToTheOnlySlowDisk` guard slow disks.

@@ -3,7 +3,7 @@ package dev.quorate.raft;
 /**
  * Detects a leader that hears a quorum but commits nothing, because a disk of that quorum stalls.
  * It outlives terms: its timeout is twice the longest recent delay, so disks that are merely slow
- * cause only a few elections.
+ * cause only a few elections. If only its own disk stalls, a leader ignores that delay once.
  */
 final class CommitStallDetector {
   /** A delay is remembered for this multiple of its length or of the progress timeout. */
@@ -18,6 +18,15 @@ final class CommitStallDetector {
   private long progressMs;
   private long longestDelayMs;
   private long longestDelayExpiryMs = TimeoutClock.NEVER;
+
+  /** The entry whose replication is being timed, or 0. */
+  private long sampleIndex;
+
+  private long sampleStartMs;
+  private boolean areFollowersFast;
+
+  /** Set until the timeout is back at its minimum, so that a slow disk adds only one election. */
+  private boolean hasSteppedDownEarly;
 
   CommitStallDetector(ReplicaContext context) {
     this.context = context;
@@ -44,14 +53,21 @@ final class CommitStallDetector {
   }
 
   /** Runs at each tick of a leader. Returns false if it must step down. */
-  boolean checkProgress() {
+  boolean checkProgress(ReplicatorSet replicators) {
     RaftLog log = context.log();
     long nowMs = context.clock().getNowMs();
     if (term != context.getTerm()) {
       term = context.getTerm();
+      sampleIndex = 0;
+      areFollowersFast = false;
       commitIndex = log.getCommitIndex();
       progressMs = nowMs;
     }
+    long minTimeoutMs = context.getSettings().getProgressTimeoutMs();
+    hasSteppedDownEarly &= getTimeoutMs() > minTimeoutMs;
+    long replicatedIndex =
+        replicators.getQuorumValue(log.getLastIndex(), Replicator::getMatchIndex);
+    measureReplication(replicatedIndex, nowMs);
     long delayMs = nowMs - progressMs;
     if (commitIndex < log.getCommitIndex() || commitIndex == log.getLastIndex()) {
       commitIndex = log.getCommitIndex();
@@ -60,11 +76,35 @@ final class CommitStallDetector {
       recordDelay(Math.min(delayMs, getTimeoutMs()), nowMs);
       return true;
     }
-    if (delayMs <= getTimeoutMs() || !mayOtherLeaderCommit()) {
+    if (delayMs <= minTimeoutMs || !mayOtherLeaderCommit()) {
       return true;
+    }
+    if (delayMs <= getTimeoutMs()) {
+      if (hasSteppedDownEarly || !isOnlyOwnDiskStalled(replicatedIndex)) {
+        return true;
+      }
+      hasSteppedDownEarly = true;
     }
     recordDelay(delayMs, nowMs);
     return false;
+  }
+
+  /** {@code replicatedIndex} would be committed if this disk had no delay. */
+  private void measureReplication(long replicatedIndex, long nowMs) {
+    if (sampleIndex != 0 && replicatedIndex >= sampleIndex) {
+      areFollowersFast = nowMs - sampleStartMs <= context.getSettings().getProgressTimeoutMs() / 2;
+      sampleIndex = 0;
+    }
+    if (sampleIndex == 0 && replicatedIndex < context.log().getLastIndex()) {
+      sampleIndex = context.log().getLastIndex();
+      sampleStartMs = nowMs;
+    }
+  }
+
+  private boolean isOnlyOwnDiskStalled(long replicatedIndex) {
+    return context.isDiskStalled()
+        && areFollowersFast
+        && replicatedIndex > context.log().getDurableIndex();
   }
 
   /** Of three voters, the two others include the responding one, whose disk is then the cause. */

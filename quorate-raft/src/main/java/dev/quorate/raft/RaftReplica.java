@@ -61,7 +61,7 @@ final class RaftReplica implements Replica {
       roles.getElection().checkTimeouts();
     } else if (!leader.checkQuorum()) {
       roles.leaveRole("no quorum responds");
-    } else if (!roles.getStallDetector().checkProgress()) {
+    } else if (!roles.getStallDetector().checkProgress(leader.getReplicators())) {
       roles.leaveRole("a stalled disk prevents commits");
     }
     applier.saveSnapshotIfStateShrank();

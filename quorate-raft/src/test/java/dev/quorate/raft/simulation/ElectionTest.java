@@ -178,12 +178,11 @@ class ElectionTest {
         .isLessThan(2_000);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void recentStallOfAllDisksDoesNotDelayFailover() {
+  @Property(seed = "77", tries = 10)
+  void recentStallOfAllDisksDoesNotDelayFailover(@ForAll long seed) {
     SimulatedCluster cluster =
         SimulatedCluster.startGroup(
-            1, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
+            seed, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
     cluster.startLoad(50, 20);
     cluster.getNodes().forEach(node -> node.setFsyncDelayMs(9_000, 9_000));
     cluster.runFor(8_000);
@@ -232,6 +231,50 @@ class ElectionTest {
 
     assertThat(leader.getStatus().term()).isEqualTo(term);
     assertThat(leader.getStatus().commitIndex()).isGreaterThan(commitIndex);
+  }
+
+  @Property(seed = "78", tries = 12)
+  void electionsEndWithSlowDisksWhileANodeIsDown(
+      @ForAll long seed, @ForAll boolean isOneDiskFast, @ForAll boolean isLoadSparse) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(
+            seed, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
+    cluster.startLoad(isLoadSparse ? 4_000 : 50, 20);
+    cluster.getNode(3).losePower();
+    cluster.getNode(1).setFsyncDelayMs(3_000, 3_000);
+    if (!isOneDiskFast) {
+      cluster.getNode(2).setFsyncDelayMs(3_000, 3_000);
+    }
+    cluster.runFor(90_000);
+    SimulatedNode leader = cluster.waitForLeader();
+    long term = leader.getStatus().term();
+    long commitIndex = leader.getStatus().commitIndex();
+    cluster.runFor(60_000);
+
+    assertThat(leader.getStatus().term()).isEqualTo(term);
+    assertThat(leader.getStatus().commitIndex()).isGreaterThan(commitIndex);
+  }
+
+  /** A node's balancer returns a group to its preferred leader, whatever that one's disk takes. */
+  @Property(seed = "79", tries = 4)
+  void electionsEndIfLeadershipReturnsToTheOnlySlowDisk(@ForAll long seed) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(
+            seed, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
+    cluster.startLoad(4_000, 20);
+    cluster.getNode(3).losePower();
+    cluster.getNode(1).setFsyncDelayMs(1_500, 1_500);
+    long term = 0;
+    for (int elapsedS = 0; elapsedS < 120; elapsedS++) {
+      if (elapsedS == 60) {
+        term = cluster.getNode(1).getStatus().term();
+      }
+      cluster.getNode(2).submit(replica -> replica.transferLeadership(1));
+      cluster.runFor(1_000);
+    }
+
+    assertThat(cluster.getNode(1).isLeading()).isTrue();
+    assertThat(cluster.getNode(1).getStatus().term()).isEqualTo(term);
   }
 
   private static void disconnectFromNode1(SimulatedCluster cluster, int nodeId) {
