@@ -17,4 +17,4 @@ of a delay or a load after 0.5 s. And in the simulator it chose the failed node 
 
 **What stays.** That did not restore the bound: the survivors lack the capacity. Stolen time (K52) cannot be produced from inside one machine, so no other signal was tried.
 
-**Test.** `LeaderBalanceTest.intermittentlySlowSurvivor*` and `slowSurvivorDoesNotKeep*`. The overload has none.
+**Test.** `LeaderBalanceTest.intermittentlySlowSurvivor*` and `slowSurvivorDoesNotKeep*`. `AdmissionTest.beginsSucceedWithinTwoSecondsIfASurvivorHasLittleCpu` is expected to fail.

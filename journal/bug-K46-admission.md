@@ -13,6 +13,7 @@ The first attempt at K46 took the timeout from the commit's deadline, which the 
 **What stays.** Work whose duration grows by *s* seconds per second has the same begins and commits as a queue with 1/(1 + *s*) of the needed capacity. So whatever protects the queue refuses the slow work too, before the timeouts are reached.
 The attempt at K34 was dropped: a begin does not name its work, so it also refuses the transactions that avoid the queue, and one slow database would delay all others. That case is expected to fail.
 A client without CPU cannot run its own timers, so no bound holds for it.
+`gradualSlowdownToHalfTheTimeoutCausesNoRefusal` and `beginsSucceedWithinTwoSecondsInAClientWithLittleCpu` are expected to fail too.
 
 ## `run-locally --jpa` on a busy machine
 

@@ -141,6 +141,46 @@ class AdmissionTest {
     assertThat(callers.stream().filter(caller -> caller.isCommitted).count()).isGreaterThan(700);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void gradualSlowdownToHalfTheTimeoutCausesNoRefusal() {
+    long startNanos = scheduler.getTimeNanos();
+    application =
+        work -> session.process().schedule((scheduler.getTimeNanos() - startNanos) / 2, work);
+    List<Caller> callers = offerLoad(5_000);
+
+    assertThat(callers.stream().filter(caller -> caller.isRefused).count()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void beginsSucceedWithinTwoSecondsInAClientWithLittleCpu() {
+    throttleProcess(session.process(), 60, 40);
+    List<Caller> callers = offerLoad(5_000);
+    scheduler.runFor(2_000);
+
+    assertThat(callers.stream().filter(caller -> caller.beginMs > 2_000).count()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void beginsSucceedWithinTwoSecondsIfASurvivorHasLittleCpu() {
+    nodes.getFirst().crash(/* isPowerLoss= */ false);
+    throttleProcess(nodes.getLast().getProcess(), 900, 100);
+    List<Caller> callers = offerLoad(5_000);
+    scheduler.runFor(2_000);
+
+    assertThat(callers.stream().filter(caller -> caller.beginMs > 2_000).count()).isZero();
+  }
+
+  /** Alternates between a pause of {@code pauseMs} and a run of {@code runMs}, like a CPU quota. */
+  private void throttleProcess(SimulatedProcess process, long pauseMs, long runMs) {
+    process.pause();
+    scheduler.schedule(MILLISECONDS.toNanos(pauseMs), process::resume);
+    scheduler.schedule(
+        MILLISECONDS.toNanos(pauseMs + runMs), () -> throttleProcess(process, pauseMs, runMs));
+  }
+
   private List<Caller> offerLoad(int durationMs) {
     List<Caller> callers = new ArrayList<>();
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
