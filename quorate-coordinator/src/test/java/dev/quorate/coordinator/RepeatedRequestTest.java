@@ -1,15 +1,14 @@
 package dev.quorate.coordinator;
 
-import dev.quorate.protocol.wire.Read;
-import dev.quorate.protocol.LockKey;
-import dev.quorate.protocol.MarkHashes;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.TestClient.Call;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.CheckLocksRequest;
+import dev.quorate.protocol.wire.Read;
 import dev.quorate.protocol.wire.ReadResult;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that a client sends again after a reconnect or a failover. */

@@ -1,9 +1,9 @@
 package dev.quorate.coordinator;
 
-import dev.quorate.protocol.MarkHashes;
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.GroupStatistics.ResourceStatistics;
 import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.AttachRequest;

@@ -25,10 +25,7 @@ record TestReads(TestInstance instance) {
   }
 
   AcquireRequest.Builder createAcquire(long transactionId, long... marks) {
-    return instance
-        .createAcquire(transactionId)
-        .clearMarks()
-        .addAllMarks(LongList.of(marks));
+    return instance.createAcquire(transactionId).clearMarks().addAllMarks(LongList.of(marks));
   }
 
   /** Begins a transaction whose branch holds {@code marks} and has voted PREPARED. */

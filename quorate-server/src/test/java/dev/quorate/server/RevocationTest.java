@@ -1,17 +1,17 @@
 package dev.quorate.server;
 
-import dev.quorate.server.admin.AdminRequest;
-import dev.quorate.server.admin.AdminClient;
-import static java.util.Objects.requireNonNull;
-import dev.quorate.server.admin.ClusterStatus;
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.RawConnection.createHello;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import dev.quorate.protocol.wire.Hello.Purpose;
 import dev.quorate.protocol.wire.Welcome;
+import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.AdminRequest;
+import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.MembershipAdmin;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
@@ -47,7 +47,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevocationTest {
   @TempDir Path directory;

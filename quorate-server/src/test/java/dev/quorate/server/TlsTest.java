@@ -29,7 +29,6 @@ import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.CertificateAuthority;
 import dev.quorate.server.security.Identity;
-import dev.quorate.server.security.SerialNumbers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

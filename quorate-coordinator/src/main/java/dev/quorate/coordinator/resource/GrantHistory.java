@@ -1,13 +1,12 @@
 package dev.quorate.coordinator.resource;
 
-import java.util.Optional;
-import java.util.Arrays;
-import java.util.ArrayDeque;
 import dev.quorate.coordinator.resource.Participation.Open;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,27 +69,24 @@ final class GrantHistory {
     }
   }
 
-  /** Returns empty unless the recent undos reach back to {@code position}. */
-  Optional<UndoHistory> findUndosOfEarlierGrants(long position, long grantIndex) {
-    if (position < lastEvictedUndoIndex) {
-      return Optional.empty();
-    }
+  UndoHistory findUndosOfEarlierGrants(long grantIndex) {
     UndoHistory history = new UndoHistory();
+    history.raiseFloor(lastEvictedUndoIndex);
     for (Undo undo : recentUndos) {
-      if (undo.index() > position) {
-        Grant later = findFirstGrantAfter(undo.lastGrant(), grantIndex);
-        history.recordKeys(
-            later == null ? undo.writeKeys() : Arrays.copyOf(undo.writeKeys(), later.writeCount()),
-            later == null ? undo.marks() : Arrays.copyOf(undo.marks(), later.markCount()),
-            undo.index());
-      }
+      Grant later = findFirstGrantAfter(undo.lastGrant(), grantIndex);
+      history.recordKeys(
+          later == null ? undo.writeKeys() : Arrays.copyOf(undo.writeKeys(), later.writeCount()),
+          later == null ? undo.marks() : Arrays.copyOf(undo.marks(), later.markCount()),
+          undo.index());
     }
-    return Optional.of(history);
+    return history;
   }
 
   private static @Nullable Grant findFirstGrantAfter(@Nullable Grant lastGrant, long index) {
     Grant first = null;
-    for (Grant grant = lastGrant; grant != null && grant.index() > index; grant = grant.previous()) {
+    for (Grant grant = lastGrant;
+        grant != null && grant.index() > index;
+        grant = grant.previous()) {
       first = grant;
     }
     return first;

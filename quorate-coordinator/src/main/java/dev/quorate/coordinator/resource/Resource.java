@@ -307,11 +307,11 @@ public final class Resource {
   }
 
   /**
-   * Returns a history that has every undo after {@code position} of a key that may have been
-   * granted by the entry {@code grantIndex}. It may lack confirms, and its floor is meaningless.
+   * Returns the recent undos of the keys that may have been granted by the entry {@code
+   * grantIndex}. It has no confirms, and the floor of {@link #getUndoHistory} applies too.
    */
-  public UndoHistory findUndosOfEarlierGrants(long position, long grantIndex) {
-    return grantHistory.findUndosOfEarlierGrants(position, grantIndex).orElse(undoHistory);
+  public UndoHistory findUndosOfEarlierGrants(long grantIndex) {
+    return grantHistory.findUndosOfEarlierGrants(grantIndex);
   }
 
   public long getNextWaiterId() {
@@ -406,9 +406,11 @@ public final class Resource {
 
   /** Estimates the bounded part of the size that even a resource with little work can have. */
   public long estimateOverheadBytes() {
-    return HeapSizes.RESOURCE
-        + grantHistory.getRecentUndoBytes()
-        + verificationQueue.estimateUnusedBytes()
+    return HeapSizes.RESOURCE + grantHistory.getRecentUndoBytes() + estimateUnusedQueueBytes();
+  }
+
+  private long estimateUnusedQueueBytes() {
+    return verificationQueue.estimateUnusedBytes()
         + cleanupQueue.estimateUnusedBytes()
         + barrierCleanupQueue.estimateUnusedBytes();
   }
@@ -416,6 +418,7 @@ public final class Resource {
   /** Estimates the part of the size that only phase two can free, from the mean keys per holder. */
   public long estimateBacklogBytes() {
     return estimateOrderBytes()
+        - estimateUnusedQueueBytes()
         + (pending.isEmpty()
             ? 0
             : locks.estimateHolderBytes() * pending.size() / (pending.size() + open.size()));

@@ -146,8 +146,7 @@ public final class AdminClient {
     List<CompletableFuture<Optional<R>>> calls =
         status.nodes().stream()
             .filter(NodeStatus::isReachable)
-            .map(
-node -> startRequest(node, request, resultType))
+            .map(node -> startRequest(node, request, resultType))
             .toList();
     return calls.stream().flatMap(call -> call.join().stream()).toList();
   }
@@ -156,7 +155,10 @@ node -> startRequest(node, request, resultType))
   List<Integer> listConfirmingNodeIds(List<NodeStatus> nodes, AdminRequest request) {
     Map<Integer, CompletableFuture<Optional<Boolean>>> calls = new TreeMap<>();
     nodes.forEach(node -> calls.put(node.nodeId(), startRequest(node, request, Boolean.class)));
-    return calls.entrySet().stream().filter(call -> call.getValue().join().orElse(false)).map(Map.Entry::getKey).toList();
+    return calls.entrySet().stream()
+        .filter(call -> call.getValue().join().orElse(false))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private <R> CompletableFuture<Optional<R>> startRequest(

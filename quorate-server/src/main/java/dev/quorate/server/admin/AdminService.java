@@ -72,9 +72,9 @@ public final class AdminService {
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
   public CompletableFuture<Boolean> fetchRevocations(boolean requiresMajority) {
     return loops
-        .callOnLoop(
-            0, core -> core.fetchRevocations(requiresMajority))
-        .thenCompose(isCurrent -> isCurrent);
+        .callOnLoop(0, core -> core.fetchRevocations(requiresMajority))
+        .thenCompose(isCurrent -> isCurrent)
+        .orTimeout(REQUEST_TIMEOUT_S, TimeUnit.SECONDS);
   }
 
   /** Completes with whether {@code serialNumber} is revoked already, and that is stored. */

@@ -1,17 +1,16 @@
 package dev.quorate.server.admin;
 
-import dev.quorate.server.security.SerialNumbers;
-import dev.quorate.server.security.Identity;
-import java.util.function.Predicate;
-import java.nio.file.Path;
 import dev.quorate.raft.MembershipChangeResult;
 import dev.quorate.server.config.Zones;
+import dev.quorate.server.security.Identity;
+import dev.quorate.server.security.SerialNumbers;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Adds, removes and replaces nodes while the cluster serves. Every operation can be run again after
@@ -87,8 +86,7 @@ public final class MembershipAdmin {
               .formatted(summary, missingIds, status.describeGroups(hasUninformedQuorum)));
     }
     // A peer's own answer completes a majority, so no node can verify a peer's certificate.
-    if (holder instanceof Identity.Node node
-        && !List.of(node.nodeId()).containsAll(missingIds)) {
+    if (holder instanceof Identity.Node node && !List.of(node.nodeId()).containsAll(missingIds)) {
       throw new IOException(
           "%s, and the nodes %s can accept the certificate as a peer; start or remove them, and repeat it"
               .formatted(summary, missingIds.stream().filter(id -> id != node.nodeId()).toList()));

@@ -58,7 +58,7 @@ public final class DataDirectory implements Closeable {
     this.storage = storage;
     this.background = background;
     this.failureHandler = failureHandler;
-    revocationSync = new RevocationSync( config.tls() != null);
+    revocationSync = new RevocationSync(config.tls() != null);
     initialMetadata = readMetadata(config, storage);
     metadata = initialMetadata;
     for (NodeEndpoint node : config.cluster().nodes()) {

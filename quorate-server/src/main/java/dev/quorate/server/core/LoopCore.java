@@ -1,11 +1,10 @@
 package dev.quorate.server.core;
 
-import dev.quorate.raft.Member;
-import dev.quorate.server.wire.VoterSet;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
+import dev.quorate.raft.Member;
 import dev.quorate.raft.Membership;
 import dev.quorate.raft.Replica;
 import dev.quorate.raft.ReplicaOptions;
@@ -18,6 +17,7 @@ import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.wire.Directory;
 import dev.quorate.server.wire.NodeRecord;
 import dev.quorate.server.wire.RouteRecord;
+import dev.quorate.server.wire.VoterSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -97,8 +97,7 @@ public final class LoopCore {
       revocationSync.checkMajority(directory.listPeerIds());
     }
     revocationQueries =
-        new RevocationQueries(
-            config.nodeId(), directory, router, revocationSync::listLedGroups);
+        new RevocationQueries(config.nodeId(), directory, router, revocationSync::listLedGroups);
     requestQueue = new RequestQueue(runtime);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {

@@ -1,8 +1,8 @@
 package dev.quorate.server.core;
 
-import dev.quorate.server.wire.VoterSet;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.server.wire.Directory;
+import dev.quorate.server.wire.VoterSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -51,7 +51,8 @@ final class RevocationQueries {
             queryId,
             nowMs,
             requiresMajority,
-            new HashSet<>(Set.of(nodeId)), new HashSet<>(ledGroups.get()),
+            new HashSet<>(Set.of(nodeId)),
+            new HashSet<>(ledGroups.get()),
             new CompletableFuture<>());
     queries.add(query);
     sendQuery(query);
@@ -63,7 +64,11 @@ final class RevocationQueries {
   void recordReply(Directory reply, int peerId, long nowMs) {
     queries.stream()
         .filter(query -> query.id() == reply.getRevocationReplyId())
-        .forEach(query -> { query.sourceNodeIds().add(peerId); query.groups().addAll(reply.getLedGroupsList()); });
+        .forEach(
+            query -> {
+              query.sourceNodeIds().add(peerId);
+              query.groups().addAll(reply.getLedGroupsList());
+            });
     continueQueries(nowMs);
   }
 

@@ -1,6 +1,5 @@
 package dev.quorate.server.transport;
 
-import dev.quorate.server.admin.AdminService;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
@@ -8,6 +7,7 @@ import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.quorate.server.admin.AdminService;
 import dev.quorate.server.core.RevocationSync;
 import dev.quorate.server.monitoring.HttpReply;
 import dev.quorate.server.monitoring.HttpRoutes;
@@ -61,7 +61,7 @@ final class HttpGateway {
   private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT);
 
   HttpGateway(HttpRoutes routes, AdminService adminService, Executor background) {
- this.adminService = adminService;
+    this.adminService = adminService;
     this.routes = routes;
     this.background = background;
   }
@@ -103,7 +103,8 @@ final class HttpGateway {
     if (!requestPermits.tryAcquire()) {
       return refuseRequest(HTTP_UNAVAILABLE, "Too many requests are in progress");
     }
-    boolean isPublic = path.equals(HttpRoutes.HEALTH_PATH) || path.equals(HttpRoutes.READINESS_PATH);
+    boolean isPublic =
+        path.equals(HttpRoutes.HEALTH_PATH) || path.equals(HttpRoutes.READINESS_PATH);
     return (isPublic || caller == null
             ? CompletableFuture.completedFuture(true)
             : verifyCertificate(channel))

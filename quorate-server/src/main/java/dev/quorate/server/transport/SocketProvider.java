@@ -34,8 +34,7 @@ final class SocketProvider {
   private final ChannelCustomizer customizer;
   private final @Nullable ReloadingCredentials credentials;
   private volatile Supplier<List<String>> revokedSerialNumbers = List::of;
-  private volatile RevocationSync revocationSync =
-      new RevocationSync(/* usesTls= */ true);
+  private volatile RevocationSync revocationSync = new RevocationSync(/* usesTls= */ true);
 
   SocketProvider(
       int loopCount, ChannelCustomizer customizer, @Nullable ReloadingCredentials credentials) {

@@ -1,6 +1,5 @@
 package dev.quorate.client.internal.core;
 
-import dev.quorate.protocol.MarkHashes;
 import static dev.quorate.client.internal.core.LockConversions.NO_WAIT;
 import static dev.quorate.client.internal.core.LockConversions.convertWaitToMs;
 
@@ -17,6 +16,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.AcquireRequest;
@@ -267,7 +267,8 @@ final class BranchHandle implements Branch {
   }
 
   private static AcquireRequest.Builder createRequest(LockRequest request) {
-    AcquireRequest.Builder message = createKeyRequest(request.writeKeys(), request.reservationKeys());
+    AcquireRequest.Builder message =
+        createKeyRequest(request.writeKeys(), request.reservationKeys());
     request.marks().forEach(mark -> message.addMarks(mark.hash()));
     request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
     return message;

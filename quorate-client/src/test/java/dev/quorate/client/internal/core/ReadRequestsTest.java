@@ -1,6 +1,5 @@
 package dev.quorate.client.internal.core;
 
-import dev.quorate.protocol.MarkHashes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.AcquireResult;
@@ -13,6 +12,7 @@ import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.CheckLocksRequest;

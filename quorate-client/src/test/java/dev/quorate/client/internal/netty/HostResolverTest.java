@@ -1,16 +1,16 @@
 package dev.quorate.client.internal.netty;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.ServerAddress;
 import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostResolverTest {
   /** The JVM's cache returns the same object, and its resolver a new one. */

@@ -150,7 +150,9 @@ public final class MemoryAdmission {
   /** {@code freeBytes} is what is left of the begin share, and negative within the reserve. */
   private double computeSmallResourceBytes(long freeBytes) {
     double exponent = Math.min(0, freeBytes) / (HALVING_SHARE * budget.getLimitBytes());
-    return Math.max(MIN_SMALL_RESOURCE_BYTES, SMALL_RESOURCE_SHARE * budget.getLimitBytes() * StrictMath.pow(2, exponent));
+    return Math.max(
+        MIN_SMALL_RESOURCE_BYTES,
+        SMALL_RESOURCE_SHARE * budget.getLimitBytes() * StrictMath.pow(2, exponent));
   }
 
   /** Returns what any one backlog may use, or the transactions of all groups together. */

@@ -1,6 +1,5 @@
 package dev.quorate.coordinator.leader.lock;
 
-import dev.quorate.protocol.MarkHashes;
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.command.Acquire;
@@ -18,6 +17,7 @@ import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
 import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.LongArrays;

@@ -1,6 +1,5 @@
 package dev.quorate.coordinator.leader.lock;
 
-import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.leader.lock.DependencyWaits.Dependency;
 import dev.quorate.coordinator.leader.lock.DependencyWaits.HeldKey;
@@ -17,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Validates the reads of one request against the applied state on its arrival (V5).
@@ -42,6 +42,9 @@ final class ReadValidation {
 
   /** The dependencies of a check's keys, which have no result of their own. */
   private final ReadState keyHolders = new ReadState(Read.getDefaultInstance());
+
+  /** Built at most once for all reads, and only kept during the constructor. */
+  private @Nullable UndoHistory undosOfEarlierGrants;
 
   private int keyCount;
   private int initialDependencyCount;
@@ -71,6 +74,7 @@ final class ReadValidation {
     for (Read read : reads) {
       this.reads.add(validateRead(read));
     }
+    undosOfEarlierGrants = null;
   }
 
   /** Makes a later wait cover the transactions that hold or reserve {@code key} now. */
@@ -209,15 +213,20 @@ final class ReadValidation {
     if (!isStale && isAnyKeyUndone(read, keys, history)) {
       // The read cannot have seen a write that was granted after its first arrival (V6).
       isStale =
-          firstArrivalIndex == 0
-              || state.hasMissedConfirm()
-              || isAnyKeyUndone(
-                  read, keys, resource.state.findUndosOfEarlierGrants(position, firstArrivalIndex));
+          firstArrivalIndex == 0 || state.hasMissedConfirm() || mayEarlierGrantBeUndone(read, keys);
     }
     if (isStale) {
       state.markStale();
     }
     return state;
+  }
+
+  private boolean mayEarlierGrantBeUndone(Read read, long[] keys) {
+    if (undosOfEarlierGrants == null) {
+      undosOfEarlierGrants = resource.state.findUndosOfEarlierGrants(firstArrivalIndex);
+    }
+    return read.getPosition() < undosOfEarlierGrants.getFloorIndex()
+        || isAnyKeyUndone(read, keys, undosOfEarlierGrants);
   }
 
   private static boolean isAnyKeyUndone(Read read, long[] keys, UndoHistory history) {
