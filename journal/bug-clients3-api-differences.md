@@ -8,4 +8,4 @@
 
 **Fix.** Open, and not attempted.
 
-**Test.** `SessionKnownIssueTest.writeBesideAnOpenResultIgnoresAnUndoThatItDidNotSee` and `surplusParameterIsRejected` are expected to fail.
+**Test.** `SessionKnownIssueTest.writeBesideAnOpenResultIgnoresAnUndoThatItDidNotSee` is expected to fail. The surplus parameter was [fixed later](bug-surplus-parameter.md).

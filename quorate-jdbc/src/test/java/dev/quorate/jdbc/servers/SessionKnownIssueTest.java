@@ -63,23 +63,6 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void surplusParameterIsRejected() throws Exception {
-    createStock();
-    try (Connection connection = wrapped.getInstance().getDataSource().getConnection();
-        PreparedStatement update = connection.prepareStatement("UPDATE stock SET depot = ?")) {
-      update.setInt(1, 0);
-
-      assertThatThrownBy(
-              () -> {
-                update.setInt(2, 1);
-                update.executeUpdate();
-              })
-          .isInstanceOf(SQLException.class);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void rangeWriteDoesNotWaitForRowOutsideItsRange() throws Exception {
     createStock();
     GlobalTransaction writer = beginWriter("UPDATE stock SET depot = 7 WHERE id = 3");

@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.capture;
 
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -214,8 +217,16 @@ final class RowSelector {
   List<Tuple> queryRows(
       Session session, Parameters parameters, String selectionSuffix, String imageSuffix)
       throws SQLException {
+    // A write sorts only row references, so it succeeds where a sort of the images would fail.
+    boolean sortsKeysOnly =
+        session.getDialect().limitsSortedRowSize()
+            && table.hasKey()
+            && !selection.orderClause().isEmpty()
+            && table.getMetadata().columns().stream()
+                .anyMatch(column -> column.hasTrait(Column.Trait.EXTERNAL_BUFFER));
     boolean selectsImages =
         !selection.isJoin()
+            && !sortsKeysOnly
             && (selectList.isEmpty() || !table.hasKey())
             && viewKeyColumns.isEmpty();
     if (!selectsImages && !table.hasKey()) {
@@ -243,10 +254,23 @@ final class RowSelector {
       }
     }
     appendClauses(query, parameters).appendText(selectionSuffix);
-    return selectsImages
-        ? session.executeSelect(query, table.getImageFormat()::readImages)
-        : table.readRows(
-            session, key, key, session.executeSelect(query, this::readKeys), imageSuffix);
+    if (selectsImages) {
+      return session.executeSelect(query, table.getImageFormat()::readImages);
+    }
+    List<Tuple> keys = session.executeSelect(query, this::readKeys);
+    List<Tuple> images = table.readRows(session, key, key, keys, imageSuffix);
+    return sortsKeysOnly ? sortImages(images, keys) : images;
+  }
+
+  /** Returns {@code images} in the order of {@code keys}, which an undo must reverse. */
+  private List<Tuple> sortImages(List<Tuple> images, List<Tuple> keys) {
+    Map<Tuple, Integer> indexByKey = new HashMap<>();
+    keys.forEach(key -> indexByKey.put(key, indexByKey.size()));
+    List<Tuple> sorted = new ArrayList<>(images);
+    sorted.sort(
+        Comparator.comparingInt(
+            image -> indexByKey.getOrDefault(table.getKey().selectValues(image), keys.size())));
+    return sorted;
   }
 
   /**

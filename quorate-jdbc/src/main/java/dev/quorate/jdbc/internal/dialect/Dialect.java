@@ -184,6 +184,24 @@ public interface Dialect {
     return false;
   }
 
+  /** Returns whether an update of one table sets {@code FOUND_ROWS()} to its matched rows. */
+  default boolean setsFoundRowsInUpdate() {
+    return false;
+  }
+
+  /** Returns whether ORDER BY fails unless the selected values fit into a fixed sort buffer. */
+  default boolean limitsSortedRowSize() {
+    return false;
+  }
+
+  /**
+   * Returns whether {@code connection}, which is idle and in autocommit mode, accepts writes that
+   * its read-only flag would prevent in a transaction.
+   */
+  default boolean ignoresReadOnlyFlag(Connection connection) throws SQLException {
+    return false;
+  }
+
   /** Returns whether a procedure can commit a transaction that its caller has begun. */
   default boolean canProcedureCommitCaller() {
     return false;

@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import java.sql.SQLFeatureNotSupportedException;
+import static java.util.Objects.requireNonNull;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.proxy.StatementRouter.Execution;
 import dev.quorate.jdbc.internal.session.BufferedRows;
@@ -65,7 +68,7 @@ record CallRunner(StatementRouter router) {
   Result runBatch(List<Command> commands) throws SQLException {
     boolean readsRowCount = false;
     for (Command command : router.isPrepared() ? commands.subList(0, 1) : commands) {
-      readsRowCount |= isWriteOfRowCount(command);
+      readsRowCount |= isWriteOfRowCount(command) || callsFoundRows(command);
     }
     if (!readsRowCount) {
       try {
@@ -115,6 +118,14 @@ record CallRunner(StatementRouter router) {
       return new Result(execution, null);
     }
     long lastCount = execution.updateCounts().get(execution.updateCounts().size() - 1);
+    if (lastCount != -1 || execution.returnedRows() != null) {
+      List<Long> counts = execution.updateCounts();
+      for (int index = 0; index < Math.min(commands.size(), counts.size()); index++) {
+        diagnostics.recordUpdate(commands.get(index).sql(), counts.get(index));
+      }
+    } else {
+      diagnostics.clearLaterStatements();
+    }
     diagnostics.recordRowCount(execution.returnedRows() == null ? lastCount : -1);
     return new Result(execution, diagnostics.takeWarnings());
   }
@@ -136,6 +147,10 @@ record CallRunner(StatementRouter router) {
   }
 
   private Result runStatement(Command command) throws SQLException {
+    SessionHolder holder = router.connection().getHolder();
+    if (callsFoundRows(command)) {
+      holder.getSession(); // The diagnostics of a newly borrowed session refuse the call.
+    }
     Diagnostics diagnostics = findDiagnostics().orElse(null);
     if (diagnostics == null) {
       return runCommands(List.of(command), false);
@@ -144,9 +159,23 @@ record CallRunner(StatementRouter router) {
     if (warningRows != null) {
       return new Result(new Execution(List.of(-1L), warningRows, null, null), null);
     }
-    return runCommands(
-        List.of(new Command(diagnostics.substituteValues(command.sql()), command.parameters())),
-        false);
+    String sql;
+    try {
+      sql =
+          diagnostics.substituteValues(
+              command.sql(), requireNonNull(holder.findSession()).getConnectionForSettings());
+    } catch (SQLFeatureNotSupportedException refusal) {
+      throw router.connection().recordRefusal(refusal);
+    }
+    return runCommands(List.of(new Command(sql, command.parameters())), false);
+  }
+
+  private boolean callsFoundRows(Command command) throws SQLException {
+    Dialect dialect = router.connection().getParticipant().sessions().getDialect();
+    String sql = command.sql();
+    return dialect.hasDiagnosticsArea()
+        && !DiagnosticCalls.substituteValue(sql, dialect.getSyntax(), DiagnosticCalls.FOUND_ROWS, 0)
+            .equals(sql);
   }
 
   private Optional<Diagnostics> findDiagnostics() {

@@ -248,6 +248,8 @@ final class DirectStep implements Step, SessionHolder.Cursor {
       if (opened.getFetchSize() == 0) {
         session.getDiagnostics().recordStatement(opened, request.sql, rows != null);
         foundRowCount = rows == null ? null : session.getDiagnostics().getFoundRowCount();
+      } else if (rows != null) {
+        session.getDiagnostics().recordQuery();
       }
       returnedRows = null;
       if (rows != null

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.jdbc.internal.sql.Scripts;
+import java.sql.Types;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.proxy.StatementRouter.Execution;
@@ -47,6 +49,9 @@ final class LogicalStatement extends JdbcProxy {
   /** A physical statement that only answers the metadata calls of this one. */
   private @Nullable PreparedStatement describedStatement;
 
+  /** The highest index that needs no check by the driver; -1 before the first setter. */
+  private int maxParameterIndex = -1;
+
   private long updateCount = -1;
   private boolean closesOnCompletion;
   private boolean isClosed;
@@ -91,6 +96,7 @@ final class LogicalStatement extends JdbcProxy {
     } else if (isClosed || connection.isClosed()) {
       throw createClosedError("statement");
     } else if (method.getDeclaringClass() == PreparedStatement.class && arguments.size() >= 2) {
+      checkParameterIndex(arguments.getInt(0));
       parameters.recordSetter(method, arguments);
       return null;
     } else if (name.startsWith("execute")) {
@@ -100,6 +106,27 @@ final class LogicalStatement extends JdbcProxy {
       return null;
     }
     return handleGetter((Statement) proxy, method, arguments);
+  }
+
+  /** Lets the driver reject or ignore a surplus parameter, which a capture would never bind. */
+  private void checkParameterIndex(int parameterIndex) throws SQLException {
+    if (preparedSql == null || options.isCallable()) {
+      return;
+    } else if (maxParameterIndex < 0) {
+      SqlSyntax syntax = connection.getParticipant().sessions().getDialect().getSyntax();
+      maxParameterIndex = Scripts.findMaxParameterIndex(preparedSql, syntax);
+    }
+    if (parameterIndex > maxParameterIndex) {
+      Connection physical = connection.getHolder().getSession().getConnectionForSettings();
+      try (PreparedStatement probe = physical.prepareStatement(preparedSql)) {
+        probe.setNull(parameterIndex, Types.VARCHAR);
+      } catch (IndexOutOfBoundsException failure) { // SQLite's driver has no check of its own.
+        throw new SQLException(
+            "Parameter index " + parameterIndex + " exceeds the count of " + maxParameterIndex,
+            "07009",
+            failure);
+      }
+    }
   }
 
   private Object handleExecute(Statement proxy, String methodName, Arguments arguments)

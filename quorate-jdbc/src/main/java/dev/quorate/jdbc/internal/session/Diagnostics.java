@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.session;
 
+import dev.quorate.jdbc.internal.sql.DiagnosticCalls.FoundRowsEffect;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.util.ArrayList;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
@@ -28,11 +31,25 @@ public final class Diagnostics {
   private static final Pattern SHOW_WARNING_COUNT =
       Pattern.compile("(?i)\\s*SHOW\\s+COUNT[\\s(*)]+WARNINGS[\\s;]*");
 
+  private static final int MAX_LATER_STATEMENT_COUNT = 16;
+
+  /** Replaces the statements beyond that limit; its effect is {@code UNKNOWN}. */
+  private static final CountedStatement UNKNOWN_STATEMENT = new CountedStatement("", -1);
+
+  private record CountedStatement(String sql, long updateCount) {}
+
   private final Dialect dialect;
   private @Nullable SQLWarning warnings;
   private @Nullable BufferedRows warningRows;
   private @Nullable Long rowCount;
   private @Nullable Long foundRowCount;
+
+  /** Whether the server's own {@code FOUND_ROWS()} describes the application's last query. */
+  private boolean hasServerFoundRowCount;
+
+  /** The statements since {@link #foundRowCount} was set. They are parsed only on demand. */
+  private final List<CountedStatement> laterStatements = new ArrayList<>(0);
+
   private boolean hasGeneratedKey;
 
   Diagnostics(Dialect dialect) {
@@ -62,10 +79,44 @@ public final class Diagnostics {
       }
     }
     if (isQuery) {
+      recordQuery();
       foundRowCount =
           DiagnosticCalls.mayContain(sql, "sql_calc_found_rows")
               ? Long.valueOf(Queries.queryString(statement.getConnection(), "SELECT FOUND_ROWS()"))
               : null;
+    }
+  }
+
+  /** Follows a query of the application, also one whose result is streamed. */
+  public void recordQuery() {
+    foundRowCount = null;
+    hasServerFoundRowCount = true;
+  }
+
+  /** Follows the call of a query, but not its replay, after which the later statements still count. */
+  public void clearLaterStatements() {
+    laterStatements.clear();
+  }
+
+  /** Continues {@code previous}, whose session a wait has released. A replay restores the count. */
+  public void copyLaterStatements(Diagnostics previous) {
+    laterStatements.addAll(previous.laterStatements);
+  }
+
+  /** Follows a query of the wrapper, which replaces the server's {@code FOUND_ROWS()}. */
+  public void recordInternalQuery() {
+    hasServerFoundRowCount = false;
+  }
+
+  /** Follows {@code sql}, a statement of the application that is not a query. */
+  public void recordUpdate(String sql, long updateCount) {
+    hasServerFoundRowCount = false;
+    if (laterStatements.size() == MAX_LATER_STATEMENT_COUNT) {
+      laterStatements.clear();
+      laterStatements.add(UNKNOWN_STATEMENT);
+    }
+    if (dialect.hasDiagnosticsArea()) {
+      laterStatements.add(new CountedStatement(sql, updateCount));
     }
   }
 
@@ -106,6 +157,7 @@ public final class Diagnostics {
 
   /** Follows a failed statement, whose error and warnings the server still has. */
   public void recordFailure() {
+    hasServerFoundRowCount = false;
     rowCount = -1L;
     warnings = null;
     warningRows = null;
@@ -133,14 +185,39 @@ public final class Diagnostics {
   }
 
   /** Returns {@code sql} with the values of {@code ROW_COUNT()} and the like in their place. */
-  public String substituteValues(String sql) throws SQLException {
+  public String substituteValues(String sql, Connection connection) throws SQLException {
     String text = sql;
     if (warningRows != null) {
       text = SHOW_WARNING_COUNT.matcher(sql).matches() ? "SELECT @@session.warning_count" : sql;
       text = substituteValue(text, DiagnosticCalls.WARNING_COUNT, (long) warningRows.rows().size());
     }
-    text = substituteValue(text, DiagnosticCalls.FOUND_ROWS, foundRowCount);
+    text = substituteFoundRowCount(text, connection);
     return substituteValue(text, DiagnosticCalls.ROW_COUNT, rowCount);
+  }
+
+  private String substituteFoundRowCount(String sql, Connection connection) throws SQLException {
+    if (substituteValue(sql, DiagnosticCalls.FOUND_ROWS, 0L).equals(sql)) {
+      return sql;
+    }
+    Long count = foundRowCount;
+    for (CountedStatement later : laterStatements) {
+      FoundRowsEffect effect =
+          DiagnosticCalls.classifyFoundRowsEffect(later.sql, dialect.getSyntax());
+      if (effect == FoundRowsEffect.UNKNOWN) {
+        count = null;
+      } else if (effect == FoundRowsEffect.SINGLE_TABLE_UPDATE && dialect.setsFoundRowsInUpdate()) {
+        boolean isMatchCount = later.updateCount >= 0 && dialect.countsUnchangedRows(connection);
+        count = isMatchCount ? Long.valueOf(later.updateCount) : null;
+      }
+    }
+    if (count == null
+        && (!hasServerFoundRowCount
+            || DiagnosticCalls.mayFollowCaptureQueries(sql, dialect.getSyntax()))) {
+      throw SqlErrors.createRefusal(
+          "FOUND_ROWS(), whose value its own queries have replaced; call it directly after a query"
+              + " with SQL_CALC_FOUND_ROWS on the same connection");
+    }
+    return substituteValue(sql, DiagnosticCalls.FOUND_ROWS, count);
   }
 
   private String substituteValue(String sql, String name, @Nullable Long value)

@@ -66,6 +66,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private @Nullable SqlBuilder deferredWrite;
   private boolean hasApplicationSnapshot;
   private boolean hasEarlySnapshot;
+  private boolean isReadOnlyFlagSuspended;
   private SessionSupplier owner = () -> this;
 
   Session(
@@ -225,6 +226,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   public void beginRead() throws SQLException {
     if (state == State.IDLE) {
       if (singleWriter == null) {
+        suspendIgnoredReadOnlyFlag();
         setAutoCommit(!beginStatements.isEmpty());
         beginStatements.forEach(
             sql -> addLeadingStatement(new LeadingStatements.Entry(new SqlBuilder(sql), null)));
@@ -432,6 +434,17 @@ public final class Session implements SqlExecutor, AutoCloseable {
     return result;
   }
 
+  /** Gives the transaction of an autocommit statement the access mode of the bare driver's. */
+  private void suspendIgnoredReadOnlyFlag() throws SQLException {
+    if (owner.isReadOnlyAutoCommit()) {
+      restoreIdleMode();
+      if (dialect.ignoresReadOnlyFlag(connection)) {
+        connection.setReadOnly(false);
+        isReadOnlyFlagSuspended = true;
+      }
+    }
+  }
+
   private void restoreIdleMode() throws SQLException {
     if (state == State.IDLE) {
       setAutoCommit(true);
@@ -467,8 +480,12 @@ public final class Session implements SqlExecutor, AutoCloseable {
     sender.discardLeadingStatements();
     try {
       idleTimeout.endTransaction();
+      if (isReadOnlyFlagSuspended) {
+        isReadOnlyFlagSuspended = false;
+        connection.setReadOnly(true);
+      }
     } catch (SQLException failure) {
-      LOGGER.debug("Resetting the idle timeout failed", failure);
+      LOGGER.debug("Resetting the idle timeout or the read-only flag failed", failure);
       abortConnection();
     }
     writtenTables.endTransaction();

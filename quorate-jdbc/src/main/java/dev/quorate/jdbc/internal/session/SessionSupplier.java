@@ -18,6 +18,11 @@ public interface SessionSupplier {
     return false;
   }
 
+  /** Returns whether the application's connection is read-only and in autocommit mode. */
+  default boolean isReadOnlyAutoCommit() {
+    return false;
+  }
+
   /** Returns whether the application depends on the session, so that no other may replace it. */
   default boolean isPinned() {
     return false;

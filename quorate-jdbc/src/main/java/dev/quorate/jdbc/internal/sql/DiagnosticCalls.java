@@ -9,6 +9,15 @@ public final class DiagnosticCalls {
   public static final String FOUND_ROWS = "found_rows";
   public static final String WARNING_COUNT = "warning_count";
 
+  /** How a statement without a result set affects {@code FOUND_ROWS()}. */
+  public enum FoundRowsEffect {
+    NONE,
+    /** MySQL sets the number of matched rows; MariaDB keeps the value. */
+    SINGLE_TABLE_UPDATE,
+    /** The value can depend on the server's execution plan. */
+    UNKNOWN
+  }
+
   private DiagnosticCalls() {}
 
   /** A quick test for {@code name}, which has an underscore, in any case. */
@@ -26,6 +35,34 @@ public final class DiagnosticCalls {
   public static boolean isWriteOfRowCount(String sql, SqlSyntax syntax) throws SQLException {
     return !substituteValue(sql, syntax, ROW_COUNT, 0).equals(sql)
         && !TransactionControl.mayCommit(sql, syntax);
+  }
+
+  public static FoundRowsEffect classifyFoundRowsEffect(String sql, SqlSyntax syntax)
+      throws SQLException {
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    if (tokens.containsMatch(index -> tokens.isKeyword(index, "SELECT", "TABLE"))) {
+      return FoundRowsEffect.UNKNOWN;
+    } else if (tokens.isKeyword(0, "INSERT", "REPLACE", "SET", "USE")
+        || tokens.isKeyword(0, "BEGIN", "START", "COMMIT", "ROLLBACK", "SAVEPOINT", "RELEASE")) {
+      return FoundRowsEffect.NONE;
+    }
+    Tokens head = tokens.slice(0, tokens.findKeyword(0, "SET", "WHERE", "ORDER", "LIMIT"));
+    if (head.containsMatch(
+        index ->
+            head.isSymbol(index, ",(") || head.isKeyword(index, "JOIN", "STRAIGHT_JOIN", "USING"))) {
+      return FoundRowsEffect.UNKNOWN;
+    } else if (tokens.isKeyword(0, "UPDATE")) {
+      return FoundRowsEffect.SINGLE_TABLE_UPDATE;
+    }
+    return tokens.isKeyword(0, "DELETE") && tokens.isKeyword(1, "FROM")
+        ? FoundRowsEffect.NONE
+        : FoundRowsEffect.UNKNOWN;
+  }
+
+  /** Returns whether {@code sql} writes or locks rows, so that the wrapper's queries precede it. */
+  public static boolean mayFollowCaptureQueries(String sql, SqlSyntax syntax) throws SQLException {
+    return SessionEffects.findEffects(Lexer.tokenize(sql, syntax), syntax, false)
+        .hasKind(SessionEffects.Kind.LOCKS_ROWS);
   }
 
   /** Replaces each call of the function, or use of the system variable, {@code name}. */

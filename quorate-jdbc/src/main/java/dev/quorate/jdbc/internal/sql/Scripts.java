@@ -41,6 +41,20 @@ public final class Scripts {
     return statements.size() > 1 ? List.copyOf(statements) : List.of();
   }
 
+  /** Returns the highest parameter index of {@code sql}, or no limit if it is malformed. */
+  public static int findMaxParameterIndex(String sql, SqlSyntax syntax) {
+    try {
+      Tokens tokens = Lexer.tokenize(sql, syntax);
+      int maxIndex = 0;
+      for (int index = 0; index < tokens.size(); index++) {
+        maxIndex = Math.max(maxIndex, tokens.getToken(index).parameterIndex());
+      }
+      return maxIndex;
+    } catch (SQLException malformed) {
+      return Integer.MAX_VALUE; // The parser reports it.
+    }
+  }
+
   /** Returns {@code sql} with a space for comments, and {@code ?} for each single-quoted string. */
   public static String maskCommentsAndStrings(String sql, SqlSyntax syntax) {
     Tokens tokens;

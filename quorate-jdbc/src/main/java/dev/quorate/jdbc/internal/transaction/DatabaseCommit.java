@@ -55,6 +55,7 @@ final class DatabaseCommit {
     try {
       awaitMigrations();
       Session session = holder.getSession();
+      session.getDiagnostics().recordInternalQuery();
       participant.guard().verifyTransaction(session);
       if (session.isWriting()) {
         verifyCheckpoint(session);

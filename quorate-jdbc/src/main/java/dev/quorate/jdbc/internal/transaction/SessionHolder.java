@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.session.Diagnostics;
+import java.util.function.BooleanSupplier;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.session.CatalogReader;
@@ -43,11 +45,13 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private static final Pattern ISOLATION = Pattern.compile("(?i)ISOLATION");
 
   private final Participant participant;
+  private final BooleanSupplier readOnlyAutoCommitCheck;
   private final Map<String, Setting> settings = new LinkedHashMap<>();
   private final List<Cursor> cursors = new ArrayList<>(0);
   private final LastGeneratedKey lastKey = new LastGeneratedKey();
   private final ReadScope readScope;
   private volatile @Nullable Session session;
+  private @Nullable Diagnostics lastDiagnostics;
   private String namespace;
   private int isolationLevel;
   private Snapshot snapshot;
@@ -71,6 +75,12 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private boolean hasReturnedKey;
 
   public SessionHolder(Participant participant) {
+    this(participant, () -> false);
+  }
+
+  /** {@code readOnlyAutoCommitCheck} answers {@link #isReadOnlyAutoCommit}. */
+  public SessionHolder(Participant participant, BooleanSupplier readOnlyAutoCommitCheck) {
+    this.readOnlyAutoCommitCheck = readOnlyAutoCommitCheck;
     this.participant = participant;
     namespace = participant.poolDefaults().namespace();
     isolationLevel = participant.poolDefaults().isolationLevel();
@@ -95,6 +105,10 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       current = participant.poolQueue().borrowSession(context);
       session = current;
       current.setOwner(this);
+      if (lastDiagnostics != null) {
+        current.getDiagnostics().copyLaterStatements(lastDiagnostics);
+      }
+      lastDiagnostics = current.getDiagnostics();
       initializeSession(current);
       if (context != null) {
         PoolQueue.checkDeadline(context);
@@ -190,6 +204,11 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       participant.hasSqlSetIsolation().set(true);
     }
     markSessionModified();
+  }
+
+  @Override
+  public boolean isReadOnlyAutoCommit() {
+    return readOnlyAutoCommitCheck.getAsBoolean();
   }
 
   @Override
@@ -300,6 +319,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     Session current = session;
     if (isSessionModified && current != null) {
       namespace = current.getDialect().readNamespace(current.getConnection());
+      current.getDiagnostics().recordInternalQuery();
     }
   }
 

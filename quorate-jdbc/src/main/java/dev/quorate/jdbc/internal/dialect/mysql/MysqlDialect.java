@@ -256,6 +256,16 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public boolean setsFoundRowsInUpdate() {
+    return !settings.isMariadb();
+  }
+
+  @Override
+  public boolean limitsSortedRowSize() {
+    return !settings.isMariadb();
+  }
+
+  @Override
   public boolean canProcedureCommitCaller() {
     return true;
   }

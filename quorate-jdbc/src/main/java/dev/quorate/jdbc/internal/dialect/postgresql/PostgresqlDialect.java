@@ -228,6 +228,12 @@ final class PostgresqlDialect implements Dialect {
   }
 
   @Override
+  public boolean ignoresReadOnlyFlag(Connection connection) throws SQLException {
+    return connection.isReadOnly()
+        && Queries.queryString(connection, "SHOW transaction_read_only").equals("off");
+  }
+
+  @Override
   public boolean runsScriptAtomically() {
     return true;
   }

@@ -1,0 +1,96 @@
+package dev.quorate.jdbc.servers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The wrapper rejects a surplus parameter or a read-only write exactly if the driver does. */
+final class DriverValidationTest {
+  private static final String CREATE_TABLE = "CREATE TABLE item (id INT PRIMARY KEY, amount INT)";
+  private static final String INSERT = "INSERT INTO item VALUES (1, 0)";
+  private static final String INCREMENT = "UPDATE item SET amount = amount + 1";
+
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+  void surplusParameterHasResultOfBareDriver(Engine engine) throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(engine)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute(CREATE_TABLE);
+      assertThat(bindSurplusParameter(database, wrapped.getInstance().getDataSource()))
+          .isEqualTo(bindSurplusParameter(database, database.createDataSource("")));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POSTGRESQL, ''",
+    "POSTGRESQL, &readOnlyMode=always",
+    "POSTGRESQL, &readOnlyMode=ignore",
+    "MARIADB, ''",
+    "MYSQL, ''"
+  })
+  void writeOnReadOnlyConnectionHasResultOfBareDriver(Engine engine, String urlOptions)
+      throws Exception {
+    try (WrappedDatabase wrapped = WrappedDatabase.createWithUrlOptions(engine, urlOptions)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute(CREATE_TABLE);
+      assertThat(runReadOnlyWrites(database, wrapped.getInstance().getDataSource()))
+          .isEqualTo(runReadOnlyWrites(database, database.createDataSource(urlOptions)));
+    }
+  }
+
+  @Test
+  void autocommitWriteOnReadOnlyConnectionIsUndone() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
+      wrapped.getDatabase().execute(CREATE_TABLE, INSERT);
+      wrapped.assertUndone(
+          List.of("item"),
+          connection -> {
+            connection.setReadOnly(true);
+            assertThat(UndecidedWriteTest.executeUpdate(connection, INCREMENT)).isOne();
+          });
+    }
+  }
+
+  private static String bindSurplusParameter(ScratchDatabase database, DataSource source)
+      throws SQLException {
+    database.execute("DELETE FROM item", INSERT);
+    try (Connection connection = source.getConnection();
+        PreparedStatement update =
+            connection.prepareStatement("UPDATE item SET amount = ? /* ? */ WHERE '?' <> ''")) {
+      update.setInt(1, 5);
+      boolean isRejected = catchThrowable(() -> update.setInt(2, 6)) != null;
+      return isRejected + " " + update.executeUpdate() + database.dumpTable("item");
+    }
+  }
+
+  private static List<String> runReadOnlyWrites(ScratchDatabase database, DataSource source)
+      throws SQLException {
+    database.execute("DELETE FROM item", INSERT);
+    List<String> outcomes = new ArrayList<>();
+    try (Connection connection = source.getConnection()) {
+      connection.setReadOnly(true);
+      for (boolean isAutoCommit : List.of(true, false, true)) {
+        connection.setAutoCommit(isAutoCommit);
+        Throwable failure =
+            catchThrowable(() -> UndecidedWriteTest.executeUpdate(connection, INCREMENT));
+        if (failure != null && !isAutoCommit) {
+          connection.rollback();
+        }
+        connection.setAutoCommit(true);
+        outcomes.add((failure instanceof SQLException) + " " + database.dumpTable("item"));
+      }
+    }
+    return outcomes;
+  }
+}
