@@ -10,5 +10,9 @@
 and a commit. Accepting the first commits the second without its write, which is a partly applied checkout. The error is clear and loses
 nothing. A savepoint inside one local transaction handles an error without failing the branch.
 
+A fix would contradict the guarantee that a failed branch prevents the commit even if its exception is swallowed
+(`ConnectionContractTest#swallowedFailureCannotCommit`). Forgiving a failure once the same row is written again does not separate the two either:
+a swallowed debit may be followed by an update of that row's status.
+
 **Test.** `SessionEquivalenceTest#replayRepeatsHandledError` has the savepoint.
-`SessionKnownIssueTest#writeFollowsHandledErrorInAutocommitMode` is expected to fail.
+`SessionKnownIssueTest#writeFollowsHandledErrorInAutocommitMode` and `writeFollowsLocalRollback` are expected to fail.

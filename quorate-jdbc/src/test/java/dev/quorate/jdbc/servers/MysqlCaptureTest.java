@@ -229,6 +229,28 @@ final class MysqlCaptureTest extends UndecidedWriteTest {
   }
 
   @Test
+  void upsertOfUnreplayableTransactionDoesNotLockAdjacentKeys() throws Exception {
+    createStock();
+    String upsert = "INSERT INTO stock VALUES (%d, 0, 0) ON DUPLICATE KEY UPDATE quantity = 7";
+    WrappedDatabase.ConnectionAction action =
+        inTransaction(
+            connection -> {
+              executeUpdate(connection, "UPDATE stock SET depot = 5 WHERE id = 2");
+              connection.setCatalog(database.getName()); // This prevents a replay.
+              assertThat(executeUpdate(connection, upsert.formatted(8))).isOne();
+              assertThat(executeUpdate(connection, upsert.formatted(1))).isEqualTo(2);
+              assertThat(executeUpdate(connection, upsert.formatted(8))).isEqualTo(2);
+              database.execute(
+                  "SET innodb_lock_wait_timeout = 1",
+                  "INSERT INTO stock VALUES (9, 0, 0)",
+                  "DELETE FROM stock WHERE id = 9");
+            });
+    wrapped.assertUndone(List.of("stock"), action);
+    startReader(Scope.LOCAL, action).join();
+    assertThat(readQuantities()).containsExactly("7", "20", "30", "7");
+  }
+
+  @Test
   void concurrentUpsertsOfAdjacentKeysSucceed() throws SQLException {
     createStock();
     AtomicInteger lastId = new AtomicInteger(3);

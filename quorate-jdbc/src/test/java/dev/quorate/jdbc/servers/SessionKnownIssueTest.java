@@ -4,7 +4,6 @@ import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
@@ -12,7 +11,6 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -112,6 +110,19 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void writeFollowsLocalRollback() throws Exception {
+    createStock();
+    ConnectionAction action =
+        connection -> {
+          executeSql(connection, DEBIT);
+          connection.rollback();
+          executeSql(connection, DEBIT);
+        };
+    assertThat(catchThrowable(startReader(Scope.GLOBAL, inTransaction(action))::join)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void writeFollowsHandledErrorInAutocommitMode() throws Exception {
     createStock();
     ConnectionAction action =
@@ -127,7 +138,7 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void transactionThatReleasesSessionLockWaitsForGlobalLock() throws Exception {
+  void transactionThatReleasesSessionLockAfterAWriteWaitsForGlobalLock() throws Exception {
     createStock();
     String write = "UPDATE stock SET quantity = 5 WHERE id = 1";
     runAfterUndo(
@@ -136,6 +147,7 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
         inTransaction(
             connection -> {
               executeSql(connection, "SELECT pg_advisory_lock_shared(1)");
+              executeSql(connection, "UPDATE stock SET depot = 0 WHERE id = 2");
               executeSql(connection, "SELECT pg_advisory_unlock_shared(1)");
               executeSql(connection, write);
             }));

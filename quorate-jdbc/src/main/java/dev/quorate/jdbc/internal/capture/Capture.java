@@ -51,6 +51,7 @@ public final class Capture implements SessionSupplier {
   private @Nullable List<Change> statementChanges;
   private @Nullable Action previewCheck;
   private boolean hasWritten;
+  private boolean isReplayable = true;
   private boolean runsSafeCode;
   private boolean precedesCommit;
 
@@ -69,6 +70,15 @@ public final class Capture implements SessionSupplier {
   @Override
   public boolean isIsolationUncertain() {
     return sessions.isIsolationUncertain();
+  }
+
+  /** Sets whether the transaction can be replayed after a deadlock. */
+  public void setReplayable(boolean isReplayable) {
+    this.isReplayable = isReplayable;
+  }
+
+  boolean isReplayable() {
+    return isReplayable;
   }
 
   /** Returns whether a locking read keeps others from inserting rows that it would have found. */

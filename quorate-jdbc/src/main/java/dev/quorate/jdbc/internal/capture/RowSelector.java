@@ -1,8 +1,5 @@
 package dev.quorate.jdbc.internal.capture;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -21,9 +18,12 @@ import dev.quorate.jdbc.internal.sql.Volatility;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;

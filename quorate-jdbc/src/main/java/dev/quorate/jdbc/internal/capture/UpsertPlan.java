@@ -145,7 +145,7 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
           .execute(capture, evaluated.parameters(), keyRequest);
     }
     List<Tuple> before =
-        hasDeadlocked && !finder.mayMatchOlderRows()
+        (hasDeadlocked || mustAvoidGapLock(capture)) && !finder.mayMatchOlderRows()
             ? List.of()
             : conflicts.findConflicts(session, rows, dialect.getLockingClause(null));
     Execution execution = new Execution(capture, parameters, keyRequest, rows, finder);
@@ -312,6 +312,23 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     return outcome;
   }
 
+  /** Returns whether a deadlock would be final, and an attempt whose guard fails has no effect. */
+  private boolean mustAvoidGapLock(Capture capture) throws SQLException {
+    return !capture.isReplayable()
+        && dialect.locksBeyondSnapshot()
+        && !isReplace
+        && statement.rows().size() == 1
+        && !table.hasTriggers()
+        && InsertedRowFinder.findCounterColumn(table) < 0
+        && !hasSourceSideEffects()
+        && capture.locksMissingRows();
+  }
+
+  private boolean hasSourceSideEffects() throws SQLException {
+    return Volatility.classifyText(statement.source().text(), dialect.getSyntax())
+        == Volatility.SIDE_EFFECTS;
+  }
+
   /** An attempt whose guard fails for a repeated key would consume auto-increment values. */
   private boolean skipsFirstAttempt(Execution execution) throws SQLException {
     return dialect.locksSubqueriesOfWrites()
@@ -343,9 +360,7 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
       outcome = executeWrite(execution, composeGuardedSql(guard, execution.parameters));
     } catch (SQLException failure) {
       if (dialect.isDeadlock(failure) && dialect.canUpsertRowTwice() && sourceQuery == null) {
-        hasDeadlocked =
-            Volatility.classifyText(statement.source().text(), dialect.getSyntax())
-                != Volatility.SIDE_EFFECTS;
+        hasDeadlocked = !hasSourceSideEffects();
       }
       if (!dialect.getAssertion().isFailure(failure)) {
         throw failure;

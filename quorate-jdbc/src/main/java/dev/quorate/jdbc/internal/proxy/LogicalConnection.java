@@ -60,7 +60,8 @@ public final class LogicalConnection extends JdbcProxy {
 
   private LogicalConnection(Participant participant) {
     this.participant = participant;
-    holder = new SessionHolder(participant, () -> isReadOnly && (isAutoCommit || resumesAutoCommit));
+    holder =
+        new SessionHolder(participant, () -> isReadOnly && (isAutoCommit || resumesAutoCommit));
     isAutoCommit = participant.poolDefaults().isAutoCommit();
     isReadOnly = participant.poolDefaults().isReadOnly();
   }

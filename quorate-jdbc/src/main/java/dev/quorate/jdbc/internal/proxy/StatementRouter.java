@@ -105,10 +105,19 @@ record StatementRouter(
             .reduce(SessionEffects::addEffects)
             .orElseThrow();
     boolean isQuery = first.plan() instanceof Plan.Unmodified;
+    // A replay could change the value of a variable.
+    boolean isEarlyRelease =
+        isQuery
+            && first.statement() instanceof Direct query
+            && query.kind() == Direct.Kind.READ
+            && !connection.isAutoCommit()
+            && first.calls().onlyReleasesSessionLock()
+            && !firstSql.contains("@")
+            && connection.getTransaction().isReadOnly();
     try {
       holder.prepareStatementUse(effects);
       // A query in autocommit mode may run without a transaction, which would then not end.
-      if (!connection.isAutoCommit() || !isQuery) {
+      if (!isEarlyRelease && (!connection.isAutoCommit() || !isQuery)) {
         recordSessionEffects(first, effects);
       }
     } catch (SQLException failure) {
@@ -138,7 +147,13 @@ record StatementRouter(
               ? executeWrites(statements, commands, usedNames, isBatch)
               : createDirectRunner(commands, usedNames, isBatch).runStatement(first);
     } catch (SQLException failure) {
+      if (isEarlyRelease) {
+        connection.getTransaction().getLog().discardSteps("it failed to release a session lock");
+      }
       throw holder.getLastKey().translateFailure(failure);
+    }
+    if (isEarlyRelease) {
+      connection.getTransaction().getLog().omitLockRelease();
     }
     for (PlannedStatement planned : statements) {
       holder.recordStatementUse(

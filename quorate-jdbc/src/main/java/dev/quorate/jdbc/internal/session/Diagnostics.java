@@ -1,15 +1,15 @@
 package dev.quorate.jdbc.internal.session;
 
-import dev.quorate.jdbc.internal.sql.DiagnosticCalls.FoundRowsEffect;
-import dev.quorate.jdbc.internal.sql.SqlErrors;
-import java.util.ArrayList;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
+import dev.quorate.jdbc.internal.sql.DiagnosticCalls.FoundRowsEffect;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -93,7 +93,9 @@ public final class Diagnostics {
     hasServerFoundRowCount = true;
   }
 
-  /** Follows the call of a query, but not its replay, after which the later statements still count. */
+  /**
+   * Follows the call of a query, but not its replay, after which the later statements still count.
+   */
   public void clearLaterStatements() {
     laterStatements.clear();
   }

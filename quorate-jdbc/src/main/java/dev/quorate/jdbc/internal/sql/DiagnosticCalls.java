@@ -49,7 +49,8 @@ public final class DiagnosticCalls {
     Tokens head = tokens.slice(0, tokens.findKeyword(0, "SET", "WHERE", "ORDER", "LIMIT"));
     if (head.containsMatch(
         index ->
-            head.isSymbol(index, ",(") || head.isKeyword(index, "JOIN", "STRAIGHT_JOIN", "USING"))) {
+            head.isSymbol(index, ",(")
+                || head.isKeyword(index, "JOIN", "STRAIGHT_JOIN", "USING"))) {
       return FoundRowsEffect.UNKNOWN;
     } else if (tokens.isKeyword(0, "UPDATE")) {
       return FoundRowsEffect.SINGLE_TABLE_UPDATE;

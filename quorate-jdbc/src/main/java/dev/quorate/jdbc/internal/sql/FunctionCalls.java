@@ -43,12 +43,20 @@ public record FunctionCalls(
    * Returns whether its only effect is to acquire a lock of the session, which outlives a rollback.
    */
   public boolean onlyAcquiresSessionLock() {
+    return isSingleCall(
+        SessionEffects.Kind.CHANGES_STATE, SessionEffects.Kind.CHANGES_SESSION_LOCK);
+  }
+
+  /** Returns whether its only effect is to release locks of the session. */
+  public boolean onlyReleasesSessionLock() {
+    return isSingleCall(SessionEffects.Kind.CHANGES_SESSION_LOCK);
+  }
+
+  private boolean isSingleCall(SessionEffects.Kind... effectKinds) {
     return calls.size() == 1
         && calls.get(0).isPlain
         && relations.isEmpty()
-        && sessionEffects.equals(
-            SessionEffects.createEffects(
-                SessionEffects.Kind.CHANGES_STATE, SessionEffects.Kind.CHANGES_SESSION_LOCK));
+        && sessionEffects.equals(SessionEffects.createEffects(effectKinds));
   }
 
   public static FunctionCalls findCalls(String sql, SqlSyntax syntax) throws SQLException {

@@ -67,6 +67,18 @@ public final class ReplayLog {
     }
   }
 
+  /**
+   * Follows a step that only releases a session lock, which stays released after a rollback. A row
+   * lock before it orders the lock's next holder after this transaction, and a replay would not.
+   */
+  public void omitLockRelease() {
+    if (steps.isEmpty() || steps.stream().anyMatch(step -> step.getAccess() != Step.Access.READ)) {
+      discardSteps("it releases a lock of its session");
+    } else {
+      removeLastStep();
+    }
+  }
+
   /** Follows a rollback for a replay. */
   void restoreSession(SessionHolder holder) throws SQLException {
     holder.recordReplayRollback();

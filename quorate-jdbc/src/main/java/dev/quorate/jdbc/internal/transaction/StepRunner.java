@@ -200,6 +200,7 @@ final class StepRunner {
       isReplayPending = false;
     }
     capture = new Capture(holder, schema, branch);
+    capture.setReplayable(log.isRecording());
     if (cancellation != null) {
       throw cancellation;
     }
