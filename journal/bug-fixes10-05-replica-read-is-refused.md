@@ -6,6 +6,9 @@
 
 **Fix.** A `TransactionAwareDataSourceProxy` whose target is guarded leaves the check of statements to that guard.
 
-**Open.** The open-in-view case. A permanent exemption was rejected without being built: a later write uses the same connection, and would survive the rollback if that database accepts it. 85737028 stays, because the bug that it fixed kept rolled-back writes.
+With open-in-view, a connection that has run a statement while read-only stays usable for reads, which `ReplicaStatements` recognizes by their text. A permanent exemption was
+rejected: a later write uses the same connection. The same check closes a lead of that tester: a write on a read-only connection whose pool accepts writes survived the rollback.
 
-**Test.** `LifecycleTest.transactionAwareProxyUsesTheGuardOfItsTarget`; `replicaIsReadableAfterReadOnlyTransaction` is expected to fail.
+**Limit.** The replica has no catalog, so a function's body is unknown. A query with a function passes while the connection is marked read-only, as before, and may be refused afterwards unless its pool is read-only.
+
+**Test.** `LifecycleTest.transactionAwareProxyUsesTheGuardOfItsTarget`, `replicaIsReadableAfterReadOnlyTransaction` and `unwrappedReplicaRefusesWrites`

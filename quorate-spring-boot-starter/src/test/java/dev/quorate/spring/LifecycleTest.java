@@ -19,9 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.sql.DataSource;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.InitializingBean;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -236,7 +236,6 @@ class LifecycleTest {
 
   /** With open-in-view, Hibernate keeps the connection after a read-only local transaction. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void replicaIsReadableAfterReadOnlyTransaction() throws Exception {
     try (var service = Applications.startWithEntryTable(Service.class, directory, "replica")) {
       var lazySource = new LazyConnectionDataSourceProxy(service.getBean(DataSource.class));
@@ -259,6 +258,51 @@ class LifecycleTest {
 
       assertThatCode(() -> service.getBean(Transactions.class).runGlobal(reads))
           .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void unwrappedReplicaRefusesWrites() throws Exception {
+    try (var service = Applications.startWithEntryTable(Service.class, directory, "writable")) {
+      Transactions transactions = service.getBean(Transactions.class);
+      DataSource wrapped = service.getBean(DataSource.class);
+      var lazySource = new LazyConnectionDataSourceProxy(wrapped);
+      lazySource.setReadOnlyDataSource(
+          new DriverManagerDataSource(Applications.formatUrl(directory.resolve("writable.db"))));
+      var bean =
+          (DataSource)
+              service
+                  .getBean(DataSourcePostProcessor.class)
+                  .postProcessAfterInitialization(lazySource, "proxy");
+      String insert = "INSERT INTO entry (name) VALUES ('replica')";
+      List<ThrowingConsumer<Connection>> writes =
+          List.of(
+              replica -> replica.prepareStatement(insert).executeUpdate(),
+              replica -> replica.createStatement().executeQuery(insert + " RETURNING name"),
+              replica -> replica.createStatement().addBatch(insert),
+              replica -> replica.createStatement().execute("/* purge */ DELETE FROM entry"),
+              replica -> replica.createStatement().execute("DROP TABLE entry"),
+              replica -> {
+                replica.setReadOnly(false);
+                replica.prepareStatement("SELECT debit_wallet(1)");
+              });
+
+      for (boolean isReadOnly : List.of(true, false)) {
+        for (ThrowingConsumer<Connection> write : writes) {
+          try (Connection replica = bean.getConnection()) {
+            transactions.assertRollback(
+                () -> {
+                  replica.setReadOnly(true);
+                  replica.createStatement().execute("SELECT count(*), 'DELETE FROM x' FROM entry");
+                  replica.setReadOnly(isReadOnly);
+                  assertThatThrownBy(() -> write.accept(replica))
+                      .hasStackTraceContaining("cannot be undone");
+                });
+          }
+        }
+      }
+
+      assertThat(Applications.readSettledEntries(wrapped)).isEmpty();
     }
   }
 

@@ -10,6 +10,7 @@ import static org.springframework.transaction.support.TransactionSynchronization
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import dev.quorate.testdatabases.DatabaseProduct;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManager;
@@ -17,13 +18,20 @@ import jakarta.persistence.Id;
 import jakarta.persistence.PostPersist;
 import jakarta.persistence.Transient;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -31,6 +39,7 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.orm.jpa.JpaTransactionManager;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
 import org.springframework.scheduling.annotation.Async;
@@ -104,6 +113,16 @@ class LocalTransactionTest {
 
     @Transactional(propagation = Propagation.REQUIRES_NEW)
     public void runSeparately(Runnable work) {
+      work.run();
+    }
+
+    @Transactional(propagation = Propagation.NOT_SUPPORTED)
+    public void runWithoutLocalTransaction(Transactions.Work work) throws Exception {
+      work.run();
+    }
+
+    @Transactional(propagation = Propagation.SUPPORTS)
+    public void runInSupports(Transactions.Work work) throws Exception {
       work.run();
     }
 
@@ -433,7 +452,6 @@ class LocalTransactionTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void initiatorKeepsResourceThatIsBoundInTheScopeOfItsCaller() throws Exception {
     JpaTransactionManager manager = application.getBean(JpaTransactionManager.class);
     TransactionTemplate definition = new TransactionTemplate(manager);
@@ -450,6 +468,146 @@ class LocalTransactionTest {
       TransactionSynchronizationManager.unbindResource("tenant");
       manager.commit(callerScope);
     }
+  }
+
+  static Stream<String> listSuspensions() {
+    return Stream.of("SUPPORTS", "NOT_SUPPORTED", "REQUIRES_NEW", "independent");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSuspensions")
+  void suspensionKeepsValuesAndHidesBuffers(String suspension) throws Exception {
+    record Tenant(String name, long id) {}
+    record Outbox(List<String> messages) {}
+    Map<String, Object> values =
+        Map.of("name", "north", "id", 7L, "uuid", new UUID(1, 2), "tenant", new Tenant("north", 7));
+    Map<String, Object> buffers =
+        Map.of(
+            "map",
+            new HashMap<>(),
+            "outbox",
+            new Outbox(new ArrayList<>()),
+            "text",
+            new StringBuilder(),
+            "flag",
+            true,
+            "marker",
+            new Object());
+    Map<String, Object> resources = new HashMap<>(values);
+    resources.putAll(buffers);
+    Map<Object, Object> visibleResources = new HashMap<>();
+
+    runSuspended(
+        suspension,
+        resources,
+        /* hasBuffer= */ true,
+        () -> visibleResources.putAll(TransactionSynchronizationManager.getResourceMap()));
+
+    assertThat(visibleResources).containsAllEntriesOf(values).doesNotContainKey("messages");
+    assertThat(visibleResources.keySet()).doesNotContainAnyElementsOf(buffers.keySet());
+    assertThat(CALLS).containsExactly("[caller]");
+    assertThat(TransactionSynchronizationManager.getResourceMap()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SUPPORTS", "NOT_SUPPORTED", "REQUIRES_NEW"})
+  void suspensionKeepsMutableKeyWithoutPossibleOwner(String suspension) throws Exception {
+    assertMutableKeyIsVisible(suspension, /* hasBuffer= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Spring records no owner of a resource",
+      withExceptions = AssertionError.class)
+  void suspensionKeepsMutableKeyBesideSynchronization() throws Exception {
+    assertMutableKeyIsVisible("NOT_SUPPORTED", /* hasBuffer= */ true);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSuspensions")
+  void routerSeesMutableKeyDuringSuspension(String suspension) throws Exception {
+    List<String> lookupKeys = new ArrayList<>();
+    class TenantRouter extends AbstractRoutingDataSource {
+      @Override
+      protected Object determineCurrentLookupKey() {
+        String key = String.valueOf(TransactionSynchronizationManager.getResource("tenant"));
+        lookupKeys.add(key);
+        return key;
+      }
+    }
+    TenantRouter router = new TenantRouter();
+    router.setTargetDataSources(Map.of("north", database));
+    router.setDefaultTargetDataSource(database);
+    router.afterPropertiesSet();
+    var bean =
+        (DataSource)
+            application
+                .getBean(DataSourcePostProcessor.class)
+                .postProcessAfterInitialization(router, "router");
+
+    runSuspended(
+        suspension,
+        Map.of("tenant", new StringBuilder("north")),
+        /* hasBuffer= */ true,
+        () -> {
+          new JdbcTemplate(bean).execute("SELECT 1");
+          assertThat(TransactionSynchronizationManager.hasResource("messages")).isFalse();
+        });
+
+    assertThat(lookupKeys).containsOnly("north");
+  }
+
+  private static void assertMutableKeyIsVisible(String suspension, boolean hasBuffer)
+      throws Exception {
+    runSuspended(
+        suspension,
+        Map.of("tenant", new StringBuilder("north")),
+        hasBuffer,
+        () -> assertThat(TransactionSynchronizationManager.hasResource("tenant")).isTrue());
+  }
+
+  /** Binds {@code resources} inside the caller's scope, which {@code callee} then leaves. */
+  private static void runSuspended(
+      String suspension, Map<String, Object> resources, boolean hasBuffer, Runnable callee)
+      throws Exception {
+    Transactions.Work caller =
+        () -> {
+          resources.forEach(TransactionSynchronizationManager::bindResource);
+          if (hasBuffer) {
+            bufferMessage("caller");
+          }
+          try {
+            switch (suspension) {
+              case "SUPPORTS" -> transactions.runGlobal(callee::run);
+              case "NOT_SUPPORTED" -> transactions.runOutside(callee::run);
+              case "REQUIRES_NEW" -> transactions.runIndependent(callee::run);
+              default -> orders.runSeparately(callee);
+            }
+          } finally {
+            resources.keySet().forEach(TransactionSynchronizationManager::unbindResource);
+          }
+        };
+    if (suspension.equals("SUPPORTS")) {
+      orders.runInSupports(caller);
+    } else {
+      transactions.runGlobalAndLocal(caller);
+    }
+  }
+
+  @Test
+  void suspensionHidesTheBufferOfItsCaller() throws Exception {
+    transactions.runGlobalAndLocal(
+        () -> {
+          bufferMessage("before");
+          transactions.runIndependent(() -> transactions.runLocal(() -> bufferMessage("inner")));
+          orders.runWithoutLocalTransaction(
+              () ->
+                  transactions.runIndependent(
+                      () -> transactions.runLocal(() -> bufferMessage("nested"))));
+          bufferMessage("after");
+        });
+
+    assertThat(CALLS).containsExactly("[inner]", "[nested]", "[before, after]");
   }
 
   @Test

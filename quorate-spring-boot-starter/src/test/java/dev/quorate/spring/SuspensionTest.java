@@ -3,6 +3,7 @@ package dev.quorate.spring;
 import static dev.quorate.spring.Applications.insertEntry;
 import static dev.quorate.spring.Applications.readSettledEntries;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.TransactionContext;
@@ -226,6 +227,18 @@ class SuspensionTest {
     assertThat(requestCredit("/body", true)).isEqualTo(200);
     assertThat(requestCredit("/void", true)).isEqualTo(200);
     assertThat(readSettledBalance()).isEqualTo(120);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void entityMayBeSavedAfterTheLocalTransactionThatChangedIt() throws Exception {
+    Account account = findDetachedAccount();
+
+    assertThatCode(() -> transactions.runLocal(() -> account.balance += 10))
+        .doesNotThrowAnyException();
+    transactions.runLocal(() -> entities.merge(account));
+
+    assertThat(readSettledBalance()).isEqualTo(110);
   }
 
   @Test

@@ -1,7 +1,10 @@
 package dev.quorate.spring.internal.jdbc;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.spring.internal.context.HiddenResources;
 import java.lang.reflect.Modifier;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -66,7 +69,7 @@ final class RouterGuards {
               if (context != null && !DataSourcePostProcessor.isWrapped(router)) {
                 throw recordRefusal(context, beanName);
               }
-              Object result = call.proceed();
+              Object result = HiddenResources.callWithResources(call::proceed);
               return result instanceof Connection connection
                       && !(result instanceof QuorateConnection)
                       && !usesGuardedConnections(router)
@@ -79,10 +82,12 @@ final class RouterGuards {
   /**
    * A router may select a target that it has not registered, and a connection may be older than the
    * global transaction. A lazy connection has no target before its first statement. With {@code
-   * isLazy}, a read-only connection may use the proxy's unwrapped {@code readOnlyDataSource}.
+   * isLazy}, a read-only connection may use the proxy's unwrapped {@code readOnlyDataSource} for
+   * reads. It keeps that target after {@code setReadOnly(false)}.
    */
   private static Connection guardConnection(
       Connection connection, boolean isLazy, String beanName) {
+    AtomicBoolean isReadOnly = new AtomicBoolean();
     AtomicBoolean isReplica = new AtomicBoolean();
     ProxyFactory factory = new ProxyFactory(connection);
     factory.setInterfaces(
@@ -91,18 +96,49 @@ final class RouterGuards {
         (MethodInterceptor)
             call -> {
               if (isLazy && call.getMethod().getName().equals("setReadOnly")) {
-                isReplica.set(Boolean.TRUE.equals(call.getArguments()[0]));
+                isReadOnly.set(Boolean.TRUE.equals(call.getArguments()[0]));
+              }
+              if (!Statement.class.isAssignableFrom(call.getMethod().getReturnType())) {
+                return call.proceed();
+              }
+              if (isReadOnly.get()) {
+                isReplica.set(true);
               }
               TransactionContext context = TransactionContext.getCurrent();
-              if (context != null
-                  && !isReplica.get()
-                  && Statement.class.isAssignableFrom(call.getMethod().getReturnType())
-                  && !connection.isWrapperFor(QuorateConnection.class)) {
+              if (context == null || connection.isWrapperFor(QuorateConnection.class)) {
+                return call.proceed();
+              }
+              if (!isReplica.get()) {
                 throw recordRefusal(context, beanName);
               }
-              return call.proceed();
+              MethodInterceptor readGuard = createReadGuard(connection, isReadOnly, beanName);
+              Object statement = requireNonNull(readGuard.invoke(call));
+              if (call.getMethod().getReturnType() != Statement.class) {
+                return statement;
+              }
+              ProxyFactory statementFactory = new ProxyFactory(statement);
+              statementFactory.setInterfaces(Statement.class);
+              statementFactory.addAdvice(readGuard);
+              return statementFactory.getProxy(RouterGuards.class.getClassLoader());
             });
     return (Connection) factory.getProxy(RouterGuards.class.getClassLoader());
+  }
+
+  /** The result refuses a call that prepares or executes a write in a global transaction. */
+  private static MethodInterceptor createReadGuard(
+      Connection replica, AtomicBoolean isReadOnly, String beanName) {
+    return call -> {
+      TransactionContext context = TransactionContext.getCurrent();
+      String name = call.getMethod().getName();
+      if (context != null
+          && (name.startsWith("prepare") || name.startsWith("execute") || name.equals("addBatch"))
+          && call.getArguments().length > 0
+          && call.getArguments()[0] instanceof String sql
+          && !ReplicaStatements.isRead(sql, replica, isReadOnly.get())) {
+        throw recordRefusal(context, beanName);
+      }
+      return call.proceed();
+    };
   }
 
   /** Only the target's guard sees a transaction manager's call of {@code setReadOnly}. */

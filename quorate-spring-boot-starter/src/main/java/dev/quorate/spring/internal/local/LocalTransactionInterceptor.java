@@ -88,10 +88,9 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
           status.hasTransaction()
               ? new SavepointObserver(context)
               : new EmptyTransaction(context, callbacks));
-    } else if (status.isNewSynchronization()
-        && !status.hasTransaction()
-        && status.getSuspendedResources() == null) {
-      SynchronizationScope.recordInheritedResources();
+    }
+    if (status.isNewSynchronization()) {
+      SynchronizationBuffers.recordInheritedResources(status.getSuspendedResources() != null);
     }
   }
 

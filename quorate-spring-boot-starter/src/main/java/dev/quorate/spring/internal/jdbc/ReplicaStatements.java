@@ -1,0 +1,46 @@
+package dev.quorate.spring.internal.jdbc;
+
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.internal.sql.SqlEffects;
+import dev.quorate.jdbc.internal.sql.StatementParser;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** Classifies SQL for an unwrapped replica, which has neither a dialect nor a catalog. */
+final class ReplicaStatements {
+  private static final SqlSyntax MYSQL_SYNTAX =
+      SqlSyntax.of(
+          Feature.BACKSLASH_ESCAPES,
+          Feature.BACKTICK_IDENTIFIERS,
+          Feature.DOUBLE_QUOTED_STRINGS,
+          Feature.LEADING_DIGIT_IDENTIFIERS,
+          Feature.MYSQL_COMMENTS);
+  private static final SqlSyntax DEFAULT_SYNTAX =
+      SqlSyntax.of(
+          Feature.BACKTICK_IDENTIFIERS,
+          Feature.DOLLAR_QUOTES,
+          Feature.ESCAPE_STRINGS,
+          Feature.NESTED_COMMENTS);
+
+  private ReplicaStatements() {}
+
+  /**
+   * Returns whether {@code sql} is a read. A routine's body is unknown, so a call counts as one
+   * only with {@code isReadOnly}, or if the pool of {@code replica} is read-only.
+   */
+  static boolean isRead(String sql, Connection replica, boolean isReadOnly) throws SQLException {
+    SqlSyntax syntax =
+        "`".equals(replica.getMetaData().getIdentifierQuoteString())
+            ? MYSQL_SYNTAX
+            : DEFAULT_SYNTAX;
+    SqlEffects effects = SqlEffects.findEffects(sql, syntax);
+    if (!effects.writtenRelations().isEmpty() || StatementParser.isAdministration(sql, syntax)) {
+      return false;
+    }
+    return isReadOnly
+        || (SqlEffects.hasOnlyKnownVerbs(sql, syntax)
+            && effects.procedureNames().isEmpty()
+            && (effects.calls().isEmpty() || replica.isReadOnly()));
+  }
+}
