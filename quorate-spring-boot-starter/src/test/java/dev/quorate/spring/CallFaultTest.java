@@ -18,8 +18,11 @@ import feign.RequestLine;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.UUID;
@@ -53,18 +57,23 @@ import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.core.io.InputStreamResource;
+import org.springframework.core.io.Resource;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.HttpStatusCode;
 import org.springframework.http.ResponseEntity;
 import org.springframework.http.client.BufferingClientHttpRequestFactory;
+import org.springframework.http.client.ClientHttpRequestFactory;
 import org.springframework.http.client.ClientHttpRequestInterceptor;
 import org.springframework.http.client.ClientHttpResponse;
 import org.springframework.http.client.InterceptingClientHttpRequestFactory;
 import org.springframework.http.client.JdkClientHttpRequestFactory;
+import org.springframework.http.client.SimpleClientHttpRequestFactory;
 import org.springframework.http.client.reactive.JdkClientHttpConnector;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.web.SecurityFilterChain;
 import org.springframework.security.web.authentication.HttpStatusEntryPoint;
+import org.springframework.util.LinkedMultiValueMap;
 import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RequestMapping;
@@ -90,6 +99,7 @@ class CallFaultTest {
           HttpClient.newBuilder().followRedirects(HttpClient.Redirect.ALWAYS).build());
 
   private static final int LARGE_BODY_BYTES = 5 << 20;
+  private static final Set<String> STARTED_UPLOADS = ConcurrentHashMap.newKeySet();
 
   private static ConfigurableApplicationContext participant;
   private static ConfigurableApplicationContext caller;
@@ -158,6 +168,23 @@ class CallFaultTest {
     @RequestMapping("/debit/{orderId}")
     String debitWallet(@PathVariable String orderId) {
       return insertDebit(orderId);
+    }
+
+    @RequestMapping("/upload/{orderId}")
+    String debitAndReadUpload(@PathVariable String orderId, HttpServletRequest request)
+        throws Exception {
+      STARTED_UPLOADS.add(orderId);
+      insertDebit(orderId);
+      InputStream body =
+          request.getContentType().startsWith("multipart/")
+              ? request.getPart("file").getInputStream()
+              : request.getInputStream();
+      return Long.toString(body.transferTo(OutputStream.nullOutputStream()));
+    }
+
+    @RequestMapping("/content-length")
+    String getContentLength(HttpServletRequest request) {
+      return Long.toString(request.getContentLengthLong());
     }
 
     @RequestMapping("/absent")
@@ -438,6 +465,119 @@ class CallFaultTest {
       withExceptions = AssertionError.class)
   void droppedRequestWithoutReceiptRollsBack() {
     transactions.assertRollback(() -> sendWithoutReceipt(Fault.DROP_REQUEST, "/debit/"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The request equals that of a gateway that removes a prefix",
+      withExceptions = AssertionError.class)
+  void diversionToSuffixOfThePathRollsBack() {
+    String url = proxy.formatUrl(Fault.REDIRECT_TO_PAGE, "/debit/context");
+
+    transactions.assertRollback(() -> sendRequest("GET", url));
+  }
+
+  static Stream<ClientHttpRequestFactory> listRequestFactories() {
+    return Stream.of(new SimpleClientHttpRequestFactory(), new JdkClientHttpRequestFactory());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRequestFactories")
+  @SuppressWarnings("removal")
+  void uploadStreamsAndFollowsTheOutcome(ClientHttpRequestFactory factory) throws Exception {
+    RestClient client = caller.getBean(RestClient.Builder.class).requestFactory(factory).build();
+    RestTemplate template = new RestTemplate(factory);
+    TransactionRequestInterceptor.addTo(template);
+    String url = baseUrl + "/upload/" + orderId;
+    Runnable waitForParticipant =
+        () -> {
+          assertThat(TransactionContext.getCurrent()).isNotNull();
+          Applications.waitUntilAsserted(
+              () -> assertThat(STARTED_UPLOADS.remove(orderId)).isTrue());
+        };
+    Transactions.Work uploads =
+        () -> {
+          String expected = Integer.toString(LARGE_BODY_BYTES);
+          assertThat(
+                  client
+                      .post()
+                      .uri(url)
+                      .body(createUpload(waitForParticipant))
+                      .retrieve()
+                      .body(String.class))
+              .isEqualTo(expected);
+          assertThat(template.postForObject(url, createUpload(waitForParticipant), String.class))
+              .isEqualTo(expected);
+        };
+
+    transactions.runGlobal(uploads);
+    transactions.runAndRollBack(uploads);
+    Resource failingUpload =
+        createUpload(
+            () -> {
+              throw new IllegalStateException("Intended failure");
+            });
+    transactions.assertRollback(
+        () ->
+            assertThat(
+                    catchThrowable(() -> template.postForObject(url, failingUpload, String.class)))
+                .isNotNull());
+
+    assertDebitCount(2);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRequestFactories")
+  void otherBodiesArriveInFull(ClientHttpRequestFactory factory) throws Exception {
+    RestClient client =
+        caller.getBean(RestClient.Builder.class).requestFactory(factory).baseUrl(baseUrl).build();
+    var parts =
+        new LinkedMultiValueMap<String, Object>(Map.of("file", List.<Object>of(new byte[9])));
+
+    transactions.runGlobal(
+        () -> {
+          assertThat(
+                  client
+                      .post()
+                      .uri("/content-length")
+                      .body(List.of(1, 2))
+                      .retrieve()
+                      .body(String.class))
+              .isEqualTo("5");
+          assertThat(
+                  client.post().uri("/upload/" + orderId).body(parts).retrieve().body(String.class))
+              .isEqualTo("9");
+          assertThat(
+                  client
+                      .post()
+                      .uri("/upload/" + orderId)
+                      .body(new byte[LARGE_BODY_BYTES])
+                      .retrieve()
+                      .body(String.class))
+              .isEqualTo(Integer.toString(LARGE_BODY_BYTES));
+        });
+
+    assertDebitCount(2);
+  }
+
+  /** The result has an unknown length, and runs {@code beforeEnd} after its last byte. */
+  private static Resource createUpload(Runnable beforeEnd) {
+    InputStream end =
+        new ByteArrayInputStream(new byte[0]) {
+          @Override
+          public synchronized int read(byte[] buffer, int offset, int length) {
+            beforeEnd.run();
+            return -1;
+          }
+
+          @Override
+          public synchronized long transferTo(OutputStream output) {
+            beforeEnd.run();
+            return 0;
+          }
+        };
+    return new InputStreamResource(
+        new SequenceInputStream(new ByteArrayInputStream(new byte[LARGE_BODY_BYTES]), end));
   }
 
   @Test

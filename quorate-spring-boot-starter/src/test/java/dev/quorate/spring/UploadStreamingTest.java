@@ -8,6 +8,7 @@ import dev.quorate.spring.http.TransactionRequestInterceptor;
 import java.io.IOException;
 import java.net.URI;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.http.HttpMethod;
 import org.springframework.http.StreamingHttpOutputMessage;
 import org.springframework.http.client.ClientHttpRequestInterceptor;
@@ -29,7 +30,7 @@ class UploadStreamingTest {
     assertThat(isStreaming(template)).isTrue();
 
     try (TransactionContext.Scope ignored = TransactionContext.forTransaction(1).bind()) {
-      assertThat(isStreaming(template)).isFalse();
+      assertThat(isStreaming(template)).isTrue();
     }
     template.getInterceptors().add(APPLICATION_INTERCEPTOR);
     assertThat(isStreaming(template)).isFalse();
@@ -50,9 +51,28 @@ class UploadStreamingTest {
     assertStreaming(client.mutate().build(), true);
 
     try (TransactionContext.Scope ignored = TransactionContext.forTransaction(1).bind()) {
-      assertStreaming(client, false);
+      assertStreaming(client, true);
     }
     assertStreaming(client.mutate().requestInterceptor(APPLICATION_INTERCEPTOR).build(), false);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void templateStreamsAfterItsRequestFactoryIsReplaced() throws IOException {
+    RestTemplate template = new RestTemplate();
+    TransactionRequestInterceptor.addTo(template);
+    template.setRequestFactory(new SimpleClientHttpRequestFactory());
+
+    assertThat(isStreaming(template)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void templateSubclassStreams() throws IOException {
+    RestTemplate template = new RestTemplate() {};
+    TransactionRequestInterceptor.addTo(template);
+
+    assertThat(isStreaming(template)).isTrue();
   }
 
   private static boolean isStreaming(RestTemplate template) throws IOException {

@@ -18,9 +18,10 @@ import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
 
 /**
- * Spring buffers the request body for any interceptor. This factory omits the starter's outside a
- * transaction, if the client has no others. No public method replaces a client's intercepting
- * factory, so a client without the expected fields keeps it.
+ * Spring buffers the request body for any interceptor. If the client has only the starter's, this
+ * factory omits them outside a transaction, and creates an {@link UploadRequest} inside one. No
+ * public method replaces a client's intercepting factory, so a client without the expected fields
+ * keeps it.
  */
 final class StreamingRequestFactory extends InterceptingClientHttpRequestFactory {
   private static final String CACHE_FIELD = "interceptingRequestFactory";
@@ -58,10 +59,12 @@ final class StreamingRequestFactory extends InterceptingClientHttpRequestFactory
         template.setRequestFactory(target); // Restores Spring's factory, which applies it.
         return template.getRequestFactory().createRequest(uri, method);
       }
+      if (!interceptors.stream().allMatch(TransactionRequestInterceptor::isOwnInterceptor)) {
+        return super.createRequest(uri, method, target);
+      }
       return TransactionContext.getCurrent() == null
-              && interceptors.stream().allMatch(TransactionRequestInterceptor::isOwnInterceptor)
           ? target.createRequest(uri, method)
-          : super.createRequest(uri, method, target);
+          : new UploadRequest(super.createRequest(uri, method, target), target, interceptors);
     } catch (IOException failure) {
       throw new ResourceAccessException("Could not create a " + method + " request", failure);
     }
