@@ -31,12 +31,16 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,11 +60,14 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.grpc.client.GrpcChannelFactory;
 import org.springframework.grpc.server.lifecycle.GrpcServerLifecycle;
+import org.springframework.http.HttpStatus;
+import org.springframework.http.ResponseEntity;
 import org.springframework.util.function.ThrowingConsumer;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.context.request.async.DeferredResult;
+import org.springframework.web.server.ResponseStatusException;
 import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 
@@ -93,6 +100,12 @@ class EarlyResponseTest {
       TransactionContext.getCurrent().markRollbackOnly();
     }
 
+    /** {@code argument} is what the search for results gets; it cannot see into {@code steps}. */
+    @GlobalTransactional
+    public void runSteps(Object argument, AtomicReference<Runnable> steps) {
+      steps.get().run();
+    }
+
     @GlobalTransactional
     public void setResult(DeferredResult<String> result, String timing, boolean fails) {
       if (!timing.equals("after-decision")) {
@@ -105,6 +118,13 @@ class EarlyResponseTest {
         TransactionContext.getCurrent().markRollbackOnly();
       }
     }
+  }
+
+  /** An ordinary class, as a worker takes it from a queue. */
+  static final class Job {
+    final DeferredResult<String> result = new DeferredResult<>();
+    final CompletableFuture<String> future = new CompletableFuture<>();
+    final CompletionStage<String> input = CompletableFuture.completedStage(BODY);
   }
 
   @EnableAutoConfiguration
@@ -266,6 +286,66 @@ class EarlyResponseTest {
         task.join();
       }
       return result;
+    }
+
+    /** A transaction on another thread sets the result, before or after this handler returns. */
+    @RequestMapping("/job/{kind}/{timing}/{fails}")
+    Object submitJob(
+        @PathVariable String kind, @PathVariable String timing, @PathVariable boolean fails) {
+      Job job = new Job();
+      Object result = kind.contains("future") ? job.future : job.result;
+      Object argument =
+          switch (kind) {
+            case "job", "job-future" -> job;
+            case "batch" -> new ArrayList<>(List.of(job));
+            default -> result;
+          };
+      Runnable steps =
+          () -> {
+            Runnable waitForHandler =
+                () ->
+                    Applications.waitUntilAsserted(
+                        () -> assertThat(ASYNC_REQUEST_COUNT).hasPositiveValue());
+            if (timing.equals("late")) {
+              waitForHandler.run();
+            }
+            if (kind.startsWith("error")) {
+              job.result.setErrorResult(ResponseEntity.status(409).body(BODY));
+              job.future.completeExceptionally(new ResponseStatusException(HttpStatus.CONFLICT));
+            }
+            job.result.setResult(BODY);
+            job.future.complete(BODY);
+            if (timing.equals("undecided")) {
+              waitForHandler.run();
+            }
+            if (fails) {
+              TransactionContext.getCurrent().markRollbackOnly();
+            }
+          };
+      CompletableFuture<Throwable> task =
+          CompletableFuture.supplyAsync(
+              () ->
+                  catchThrowable(
+                      () ->
+                          application
+                              .getBean(ResultSetter.class)
+                              .runSteps(argument, new AtomicReference<>(steps))),
+              work -> new Thread(work).start());
+      if (timing.equals("decided")) {
+        task.join();
+      } else if (timing.equals("undecided")) {
+        job.future.handle((value, failure) -> true).join();
+      }
+      return kind.equals("derived-future") ? job.future.thenApply(String::trim) : result;
+    }
+
+    /** The usual asynchronous handler, whose future completes after the decision. */
+    @RequestMapping("/fallback")
+    CompletableFuture<String> returnFallback() {
+      CompletableFuture<String> future = new CompletableFuture<>();
+      transactions.runAndRollBack(() -> assertThat(future).isNotDone());
+      future.complete(BODY);
+      return future;
     }
 
     @RequestMapping("/initiator/inner-result")
@@ -523,6 +603,46 @@ class EarlyResponseTest {
 
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
     assertThat(response.body()).isEqualTo(expectedStatus == 200 ? BODY : "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"future", "job", "job-future", "batch"})
+  void resultOfJobFollowsTheOutcome(String kind) throws Exception {
+    for (String timing : List.of("undecided", "decided", "late")) {
+      assertThat(fetchJobResponse(kind, timing, false).body()).as(timing).isEqualTo(BODY);
+      assertThat(fetchJobResponse(kind, timing, true).statusCode()).as(timing).isEqualTo(500);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"error", "error-future"})
+  void errorResultIsSentAfterAnyOutcome(String kind) throws Exception {
+    for (String timing : List.of("undecided", "decided", "late")) {
+      assertThat(fetchJobResponse(kind, timing, false).statusCode()).as(timing).isEqualTo(409);
+      assertThat(fetchJobResponse(kind, timing, true).statusCode()).as(timing).isEqualTo(409);
+    }
+  }
+
+  @Test
+  void futureThatIsCompletedAfterRollbackIsSent() throws Exception {
+    assertThat(fetchBody("fallback", HttpResponse.BodyHandlers.ofString())).isEqualTo(BODY);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void stageOfEarlyFutureFollowsTheOutcome() throws Exception {
+    assertThat(fetchJobResponse("derived-future", "decided", true).statusCode()).isEqualTo(500);
+  }
+
+  private static HttpResponse<String> fetchJobResponse(String kind, String timing, boolean fails)
+      throws Exception {
+    ASYNC_REQUEST_COUNT.set(0);
+    URI url =
+        URI.create(
+            "%s/job/%s/%s/%b".formatted(Applications.getBaseUrl(application), kind, timing, fails));
+    return application
+        .getBean(HttpClient.class)
+        .send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
   }
 
   @Test

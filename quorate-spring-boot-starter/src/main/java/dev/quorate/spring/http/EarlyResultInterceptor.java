@@ -3,7 +3,11 @@ package dev.quorate.spring.http;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.EarlyResults;
 import jakarta.servlet.ServletRequest;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.springframework.http.ResponseEntity;
 import org.springframework.web.context.request.NativeWebRequest;
 import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.context.request.async.DeferredResultProcessingInterceptor;
@@ -16,6 +20,9 @@ import org.springframework.web.context.request.async.WebAsyncUtils;
 final class EarlyResultInterceptor implements DeferredResultProcessingInterceptor, AutoCloseable {
   private final InitiatorResponse response;
   private volatile @Nullable Thread handlerThread = Thread.currentThread();
+
+  /** The source of the next {@code DeferredResult}, if the handler has returned a future. */
+  private final AtomicReference<@Nullable Object> returnedFuture = new AtomicReference<>();
 
   private EarlyResultInterceptor(InitiatorResponse response) {
     this.response = response;
@@ -30,13 +37,27 @@ final class EarlyResultInterceptor implements DeferredResultProcessingIntercepto
     return interceptor;
   }
 
+  static void recordReturnedFuture(ServletRequest request, CompletableFuture<?> future) {
+    if (WebAsyncUtils.getAsyncManager(request)
+            .getDeferredResultInterceptor(EarlyResultInterceptor.class)
+        instanceof EarlyResultInterceptor interceptor) {
+      interceptor.returnedFuture.set(future);
+    }
+  }
+
   @Override
   public <T> void postProcess(
       NativeWebRequest request, DeferredResult<T> result, @Nullable Object value) {
+    Object source = Objects.requireNonNullElse(returnedFuture.getAndSet(null), result);
     // On another thread, an inner transaction can roll back although the outermost one commits.
     if (Thread.currentThread().equals(handlerThread) || TransactionContext.getCurrent() != null) {
-      response.setResultValidity(EarlyResults.findValidity(result));
+      response.setResultValidity(EarlyResults.findValidity(source), isErrorResult(value));
     }
+  }
+
+  private static boolean isErrorResult(@Nullable Object value) {
+    return value instanceof Throwable
+        || (value instanceof ResponseEntity<?> entity && entity.getStatusCode().isError());
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -32,6 +33,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   private final DeferredBody body = new DeferredBody();
   private final AtomicReference<@Nullable CompletableFuture<Boolean>> resultValidity =
       new AtomicReference<>();
+  private final AtomicBoolean hasErrorResult = new AtomicBoolean();
 
   /** They follow {@link #body}. Null unless the output waits for a decision. */
   private @Nullable List<Output> deferredOutputs;
@@ -106,16 +108,21 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
         });
   }
 
-  /** Makes the next {@link #endAfterDecision} wait for a transaction on another thread. */
-  void setResultValidity(@Nullable CompletableFuture<Boolean> validity) {
+  /**
+   * Makes the next {@link #endAfterDecision} wait for a transaction on another thread. With {@code
+   * isError}, the result confirms nothing, so it is sent after any outcome.
+   */
+  void setResultValidity(@Nullable CompletableFuture<Boolean> validity, boolean isError) {
     resultValidity.set(validity);
+    hasErrorResult.set(isError);
   }
 
   /** Runs {@code end} now or after the commit. Any other outcome completes with the status 500. */
   void endAfterDecision(AsyncContext context, Runnable end) {
+    boolean isError = hasErrorResult.getAndSet(false);
     Consumer<Boolean> decisionListener =
         isTransactionCommitted -> {
-          if (isTransactionCommitted) {
+          if (isTransactionCommitted || isError) {
             end.run();
           } else {
             super.resetBuffer();
