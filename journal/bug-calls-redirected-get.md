@@ -10,4 +10,4 @@ gives the participant the same request as such a gateway does, so it stays undet
 
 A marker in the query, which most redirects drop, was rejected without a run: it changes every URL that handlers and signatures see.
 
-**Tests.** `CallFaultTest`: the fault `REDIRECT_TO_PAGE`, which the matrix used to omit, and `getThatParticipantRedirectsCommits`.
+**Tests.** `CallFaultTest`: the fault `REDIRECT_TO_PAGE`, which the matrix used to omit, and `getThatParticipantRedirectsCommits`; `diversionToSuffixOfThePathRollsBack` is expected to fail.

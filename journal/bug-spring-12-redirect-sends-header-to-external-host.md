@@ -9,4 +9,8 @@
 **Left open.** A proxy's redirect still discloses the header; without a receipt the transaction then rolls back. A manual interceptor in a transaction of `QuorateClient.begin` has no lists.
 The remaining time stays unsigned, since the header's holder may roll back anyway.
 
+The starter cannot turn redirects off for one request: a JDK client's policy is fixed when it is built, and `ClientHttpRequestFactory` has no such setting.
+In a standalone trial, JDK 25's client kept a custom header on a redirect to another host, and dropped `Cookie` and `Authorization`. A credential in a cookie would therefore fix that client.
+It was not built: existing participants read only the header, and the other transports were not tried. `proxyRedirectDoesNotSendTheHeaderToExternalHost` is expected to fail.
+
 **Test.** `CallFaultTest.redirectDoesNotSendTheHeaderToExternalHost` and `manuallyWrappedClientSendsNoHeaderToExternalHost`

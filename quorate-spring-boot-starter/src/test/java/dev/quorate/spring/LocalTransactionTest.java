@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
@@ -488,7 +489,7 @@ class LocalTransactionTest {
             "outbox",
             new Outbox(new ArrayList<>()),
             "text",
-            new StringBuilder(),
+            new AtomicReference<>(""),
             "flag",
             true,
             "marker",
@@ -547,7 +548,7 @@ class LocalTransactionTest {
 
     runSuspended(
         suspension,
-        Map.of("tenant", new StringBuilder("north")),
+        Map.of("tenant", new AtomicReference<>("north")),
         /* hasBuffer= */ true,
         () -> {
           new JdbcTemplate(bean).execute("SELECT 1");
@@ -561,7 +562,7 @@ class LocalTransactionTest {
       throws Exception {
     runSuspended(
         suspension,
-        Map.of("tenant", new StringBuilder("north")),
+        Map.of("tenant", new AtomicReference<>("north")),
         hasBuffer,
         () -> assertThat(TransactionSynchronizationManager.hasResource("tenant")).isTrue());
   }
