@@ -14,7 +14,6 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.internal.sql.SessionUse;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
-import dev.quorate.jdbc.internal.transaction.DecidedReads;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.ReadTracker;
@@ -153,7 +152,6 @@ record DirectRunner(
       return isLocalCall ? runOpaqueWrite(plan, OpaqueStep.Kind.ROUTINE) : runWrite(plan);
     }
     awaitUndos(plan);
-    long deadlineNanos = System.nanoTime() + connection.getParticipant().lockWaitTimeout().toNanos();
     DirectStep step = createStep(Access.READ, needsTransaction);
     if (isCall) {
       step.expectFurtherResults();
@@ -162,11 +160,9 @@ record DirectRunner(
     if (!needsTransaction) {
       ValidatedStep recorded =
           new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
-      do {
-        getHolder().prepareSnapshot();
-        recorded.beginRun();
-        step.runStatement();
-      } while (!awaitWriters(recorded, deadlineNanos));
+      getHolder().prepareSnapshot();
+      recorded.beginRun();
+      step.runStatement();
       recentQueries.addQuery(getHolder(), null, plan, commands.get(0), recorded.getRead());
       return createExecution(step);
     }
@@ -186,9 +182,7 @@ record DirectRunner(
     try {
       ValidatedStep validated =
           new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
-      do {
-        router.runStep(validated, usedNames);
-      } while (!awaitWriters(validated, deadlineNanos));
+      router.runStep(validated, usedNames);
       recentQueries.addQuery(getHolder(), reads, plan, commands.get(0), validated.getRead());
     } catch (SQLException failure) {
       if (isSkippedInReplay(planned) && !connection.isAutoCommit()) {
@@ -204,11 +198,6 @@ record DirectRunner(
       return router.executeCommands(commands, isBatch);
     }
     return createExecution(step);
-  }
-
-  private boolean awaitWriters(ValidatedStep query, long deadlineNanos) throws SQLException {
-    return TransactionContext.getCurrent() != null
-        || DecidedReads.awaitWriters(getConnection().getParticipant(), getHolder(), query.getPlan(), commands.get(0).parameters(), query.getRead(), deadlineNanos);
   }
 
   private void awaitUndos(ReadPlan plan) throws SQLException {
