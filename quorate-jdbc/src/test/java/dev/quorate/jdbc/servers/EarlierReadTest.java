@@ -74,6 +74,39 @@ final class EarlierReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void independentWriteWaitsOnlyForWritersThatAreNotSuspended() throws Exception {
+    createStock();
+    for (boolean isOtherUndone : List.of(true, false)) {
+      try (Connection connection = openConnection()) {
+        GlobalTransaction suspended = beginOtherWriter();
+        GlobalTransaction other = wrapped.beginTransaction();
+        wrapped.executeAsync(other, SAVE + 2).join();
+        queryString(connection, "SELECT SUM(quantity) FROM stock WHERE id IN (1, 2)");
+        CompletableFuture<Void> decision =
+            CompletableFuture.runAsync(
+                isOtherUndone ? other::rollback : other::commit,
+                CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS));
+        try (TransactionContext.Scope ignoredBinding = suspended.getContext().bind();
+            TransactionContext.Scope ignoredSuspension = TransactionContext.join(null)) {
+          if (isOtherUndone) {
+            assertSerializationFailure(() -> executeUpdate(connection, SAVE + 3));
+          } else {
+            long startNanos = System.nanoTime();
+            assertThat(executeUpdate(connection, SAVE + 3)).isOne();
+            assertThat(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos))
+                .as("elapsed seconds, with a lock wait timeout of 10 s")
+                .isLessThan(10);
+          }
+        } finally {
+          decision.join();
+          wrapped.rollBack(suspended);
+        }
+      }
+    }
+    assertThat(readQuantities()).containsExactly("10", "7", "7");
+  }
+
+  @Test
   void everyRowOfAnIndexedQueryIsValidated() throws Exception {
     createStock();
     database.execute("CREATE INDEX stock_depot ON stock (depot)");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
-import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,33 +21,32 @@ final class ReadKnownIssueTest extends UndecidedWriteTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void newRunOfAScanDoesNotHideUndoneValue() throws Exception {
-    String scan = "SELECT MIN(quantity) FROM stock";
-    assertUndoneValueIsNotCopied(scan, connection -> queryString(connection, scan));
+  void retryThatReadsANewRowDoesNotSaveUndoneValue() throws Exception {
+    createStock();
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
+      wrapped.rollBack(writer);
+      var unusedRejection = catchThrowable(() -> executeSql(connection, COPY));
+      queryString(connection, "SELECT quantity FROM stock WHERE id = 2");
+      var unused = catchThrowable(() -> executeSql(connection, COPY));
+    }
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void retryThatReadsANewRowDoesNotSaveUndoneValue() throws Exception {
-    assertUndoneValueIsNotCopied(
-        "SELECT quantity FROM stock WHERE id = 1",
-        connection -> {
-          var unused = catchThrowable(() -> executeSql(connection, COPY));
-          queryString(connection, "SELECT quantity FROM stock WHERE id = 2");
-        });
-  }
-
-  private void assertUndoneValueIsNotCopied(String query, ConnectionAction afterUndo)
-      throws Exception {
+  void writeThatDoesNotUseAnUndoneValueSucceeds() throws Exception {
     createStock();
     GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
     try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
-      queryString(connection, query);
+      queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
       wrapped.rollBack(writer);
-      afterUndo.runAction(connection);
-      var unused = catchThrowable(() -> executeSql(connection, COPY));
+      var unused =
+          catchThrowable(
+              () -> executeSql(connection, "UPDATE stock SET quantity = 0 WHERE id = 1"));
     }
-    assertThat(readQuantities()).containsExactly("10", "20", "30");
+    assertThat(readQuantities()).containsExactly("0", "20", "30");
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that the driver runs as written. Its result set stays the driver's own. */
@@ -143,6 +144,11 @@ final class DirectStep implements Step, SessionHolder.Cursor {
 
   boolean isRepeatable() {
     return !hasUnrecordedResult && results.isRepeatable();
+  }
+
+  /** Returns what a query has given the application, for {@link Arrays#deepEquals}. */
+  Object[] copyRecordedResult() {
+    return new Object[] {updateCounts, Optional.ofNullable(foundRowCount), results.copyCalls()};
   }
 
   @Nullable Statement findStatement() {

@@ -161,6 +161,14 @@ record FailedBatch(StatementRouter router, List<Command> commands) {
     }
   }
 
+  /** With a request for generated keys, a driver sends the batch differently. */
+  private PreparedStatement prepareStatement(Connection connection) throws SQLException {
+    String sql = commands.get(0).sql();
+    return router.keyRequest().isRequested()
+        ? router.options().prepareStatement(connection, sql, router.keyRequest())
+        : connection.prepareStatement(sql);
+  }
+
   private void runAndRollBack(Session session) throws SQLException {
     if (session.getDialect().runsScriptAtomically()) {
       // pgJDBC counts the entries before its last synchronization as kept only in autocommit mode.
@@ -170,7 +178,7 @@ record FailedBatch(StatementRouter router, List<Command> commands) {
     Connection connection = session.getConnection();
     try (Statement statement =
         router.isPrepared()
-            ? connection.prepareStatement(commands.get(0).sql())
+            ? prepareStatement(connection)
             : connection.createStatement()) {
       for (Command command : commands) {
         if (router.isPrepared()) {

@@ -147,6 +147,19 @@ final class RecordedResultSet extends JdbcProxy {
     }
   }
 
+  /** Returns the method, the arguments and the result of each recorded call, in sequence. */
+  Object[] copyCalls() {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Call call : calls) {
+      values.add(call.method);
+      for (int index = 0; index < call.arguments.size(); index++) {
+        values.add(call.arguments.getValue(index));
+      }
+      values.add(call.result);
+    }
+    return values.toArray();
+  }
+
   /** Returns whether every recorded call has its recorded result on the current delegate. */
   boolean replayCalls() throws SQLException {
     for (Call call : calls) {

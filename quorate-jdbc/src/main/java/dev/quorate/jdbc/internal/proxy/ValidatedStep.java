@@ -16,6 +16,7 @@ import dev.quorate.jdbc.internal.transaction.WaitLimit;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that runs as written, and whose reads are validated: a query or an uncaptured write.
@@ -137,6 +138,11 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
   @Override
   public boolean isRepeatable() {
     return statement.isRepeatable();
+  }
+
+  @Override
+  public Object @Nullable [] copyRecordedResult() {
+    return statement.isRepeatable() ? statement.copyRecordedResult() : null;
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.lang.ref.SoftReference;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -243,6 +244,16 @@ final class EarlierQuery {
       rejectionNanos = null;
     }
     return isSame;
+  }
+
+  /** Returns whether the application has certainly received the same from {@code otherRun}. */
+  boolean hasSameRecordedResult(EarlierQuery otherRun) {
+    RecordedRead read = findRead();
+    RecordedRead otherRead = otherRun.findRead();
+    Object[] result = read == null ? null : read.copyRecordedResult();
+    return result != null
+        && otherRead != null
+        && Arrays.deepEquals(result, otherRead.copyRecordedResult());
   }
 
   private @Nullable RecordedRead findRead() {

@@ -8,10 +8,13 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One step's waits for other global transactions, which share one timeout. */
 final class GlobalWait {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
   private final Participant participant;
   private final SessionHolder holder;
   private final CommitConditions conditions;
@@ -47,6 +50,14 @@ final class GlobalWait {
     ReadTracker tracker = conditions.getReads();
     List<RecordedRead> reads = tracker.listReads();
     List<RecordedRead.Request> requests = tracker.createRequests(reads, conditions.getLocks());
+    // A wait at the coordinator would include the suspended transaction, and could only time out.
+    while (!holder.isPinned()
+        && requests.stream().anyMatch(tracker::hasWriterBesidesSuspendedTransaction)) {
+      checkDeadline();
+      holder.releaseSession();
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      requests = tracker.createRequests(reads, conditions.getLocks());
+    }
     // Marks may be granted before the wait ends, and readers would then wait for this transaction.
     LockSet awaited = requests.isEmpty() ? missing : missing.withoutMarks();
     boolean isConfirmed =

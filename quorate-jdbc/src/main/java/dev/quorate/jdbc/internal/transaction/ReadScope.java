@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The local queries of one connection, or of one request in one database. Any later write of that
@@ -90,26 +89,23 @@ final class ReadScope {
                         && sequenceNumbersByRow.getOrDefault(row, 0L) > rejectedNumber);
   }
 
-  /** Keeps the latest run of each scan, because any undo in its table would fail a polling loop. */
-  private void removeRepeatedScans(@Nullable SessionSupplier sessions) throws SQLException {
+  /** Also removes a run whose next run has the same result, which is validated instead. */
+  private void removeObsoleteQueries() {
     Map<Object, EarlierQuery> latestRuns = new HashMap<>();
     for (EarlierQuery query : List.copyOf(queries.keySet())) {
-      if (query.getCoveringKeys().listRows().isEmpty()) {
+      if (query.getState() == EarlierQuery.TransactionState.READ_ONLY && !query.isRejected()) {
         EarlierQuery previous = latestRuns.put(query.createSignature(), query);
-        if (previous != null
-            && (sessions == null ? previous.getCoveringKeys() : previous.getResultKeys(sessions))
-                    .getRemedy()
-                != null) {
-          queries.remove(previous);
+        if (previous != null && previous.hasSameRecordedResult(query)) {
+          queries.put(query, requireNonNull(queries.remove(previous)));
         }
       }
     }
+    queries.keySet().removeIf(EarlierQuery::isObsolete);
   }
 
   /** Precedes a write in the transaction of {@code tracker}. */
   void addReadsTo(ReadTracker tracker, SessionSupplier sessions) throws SQLException {
-    queries.keySet().removeIf(EarlierQuery::isObsolete);
-    removeRepeatedScans(sessions);
+    removeObsoleteQueries();
     for (EarlierQuery query : queries.keySet()) {
       if (query.getState() != EarlierQuery.TransactionState.OPEN) {
         ReadKeys keys = query.getResultKeys(sessions);
@@ -124,8 +120,7 @@ final class ReadScope {
   }
 
   private void compactQueries() throws SQLException {
-    queries.keySet().removeIf(EarlierQuery::isObsolete);
-    removeRepeatedScans(null);
+    removeObsoleteQueries();
     keyCount = 0;
     for (EarlierQuery query : queries.keySet()) {
       keyCount += query.countKeys();

@@ -321,7 +321,7 @@ public final class ReadTracker {
     List<RecordedRead.Request> requests = new ArrayList<>(reads.size());
     for (RecordedRead read : reads) {
       RecordedRead.Request request = read.createRequest(holder, assignedTables, locks::wasHeld);
-      if (request != null && isValidForSuspendedTransaction(request)) {
+      if (request != null && checkAsSuspendedTransactions(request).contains(ReadStatus.VALID)) {
         read.recordStatus(request, ReadStatus.VALID);
         unconfirmedReads.add(read);
       } else if (request != null) {
@@ -331,18 +331,23 @@ public final class ReadTracker {
     return requests;
   }
 
+  /** Returns whether an earlier query has an undecided writer besides a suspended transaction. */
+  boolean hasWriterBesidesSuspendedTransaction(RecordedRead.Request request) {
+    return checkAsSuspendedTransactions(request).contains(ReadStatus.UNDECIDED);
+  }
+
   /** An earlier query of a scope ignores a suspended transaction, for which no write can wait. */
-  private boolean isValidForSuspendedTransaction(RecordedRead.Request request) {
+  private List<ReadStatus> checkAsSuspendedTransactions(RecordedRead.Request request) {
     List<TransactionContext> suspended =
         scopeReads.isEmpty() ? List.of() : TransactionContext.listSuspended();
     if (suspended.isEmpty()
         || scopeReads.values().stream().noneMatch(added -> added.read.equals(request.read()))) {
-      return false;
+      return List.of();
     }
     List<ReadSet> reads = List.of(new ReadSet(request.snapshot().position(), request.keys()));
     return suspended.stream()
         .map(context -> participant.resource().openBranch(context).check(List.of(), reads))
-        .anyMatch(result -> result.readStatuses().contains(ReadStatus.VALID));
+        .flatMap(result -> result.readStatuses().stream()).toList();
   }
 
   /** Follows a request that has left some of {@code reads} undecided or stale. */

@@ -34,6 +34,11 @@ public final class RecordedRead {
       return true;
     }
 
+    /** Returns all that the application has received, or null if that is unknown. */
+    default Object @Nullable [] copyRecordedResult() {
+      return null;
+    }
+
     /** Returns whether a new run on {@code holder} certainly gives the application's result. */
     boolean hasSameResult(SessionHolder holder) throws SQLException;
   }
@@ -99,6 +104,10 @@ public final class RecordedRead {
 
   synchronized boolean isRepeatable() {
     return repetition != null && repetition.isRepeatable();
+  }
+
+  synchronized Object @Nullable [] copyRecordedResult() {
+    return repetition == null ? null : repetition.copyRecordedResult();
   }
 
   synchronized Snapshot getSnapshot() {
