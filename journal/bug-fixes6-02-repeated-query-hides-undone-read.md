@@ -4,6 +4,6 @@
 
 **Cause.** A run replaced the previous one unless it read by primary key.
 
-**Fix.** Runs by any index are kept, so the write of a polling loop can fail once after an undo of a matching row. Only scans are still replaced, because every undo in their table would fail such a loop.
+**Fix.** Runs by any index are kept, so the write of a polling loop can fail once after an undo of a matching row. [A later fix](bug-repeated-scan-hides-undone-read.md) keeps scans too.
 
 **Test.** `EarlierReadTest.newRunOfAnIndexedQueryDoesNotHideUndoneValue`

@@ -6,4 +6,7 @@
 
 **Not fixed; no fix was tried.** A marker's id does not identify the branches of its callee, so the home group cannot ignore it when they are read-only. The markers stay, because a repeated call commits twice without them.
 
+Any narrower check is also unsafe without a new log field: each replica evaluates `matchesReceipts` while it applies the log, so a replica with the new rule
+would commit a transaction that one with the old rule has reported as rolled back.
+
 **Test.** `FollowUpKnownIssueTest.repeatedCallThatWritesOnceCommits`, expected to fail.

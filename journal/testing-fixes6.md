@@ -39,7 +39,7 @@ Found at 3b07be35, with passing controls; each `run` was repeated at ce47ffd5. A
 
 - A `DeferredResult` of 402 that is set in a transaction which rolls back now becomes an empty 500 (402 at ea2fa63c). Possibly intended.
 - An entity of a caller's `SUPPORTS` scope is now detached inside `@GlobalTransactional` (a306f78f). Not tried: whether a change is then lost.
-- With `RETURN_GENERATED_KEYS`, a failed local autocommit batch keeps no entry on MariaDB and PostgreSQL, unlike the drivers; its counts say so. `FailedBatch.runAndRollBack` omits the key request. On MySQL the kept entries have no keys.
+- With `RETURN_GENERATED_KEYS`, a failed local autocommit batch keeps no entry on MariaDB and PostgreSQL, unlike the drivers; its counts say so. `FailedBatch.runAndRollBack` omits the key request ([since fixed](bug-failed-batch-ignores-key-request.md)). On MySQL the kept entries have no keys.
 - Generated keys differ from the driver's for `INSERT ... SELECT` on MariaDB, rewritten MySQL batches, SQLite batches, and unrequested keys of SQLite's explicit ids, upserts and `REPLACE`.
 - `executeUpdate` accepts `RETURNING` where the drivers of MariaDB and SQLite throw. A global upsert into a table with only TEXT columns is refused.
 - Not run: c967d425; over 2,048 retained keys; `EarlyBeanProcessor` with Spring Security; Boot 3.5.

@@ -37,4 +37,4 @@ Tests: `FollowUpKnownIssueTest`.
 - No load with node faults was run, nor markers across a failover or through Spring.
 - A pending undo record of the unreleased builds before 218bb62a now decodes its column types as a deferred delta.
 - Negative `lease_expiry_ms` values are always due, and might fill the `LIMIT` of the due query.
-- `removeRepeatedScans(null)` may drop earlier runs of indexed queries whose keys need the database, beyond 4,096 keys.
+- `removeRepeatedScans(null)` may drop earlier runs of indexed queries whose keys need the database, beyond 4,096 keys. Since [confirmed and fixed](bug-repeated-scan-hides-undone-read.md).

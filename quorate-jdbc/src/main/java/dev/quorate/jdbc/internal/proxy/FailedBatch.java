@@ -177,9 +177,7 @@ record FailedBatch(StatementRouter router, List<Command> commands) {
     session.beginRead();
     Connection connection = session.getConnection();
     try (Statement statement =
-        router.isPrepared()
-            ? prepareStatement(connection)
-            : connection.createStatement()) {
+        router.isPrepared() ? prepareStatement(connection) : connection.createStatement()) {
       for (Command command : commands) {
         if (router.isPrepared()) {
           command.parameters().bindAll((PreparedStatement) statement);

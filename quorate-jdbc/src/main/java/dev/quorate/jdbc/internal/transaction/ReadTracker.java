@@ -347,7 +347,8 @@ public final class ReadTracker {
     List<ReadSet> reads = List.of(new ReadSet(request.snapshot().position(), request.keys()));
     return suspended.stream()
         .map(context -> participant.resource().openBranch(context).check(List.of(), reads))
-        .flatMap(result -> result.readStatuses().stream()).toList();
+        .flatMap(result -> result.readStatuses().stream())
+        .toList();
   }
 
   /** Follows a request that has left some of {@code reads} undecided or stale. */

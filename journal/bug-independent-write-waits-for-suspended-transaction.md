@@ -1,0 +1,13 @@
+# An independent write waited for its suspended transaction
+
+**Found by** a model, reading the fix of fixes6/04.
+
+**Symptom.** An earlier query matched a suspended transaction and another undecided one. The write took the whole lock wait timeout, although the other one committed after 300 ms.
+
+**Cause.** The wait at the coordinator includes the suspended transaction, which cannot end. Only a check, which does not wait, can ignore it.
+
+**Fix.** `GlobalWait` releases the connection and repeats that check every 20 ms until the other writers are decided. What counts as valid is unchanged.
+
+**Limit.** A connection with session state or an open result waits as before, and so does a query that matches two suspended transactions. The deadlock detector does not see the repeated check, so a cycle through it ends by the lock wait timeout.
+
+**Test.** `EarlierReadTest.independentWriteWaitsOnlyForWritersThatAreNotSuspended`
