@@ -20,7 +20,10 @@ public interface GlobalTransaction extends AutoCloseable {
    */
   void commit();
 
-  /** Like {@link #commit}. Pending reads are validated on a new thread. */
+  /**
+   * Like {@link #commit}. Pending reads are validated on a new thread. Cancelling the future does
+   * not cancel the commit, and leaves the outcome unknown.
+   */
   CompletableFuture<Void> commitAsync();
 
   /**

@@ -504,4 +504,48 @@ class PhaseTwoTest {
     }
     assertThat(stock.getStatistics().backlogCount()).isZero();
   }
+
+  @Test
+  void failingOrdersDoNotDelayTheRestOfTheirBatchByTheirRetryDelays() {
+    List<Long> ids = IntStream.range(0, 8).mapToObj(stock::prepare).toList();
+    ids.forEach(cluster::rollBack);
+    List<Long> failingIds = ids.subList(0, 7);
+    long longestWaitMs = 0;
+
+    for (int count = 0; count < 200 && stock.getStatistics().backlogCount() > 7; count++) {
+      long startMs = cluster.timeMs;
+      reportUnlessFailing(failingIds);
+      longestWaitMs = Math.max(longestWaitMs, cluster.timeMs - startMs);
+    }
+
+    assertThat(stock.getStatistics().backlogCount()).isEqualTo(7);
+    // That is the longest backoff after a failed batch; the retry delay is 2 s.
+    assertThat(longestWaitMs).isLessThanOrEqualTo(1_000);
+  }
+
+  @Test
+  void newOrderPrecedesTheBisectionOfFailingOrders() {
+    List<Long> failingIds = IntStream.range(0, 16).mapToObj(stock::prepare).toList();
+    failingIds.forEach(cluster::rollBack);
+    for (int count = 0; count < 60; count++) {
+      reportUnlessFailing(failingIds);
+    }
+
+    long transactionId = stock.prepare(16);
+    cluster.rollBack(transactionId);
+
+    // Isolating all 16 orders takes 186 batches.
+    assertThat(IntStream.range(0, 24).mapToObj(_ -> reportUnlessFailing(failingIds)))
+        .flatExtracting(OrderBatch::getUndosList)
+        .anyMatch(undo -> undo.getTransactionId() == transactionId);
+  }
+
+  private OrderBatch reportUnlessFailing(List<Long> failingIds) {
+    OrderBatch batch = stock.receiveOrders();
+    boolean fails =
+        batch.getUndosList().stream()
+            .anyMatch(undo -> failingIds.contains(undo.getTransactionId()));
+    stock.report(batch, OrderReport.newBuilder().setFailure(fails ? "connection reset" : ""));
+    return batch;
+  }
 }

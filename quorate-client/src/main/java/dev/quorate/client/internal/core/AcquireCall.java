@@ -87,7 +87,7 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
 
   @Override
   T convertReply(Reply reply) {
-    if (reply.getStatus() == Status.BACKLOG_FULL) {
+    if (reply.getStatus() == Status.BACKLOG_FULL || reply.getStatus() == Status.WRONG_DATABASE) {
       branch.handleBacklogRefusal();
     }
     boolean isGranted = reply.getStatus() == Status.OK;

@@ -209,8 +209,8 @@ final class BranchHandle implements Branch {
 
   /**
    * If the refused request was the only one sent, the branch never registered and has no barrier.
-   * It must not vote: a late vote queues a barrier deletion, which would grow the full backlog
-   * further.
+   * It must not vote: a late vote queues a barrier deletion, which would grow a backlog that is
+   * full, or that no instance may apply because it has the wrong database.
    */
   void handleBacklogRefusal() {
     isAcquireSent = acquireSendCount > 1;

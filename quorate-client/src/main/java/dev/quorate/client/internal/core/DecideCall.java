@@ -35,7 +35,6 @@ final class DecideCall extends FutureCall<Void> {
   private String rollbackReason = "";
   private OptionalInt receiptedBranchCount = OptionalInt.empty();
   private boolean isAlwaysAdmitted;
-  private Runnable outcomeListener = () -> {};
   private Runnable commitListener = () -> {};
 
   /** A null {@code rollbackCause} asks for commit. */
@@ -80,11 +79,6 @@ final class DecideCall extends FutureCall<Void> {
   /** Runs {@code commitListener} before the result completes, if the outcome is a commit. */
   void setCommitListener(Runnable commitListener) {
     this.commitListener = commitListener;
-  }
-
-  /** Runs {@code outcomeListener} on the event loop, if the reply is a commit or a rollback. */
-  void setOutcomeListener(Runnable outcomeListener) {
-    this.outcomeListener = outcomeListener;
   }
 
   /** For a call that is made at most once per begin, which the session has admitted. */
@@ -161,9 +155,6 @@ final class DecideCall extends FutureCall<Void> {
   Void convertReply(Reply reply) {
     if (reply.getStatus() == Status.COMMITTED) {
       commitListener.run();
-    }
-    if (reply.getStatus() == Status.COMMITTED || reply.getStatus() == Status.ROLLED_BACK) {
-      outcomeListener.run();
     }
     if (reply.getStatus() == expectedOutcome) {
       return null;

@@ -253,6 +253,9 @@ final class Dispatcher {
         !hasQueuedTask()
             && delayedCommitCount.get() == 0
             && sessions.stream().noneMatch(session -> session.hasCall(Call::isAwaitedOnClose));
+    for (GroupSession session : sessions) {
+      isDrained &= session.flushAcknowledgements(nowNanos);
+    }
     if (isDrained || nowNanos >= closeDeadlineNanos) {
       finishClosing();
     } else {

@@ -66,6 +66,7 @@ final class GroupSession implements LeaderTracker.Listener {
   private int unreportedBatchCount;
   private long leaderQueueDelayMs;
   private boolean isFlushScheduled;
+  private boolean isAcknowledgementInFlight;
 
   /** {@code flushScheduler} must call {@link #flush} at the end of the event loop's turn. */
   GroupSession(
@@ -125,10 +126,28 @@ final class GroupSession implements LeaderTracker.Listener {
     unreportedBatchCount += batchCount;
   }
 
-  /** Tells the leader that has just replied that the initiator knows the outcome (R9). */
+  /** Tells the leader with the next frame that the initiator knows the outcome (R9). */
   void acknowledgeOutcome(long transactionId) {
     frame.addFields(RequestBatch.newBuilder().addAcknowledgedTransactionIds(transactionId));
     lastAcknowledgementNanos = environment.getTimeNanos();
+  }
+
+  /**
+   * Sends the acknowledgements of a closing client. Returns false until the leader has responded or
+   * is suspected, because a node drops the queued frames of a closed connection.
+   */
+  boolean flushAcknowledgements(long nowNanos) {
+    if (hasSendableAcknowledgements()) {
+      sendFrame(nowNanos);
+      tracker.sendPing();
+      isAcknowledgementInFlight = true;
+    }
+    return !isAcknowledgementInFlight || !tracker.isAvailable();
+  }
+
+  /** Returns whether the frame has acknowledgements, and no request that would cause its send. */
+  private boolean hasSendableAcknowledgements() {
+    return frame.getRequestCount() == 0 && frame.getSizeBytes() > 0 && tracker.isAvailable();
   }
 
   int getPendingCount() {
@@ -192,10 +211,7 @@ final class GroupSession implements LeaderTracker.Listener {
 
   void tick(long nowNanos) {
     tracker.tick(nowNanos);
-    if (frame.getRequestCount() == 0
-        && frame.getSizeBytes() > 0
-        && tracker.isAvailable()
-        && nowNanos - lastAcknowledgementNanos >= POLL_PING_INTERVAL_NANOS) {
+    if (hasSendableAcknowledgements() && nowNanos - lastAcknowledgementNanos >= POLL_PING_INTERVAL_NANOS) {
       sendFrame(nowNanos);
     }
     sentCalls.shrinkSlots();
@@ -245,6 +261,7 @@ final class GroupSession implements LeaderTracker.Listener {
       view.setAppliedIndex(groupId, replies.getPosition().getIndex());
     }
     view.putMinCheckpoints(replies.getMinCheckpointsMap());
+    isAcknowledgementInFlight = false;
     leaderQueueDelayMs = replies.getQueueDelayMs();
     branchWindow.setSlowLogLatencyMs(replies.getSlowLogLatencyMs());
     urgentTransactionIds = replies.getUrgentTransactionIdsList();

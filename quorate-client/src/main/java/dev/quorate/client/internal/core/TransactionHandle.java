@@ -1,5 +1,7 @@
 package dev.quorate.client.internal.core;
 
+import java.util.concurrent.CompletionException;
+import dev.quorate.client.ErrorCode;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.quorate.client.GlobalTransaction;
@@ -15,7 +17,6 @@ import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link GlobalTransaction}. */
@@ -34,7 +35,7 @@ final class TransactionHandle implements GlobalTransaction {
   private volatile TransactionContext.@Nullable Scope scope;
   private volatile boolean isDecisionRequested;
 
-  /** Whether the caller has got an {@link OutcomeUnknownException}, and so may query later. */
+  /** Whether a call has ended for its caller without the outcome, which it may query later. */
   private volatile boolean wasOutcomeUnknown;
 
   TransactionHandle(Dispatcher dispatcher, TransactionHeader header, long deadlineNanos) {
@@ -63,6 +64,10 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public void commit() {
+    deliverBlockingResult(this::validateAndAwaitCommit);
+  }
+
+  private void validateAndAwaitCommit() {
     QuorateException readFailure = null;
     try {
       context.validateReads();
@@ -70,7 +75,7 @@ final class TransactionHandle implements GlobalTransaction {
       readFailure = failure;
     }
     try {
-      awaitDecision(() -> context.trackCommit(requestCommit()));
+      DecideCall.awaitDecision(dispatcher, getId(), () -> context.trackCommit(requestCommit()));
     } catch (TransactionRolledBackException rollback) {
       context.markRolledBack();
       throw readFailure == null
@@ -82,7 +87,7 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public CompletableFuture<Void> commitAsync() {
-    return context.trackCommit(validateAndRequestCommit());
+    return deliverResult(context.trackCommit(validateAndRequestCommit()));
   }
 
   private CompletableFuture<Void> validateAndRequestCommit() {
@@ -92,16 +97,20 @@ final class TransactionHandle implements GlobalTransaction {
     endPhaseOne();
     return dispatcher.trackDelayedCommit(
         CompletableFuture.runAsync(
-            this::commit, task -> new Thread(task, "quorate-read-validation").start()));
+            this::validateAndAwaitCommit, task -> new Thread(task, "quorate-read-validation").start()));
   }
 
   @Override
   public void rollback() {
-    awaitDecision(this::rollbackAsync);
+    deliverBlockingResult(() -> DecideCall.awaitDecision(dispatcher, getId(), this::requestRollback));
   }
 
   @Override
   public CompletableFuture<Void> rollbackAsync() {
+    return deliverResult(requestRollback());
+  }
+
+  private CompletableFuture<Void> requestRollback() {
     context.markRolledBack();
     return decide(RollbackCause.REQUESTED, Status.ROLLED_BACK);
   }
@@ -167,17 +176,49 @@ final class TransactionHandle implements GlobalTransaction {
           DecideCall.createBackgroundRollback(
               dispatcher, context, cause, NANOSECONDS.toMillis(remainingNanos));
       call.markAlwaysAdmitted();
-      var unused = submitCall(call);
+      var unused = deliverResult(submitCall(call));
     }
   }
 
-  /** An interrupt ends the wait, but not the call. */
-  private void awaitDecision(Supplier<CompletableFuture<Void>> decision) {
+  /** An interrupt ends the wait of {@code decision}, but not its call. */
+  private void deliverBlockingResult(Runnable decision) {
     try {
-      DecideCall.awaitDecision(dispatcher, getId(), decision);
-    } catch (OutcomeUnknownException failure) {
-      wasOutcomeUnknown = true;
+      decision.run();
+    } catch (QuorateException failure) {
+      recordDelivery(reportsOutcome(failure));
       throw failure;
+    }
+    recordDelivery(/* hasOutcome= */ true);
+  }
+
+  /** The caller may cancel or complete the returned future, which leaves {@code decision} running. */
+  private CompletableFuture<Void> deliverResult(CompletableFuture<Void> decision) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    var unused =
+        decision.whenComplete(
+            (ignored, failure) ->
+                recordDelivery(
+                    failure == null
+                        ? result.complete(null)
+                        : result.completeExceptionally(failure) && reportsOutcome(failure)));
+    return result;
+  }
+
+  private static boolean reportsOutcome(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof TransactionRolledBackException
+        || (cause instanceof QuorateException refusal
+            && refusal.getCode() == ErrorCode.ALREADY_COMMITTED);
+  }
+
+  /** Acknowledges the outcome if every result that the caller has received reports it (R9). */
+  private void recordDelivery(boolean hasOutcome) {
+    if (!hasOutcome) {
+      wasOutcomeUnknown = true;
+    } else if (dispatcher.getEnvironment().isEventLoopThread()) {
+      acknowledgeOutcome();
+    } else {
+      dispatcher.submit((ignored, nowNanos) -> acknowledgeOutcome());
     }
   }
 
@@ -192,7 +233,6 @@ final class TransactionHandle implements GlobalTransaction {
   }
 
   private CompletableFuture<Void> submitCall(DecideCall call) {
-    call.setOutcomeListener(this::acknowledgeOutcome);
     if (isExpired()) {
       call.markLate();
     }

@@ -247,4 +247,30 @@ class BranchTest extends ClientFixture {
         .extracting(DecideRequest::getRollbackCause)
         .containsExactly(RollbackCause.BRANCH_FAILED);
   }
+
+  @Test
+  void branchRefusedForItsDatabaseSendsNoVote() {
+    cluster.scripts[0].acquireStatus = Status.WRONG_DATABASE;
+    Branch branch = openResource().openBranch(context);
+
+    assertThat(getFailure(branch.acquireAsync(KEYS, List.of())).getCode())
+        .isEqualTo(ErrorCode.WRONG_DATABASE);
+    branch.vote(BranchVote.FAILED);
+    cluster.runFor(2_000);
+
+    assertRollbackRequested();
+    assertThat(cluster.listRequests(RequestBatch::getVotesList)).isEmpty();
+  }
+
+  @Test
+  void branchWhoseEarlierAcquireMayBeLoggedVotesAfterARefusalOfItsDatabase() {
+    Branch branch = openGrantedBranch(context);
+    cluster.scripts[0].acquireStatus = Status.WRONG_DATABASE;
+
+    getFailure(branch.acquireAsync(KEYS, List.of()));
+    branch.vote(BranchVote.FAILED);
+    cluster.runFor(2_000);
+
+    assertThat(cluster.listRequests(RequestBatch::getVotesList)).hasSize(1);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.core;
 
+import java.util.concurrent.TimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -187,5 +188,63 @@ class TransactionTest extends ClientFixture {
 
     assertThat(cluster.listRequests(RequestBatch::getAcknowledgedTransactionIdsList))
         .containsExactly(committed.getId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outcomeOfAnAbandonedFutureIsNotAcknowledged(boolean isCommit) {
+    GlobalTransaction cancelled = beginTransaction();
+    GlobalTransaction timedOut = beginTransaction();
+
+    (isCommit ? cancelled.commitAsync() : cancelled.rollbackAsync()).cancel(true);
+    // This is how orTimeout completes the future.
+    (isCommit ? timedOut.commitAsync() : timedOut.rollbackAsync())
+        .completeExceptionally(new TimeoutException());
+    cluster.runFor(1_000);
+
+    assertThat(cluster.listRequests(RequestBatch::getDecidesList)).hasSize(2);
+    assertThat(cluster.listRequests(RequestBatch::getAcknowledgedTransactionIdsList)).isEmpty();
+  }
+
+  @Test
+  void cancelledCommitThatFollowsAnAcquireIsStillRequested() {
+    GlobalTransaction transaction = beginTransaction();
+    CompletableFuture<Boolean> acquire = new CompletableFuture<>();
+    assertThat(PendingAcquires.tryAddAcquire(transaction.getContext(), acquire)).isTrue();
+
+    transaction.commitAsync().cancel(true);
+    transaction.close();
+    acquire.complete(true);
+    cluster.runFor(100);
+
+    assertThat(cluster.listRequests(RequestBatch::getDecidesList))
+        .extracting(DecideRequest::hasRollbackCause)
+        .containsExactly(false);
+  }
+
+  @Test
+  void closingClientAcknowledgesItsOutcomes() {
+    cluster.scripts[0].commitStatus = Status.ROLLED_BACK;
+    GlobalTransaction refused = beginTransaction();
+    GlobalTransaction closed = beginTransaction();
+    getFailure(refused.commitAsync());
+    closed.close();
+    cluster.runFor(10);
+
+    client.startClose();
+    getResult(client.getTermination());
+
+    assertThat(cluster.listRequests(RequestBatch::getAcknowledgedTransactionIdsList))
+        .containsExactly(refused.getId(), closed.getId());
+  }
+
+  @Test
+  void closingClientStopsWaitingForASilentLeaderToReceiveAcknowledgements() {
+    getResult(beginTransaction().commitAsync());
+    cluster.pauseNode(1);
+
+    client.startClose();
+
+    assertThat(cluster.measureMs(client::getTermination)).isLessThan(300);
   }
 }

@@ -16,8 +16,13 @@ final class FailedClaims {
 
   private static final long RETRY_DELAY_MS = 2 * Timeouts.OUTAGE_MS;
 
-  private final ArrayDeque<Claim> claims = new ArrayDeque<>();
+  /** The parts of a failed claim that have not been sent by themselves. */
+  private final ArrayDeque<Claim> untriedClaims = new ArrayDeque<>();
+
+  private final ArrayDeque<Claim> isolatedClaims = new ArrayDeque<>();
   private int attemptCount;
+
+  /** It is shared, so that other work gets time however many isolated claims keep failing. */
   private long retryMs;
 
   /** Counts a failure of the current claim. Returns true if this object has taken the claim. */
@@ -28,9 +33,9 @@ final class FailedClaims {
     attemptCount = 0;
     List<Claim> parts = claim.splitWork();
     if (parts.size() > 1) {
-      parts.reversed().forEach(claims::addFirst);
+      parts.reversed().forEach(untriedClaims::addFirst);
     } else {
-      claims.addLast(claim);
+      isolatedClaims.addLast(claim);
       retryMs = nowMs + RETRY_DELAY_MS;
     }
     return true;
@@ -41,10 +46,14 @@ final class FailedClaims {
   }
 
   boolean isClaimDue(long nowMs) {
-    return !claims.isEmpty() && nowMs >= retryMs;
+    return !untriedClaims.isEmpty() || (!isolatedClaims.isEmpty() && nowMs >= retryMs);
   }
 
-  @Nullable Claim takeDueClaim(long nowMs) {
-    return isClaimDue(nowMs) ? claims.remove() : null;
+  /** During the retry delay, an untried claim is due only if {@code isOtherWorkDue} is false. */
+  @Nullable Claim takeDueClaim(boolean isOtherWorkDue, long nowMs) {
+    if (nowMs < retryMs) {
+      return isOtherWorkDue ? null : untriedClaims.poll();
+    }
+    return untriedClaims.isEmpty() ? isolatedClaims.poll() : untriedClaims.remove();
   }
 }

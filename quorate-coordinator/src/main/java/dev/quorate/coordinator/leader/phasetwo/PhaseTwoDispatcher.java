@@ -196,7 +196,12 @@ public final class PhaseTwoDispatcher {
         || isInspectionDue()
         || claim != null
         || failedClaims.isClaimDue(nowMs)
-        || backlog.isBatchDue(window.getCostLimit(), retryBackoff.hasElapsed(nowMs), nowMs);
+        || isBacklogDue();
+  }
+
+  private boolean isBacklogDue() {
+    return backlog.isBatchDue(
+        window.getCostLimit(), retryBackoff.hasElapsed(context.nowMs), context.nowMs);
   }
 
   private boolean isInspectionDue() {
@@ -242,7 +247,7 @@ public final class PhaseTwoDispatcher {
     boolean isEmpty = isProbeDue || binder.isCheckpointDue();
     boolean isInspection = false;
     if (claim == null) {
-      claim = failedClaims.takeDueClaim(context.nowMs);
+      claim = failedClaims.takeDueClaim(isEmpty || isBacklogDue(), context.nowMs);
     }
     if (claim == null && !isEmpty) {
       Claim next =
