@@ -211,7 +211,8 @@ final class GroupSession implements LeaderTracker.Listener {
 
   void tick(long nowNanos) {
     tracker.tick(nowNanos);
-    if (hasSendableAcknowledgements() && nowNanos - lastAcknowledgementNanos >= POLL_PING_INTERVAL_NANOS) {
+    if (hasSendableAcknowledgements()
+        && nowNanos - lastAcknowledgementNanos >= POLL_PING_INTERVAL_NANOS) {
       sendFrame(nowNanos);
     }
     sentCalls.shrinkSlots();

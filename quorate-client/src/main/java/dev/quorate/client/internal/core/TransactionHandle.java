@@ -1,9 +1,8 @@
 package dev.quorate.client.internal.core;
 
-import java.util.concurrent.CompletionException;
-import dev.quorate.client.ErrorCode;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateException;
@@ -16,6 +15,7 @@ import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -97,12 +97,14 @@ final class TransactionHandle implements GlobalTransaction {
     endPhaseOne();
     return dispatcher.trackDelayedCommit(
         CompletableFuture.runAsync(
-            this::validateAndAwaitCommit, task -> new Thread(task, "quorate-read-validation").start()));
+            this::validateAndAwaitCommit,
+            task -> new Thread(task, "quorate-read-validation").start()));
   }
 
   @Override
   public void rollback() {
-    deliverBlockingResult(() -> DecideCall.awaitDecision(dispatcher, getId(), this::requestRollback));
+    deliverBlockingResult(
+        () -> DecideCall.awaitDecision(dispatcher, getId(), this::requestRollback));
   }
 
   @Override
@@ -191,7 +193,9 @@ final class TransactionHandle implements GlobalTransaction {
     recordDelivery(/* hasOutcome= */ true);
   }
 
-  /** The caller may cancel or complete the returned future, which leaves {@code decision} running. */
+  /**
+   * The caller may cancel or complete the returned future, which leaves {@code decision} running.
+   */
   private CompletableFuture<Void> deliverResult(CompletableFuture<Void> decision) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     var unused =
