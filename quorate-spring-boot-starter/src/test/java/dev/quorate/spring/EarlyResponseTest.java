@@ -53,7 +53,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -629,7 +628,6 @@ class EarlyResponseTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void stageOfEarlyFutureFollowsTheOutcome() throws Exception {
     assertThat(fetchJobResponse("derived-future", "decided", true).statusCode()).isEqualTo(500);
   }
@@ -646,7 +644,6 @@ class EarlyResponseTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void earlyResultFromSharedStateFollowsTheOutcome() throws Exception {
     afterResponse = () -> TransactionContext.getCurrent().markRollbackOnly();
     assertThat(fetchBody("initiator/queued-result", HttpResponse.BodyHandlers.ofString()))

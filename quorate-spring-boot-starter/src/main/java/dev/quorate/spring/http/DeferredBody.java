@@ -18,9 +18,10 @@ final class DeferredBody {
 
   private final ByteArrayOutputStream lastBytes = new ByteArrayOutputStream();
   private @Nullable FileChannel overflowFile;
+  private long overflowByteCount;
 
-  long getByteCount() throws IOException {
-    return lastBytes.size() + (overflowFile == null ? 0 : overflowFile.size());
+  long getByteCount() {
+    return overflowByteCount + lastBytes.size();
   }
 
   boolean hasOverflowed() {
@@ -41,6 +42,18 @@ final class DeferredBody {
     lastBytes.writeTo(file);
     lastBytes.reset();
     file.write(bytes, offset, length);
+    overflowByteCount = overflowFile.size();
+  }
+
+  /** Keeps the first {@code byteCount} bytes. */
+  void truncateBytes(long byteCount) throws IOException {
+    byte[] bytes = lastBytes.toByteArray();
+    lastBytes.reset();
+    if (overflowFile != null && byteCount < overflowByteCount) {
+      overflowFile.truncate(byteCount);
+      overflowByteCount = byteCount;
+    }
+    lastBytes.write(bytes, 0, (int) Math.min(bytes.length, byteCount - overflowByteCount));
   }
 
   void writeTo(OutputStream target) throws IOException {
@@ -52,6 +65,7 @@ final class DeferredBody {
 
   void discardBytes() throws IOException {
     lastBytes.reset();
+    overflowByteCount = 0;
     try (FileChannel ignored = overflowFile) {
       overflowFile = null;
     }

@@ -1,8 +1,10 @@
 package dev.quorate.spring.http;
 
-import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.DecisionListeners;
 import dev.quorate.spring.internal.context.EarlyResults;
+import dev.quorate.spring.internal.context.RequestTransactions;
 import jakarta.servlet.ServletRequest;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,19 +20,29 @@ import org.springframework.web.context.request.async.WebAsyncUtils;
  * the transaction that has set it is not bound. This makes {@code response} wait for that one.
  */
 final class EarlyResultInterceptor implements DeferredResultProcessingInterceptor, AutoCloseable {
-  private final InitiatorResponse response;
+  private final DependentResponse response;
+  private final RequestTransactions transactions = new RequestTransactions();
+  private final RequestTransactions.@Nullable Binding outerBinding =
+      RequestTransactions.replaceBinding(transactions.createBinding());
   private volatile @Nullable Thread handlerThread = Thread.currentThread();
 
   /** The source of the next {@code DeferredResult}, if the handler has returned a future. */
   private final AtomicReference<@Nullable Object> returnedFuture = new AtomicReference<>();
 
-  private EarlyResultInterceptor(InitiatorResponse response) {
+  /** A response that reports success only if the transactions that set its result commit. */
+  interface DependentResponse {
+    /** With {@code isError}, the result confirms nothing, so it is sent after any outcome. */
+    void setResultTransactions(
+        CompletableFuture<List<DecisionListeners>> transactions, boolean isError);
+  }
+
+  private EarlyResultInterceptor(DependentResponse response) {
     this.response = response;
   }
 
   /** The interceptor must be closed when the calling thread leaves {@code request}. */
   static EarlyResultInterceptor registerInterceptor(
-      ServletRequest request, InitiatorResponse response) {
+      ServletRequest request, DependentResponse response) {
     EarlyResultInterceptor interceptor = new EarlyResultInterceptor(response);
     WebAsyncUtils.getAsyncManager(request)
         .registerDeferredResultInterceptor(EarlyResultInterceptor.class, interceptor);
@@ -49,10 +61,9 @@ final class EarlyResultInterceptor implements DeferredResultProcessingIntercepto
   public <T> void postProcess(
       NativeWebRequest request, DeferredResult<T> result, @Nullable Object value) {
     Object source = Objects.requireNonNullElse(returnedFuture.getAndSet(null), result);
-    // On another thread, an inner transaction can roll back although the outermost one commits.
-    if (Thread.currentThread().equals(handlerThread) || TransactionContext.getCurrent() != null) {
-      response.setResultValidity(EarlyResults.findValidity(source), isErrorResult(value));
-    }
+    boolean isEarly = Thread.currentThread().equals(handlerThread);
+    response.setResultTransactions(
+        EarlyResults.findCompleters(source, isEarly, transactions), isErrorResult(value));
   }
 
   private static boolean isErrorResult(@Nullable Object value) {
@@ -63,5 +74,7 @@ final class EarlyResultInterceptor implements DeferredResultProcessingIntercepto
   @Override
   public void close() {
     handlerThread = null;
+    transactions.recordHandlerReturn();
+    RequestTransactions.replaceBinding(outerBinding);
   }
 }

@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,18 +30,24 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("MissingOverride") // Servlet 6.1 added overloads of sendRedirect.
 final class InitiatorResponse extends HttpServletResponseWrapper {
   private static final Logger LOGGER = LoggerFactory.getLogger(InitiatorResponse.class);
+  private static final CompletableFuture<Boolean> VALID_RESULT =
+      CompletableFuture.completedFuture(true);
 
   private final Lock lock = new ReentrantLock();
   private final DeferredBody body = new DeferredBody();
-  private final AtomicReference<@Nullable CompletableFuture<Boolean>> resultValidity =
-      new AtomicReference<>();
+  private final AtomicReference<CompletableFuture<Boolean>> resultValidity =
+      new AtomicReference<>(VALID_RESULT);
   private final AtomicBoolean hasErrorResult = new AtomicBoolean();
+
+  private final Map<DecisionListeners, OutputSize> sizeBeforeInnerTransaction = new HashMap<>();
 
   /** They follow {@link #body}. Null unless the output waits for a decision. */
   private @Nullable List<Output> deferredOutputs;
 
   /** Ends an asynchronous request, given whether the transaction has committed. */
   private @Nullable Consumer<Boolean> deferredEnd;
+
+  private record OutputSize(long byteCount, int outputCount) {}
 
   private interface Output {
     void sendOutput() throws IOException;
@@ -108,12 +116,10 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
         });
   }
 
-  /**
-   * Makes the next {@link #endAfterDecision} wait for a transaction on another thread. With {@code
-   * isError}, the result confirms nothing, so it is sent after any outcome.
-   */
-  void setResultValidity(@Nullable CompletableFuture<Boolean> validity, boolean isError) {
-    resultValidity.set(validity);
+  /** Makes the next {@link #endAfterDecision} wait for {@code transactions}. */
+  void setResultTransactions(
+      CompletableFuture<List<DecisionListeners>> transactions, boolean isError) {
+    resultValidity.set(transactions.thenCompose(DecisionListeners::combineDecisions));
     hasErrorResult.set(isError);
   }
 
@@ -130,20 +136,24 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
             context.complete();
           }
         };
-    CompletableFuture<Boolean> validity = resultValidity.getAndSet(null);
+    CompletableFuture<Boolean> validity =
+        DecisionListeners.combineDecisions(DecisionListeners.listUndecided())
+            .thenCombine(resultValidity.getAndSet(VALID_RESULT), Boolean::logicalAnd);
     lock.lock();
     try {
       if (findDeferredOutputs() != null) {
         deferredEnd =
-            isOutermostCommitted ->
-                decisionListener.accept(
-                    isOutermostCommitted && (validity == null || validity.getNow(true)));
+            isOutermostCommitted -> {
+              var unused =
+                  validity.thenAccept(
+                      isValid -> decisionListener.accept(isOutermostCommitted && isValid));
+            };
         return;
       }
     } finally {
       lock.unlock();
     }
-    if (validity == null || isCommitted()) {
+    if (isCommitted() || validity.getNow(false)) {
       end.run();
     } else {
       var unused = validity.thenAccept(decisionListener);
@@ -166,13 +176,44 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
 
   /** A stream that has already started, as for server-sent events, is not deferred. */
   private @Nullable List<Output> findDeferredOutputs() {
-    if (deferredOutputs == null && !isCommitted()) {
-      deferredOutputs = new ArrayList<>();
-      if (!DecisionListeners.tryAddListener(this::handleDecision)) {
-        deferredOutputs = null;
+    if (deferredOutputs == null && isCommitted()) {
+      return null;
+    }
+    List<DecisionListeners> initiators = DecisionListeners.listUndecided();
+    for (int index = 0; index < initiators.size() - 1; index++) {
+      DecisionListeners inner = initiators.get(index);
+      OutputSize size =
+          new OutputSize(body.getByteCount(), deferredOutputs == null ? 0 : deferredOutputs.size());
+      if (sizeBeforeInnerTransaction.putIfAbsent(inner, size) == null) {
+        inner.addListener(isCommitted -> handleInnerDecision(inner, isCommitted));
       }
     }
+    if (deferredOutputs == null && !initiators.isEmpty()) {
+      deferredOutputs = new ArrayList<>();
+      initiators.get(initiators.size() - 1).addListener(this::handleDecision);
+    }
     return deferredOutputs;
+  }
+
+  /** The outer transaction can replace the output of an inner one that has not committed. */
+  private void handleInnerDecision(DecisionListeners inner, boolean isTransactionCommitted) {
+    lock.lock();
+    try {
+      OutputSize size = sizeBeforeInnerTransaction.remove(inner);
+      if (!isTransactionCommitted && size != null && deferredOutputs != null) {
+        setContentLengthLong(-1);
+        deferredOutputs
+            .subList(Math.min(size.outputCount(), deferredOutputs.size()), deferredOutputs.size())
+            .clear();
+        body.truncateBytes(size.byteCount());
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("Truncating the temporary file of a response failed", failure);
+      discardOutput();
+      setStatus(SC_INTERNAL_SERVER_ERROR);
+    } finally {
+      lock.unlock();
+    }
   }
 
   private void handleDecision(boolean isTransactionCommitted) {
@@ -209,6 +250,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
       if (deferredOutputs != null) {
         deferredOutputs.clear();
       }
+      sizeBeforeInnerTransaction.replaceAll((inner, size) -> new OutputSize(0, 0));
       body.discardBytes();
     } catch (IOException failure) {
       LOGGER.warn("Deleting the temporary file of a response failed", failure);

@@ -88,7 +88,8 @@ final class TransactionFilter extends HttpFilter {
       } else if (request.getDispatcherType() == DispatcherType.REQUEST) {
         InitiatorResponse initiatorResponse = new InitiatorResponse(response);
         try (EarlyResultInterceptor unused =
-            EarlyResultInterceptor.registerInterceptor(request, initiatorResponse)) {
+            EarlyResultInterceptor.registerInterceptor(
+                request, initiatorResponse::setResultTransactions)) {
           chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
         }
       } else {
@@ -113,7 +114,11 @@ final class TransactionFilter extends HttpFilter {
     deferred.setAsynchronous(false);
     try {
       if (request.getDispatcherType() == DispatcherType.REQUEST) {
-        chain.doFilter(new ParticipantRequest(request, deferred), deferred);
+        try (EarlyResultInterceptor unused =
+            EarlyResultInterceptor.registerInterceptor(
+                request, deferred.getCall()::setResultTransactions)) {
+          chain.doFilter(new ParticipantRequest(request, deferred), deferred);
+        }
       } else {
         // An asynchronous dispatch has the wrappers of the first one.
         chain.doFilter(request, response);

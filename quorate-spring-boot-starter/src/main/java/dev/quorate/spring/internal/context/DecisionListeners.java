@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.context;
 
 import dev.quorate.client.TransactionContext;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -9,38 +10,70 @@ import java.util.function.Consumer;
 /** The responses that wait for the decision of a transaction that this service has begun. */
 public final class DecisionListeners {
   private static final DecisionListeners NONE =
-      new DecisionListeners(CompletableFuture.completedFuture(false));
+      new DecisionListeners(0, CompletableFuture.completedFuture(false));
 
+  private final long transactionId;
   private final CompletableFuture<Boolean> decision;
 
-  private DecisionListeners(CompletableFuture<Boolean> decision) {
+  private DecisionListeners(long transactionId, CompletableFuture<Boolean> decision) {
+    this.transactionId = transactionId;
     this.decision = decision;
   }
 
   public static DecisionListeners attachToInitiator(TransactionContext context) {
     return context.getAttachment(
-        DecisionListeners.class, () -> new DecisionListeners(new CompletableFuture<>()));
+        DecisionListeners.class,
+        () -> new DecisionListeners(context.getTransactionId(), new CompletableFuture<>()));
   }
 
-  /**
-   * Adds {@code listener} to the calling thread's outermost undecided initiator, or returns false
-   * if there is none. The listener gets true only for a confirmed commit.
-   */
-  public static boolean tryAddListener(Consumer<Boolean> listener) {
+  /** Returns the calling thread's undecided initiators, from the innermost to the outermost. */
+  public static List<DecisionListeners> listUndecided() {
     List<TransactionContext> contexts = new ArrayList<>(TransactionContext.listSuspended());
     TransactionContext current = TransactionContext.getCurrent();
     if (current != null) {
       contexts.add(0, current);
     }
-    for (int index = contexts.size() - 1; index >= 0; index--) {
-      CompletableFuture<Boolean> decision =
-          contexts.get(index).getAttachment(DecisionListeners.class, () -> NONE).decision;
-      if (!decision.isDone()) {
-        var unused = decision.thenAccept(listener);
-        return true;
+    List<DecisionListeners> initiators = new ArrayList<>(contexts.size());
+    for (TransactionContext context : contexts) {
+      DecisionListeners initiator = context.getAttachment(DecisionListeners.class, () -> NONE);
+      if (!initiator.decision.isDone() && !initiators.contains(initiator)) {
+        initiators.add(initiator);
       }
     }
-    return false;
+    return initiators;
+  }
+
+  /**
+   * Adds {@code listener} to all undecided initiators of the calling thread, or returns false if
+   * there is none. The listener runs after the last decision, and gets true only if each is a
+   * confirmed commit.
+   */
+  public static boolean tryAddListener(Consumer<Boolean> listener) {
+    List<DecisionListeners> initiators = listUndecided();
+    if (initiators.isEmpty()) {
+      return false;
+    }
+    var unused = combineDecisions(initiators).thenAccept(listener);
+    return true;
+  }
+
+  /** The result gets true if each of {@code initiators} has a confirmed commit. */
+  public static CompletableFuture<Boolean> combineDecisions(
+      Collection<DecisionListeners> initiators) {
+    CompletableFuture<Boolean> areAllCommitted = CompletableFuture.completedFuture(true);
+    for (DecisionListeners initiator : initiators) {
+      areAllCommitted = areAllCommitted.thenCombine(initiator.decision, Boolean::logicalAnd);
+    }
+    return areAllCommitted;
+  }
+
+  public long getTransactionId() {
+    return transactionId;
+  }
+
+  /** {@code listener} gets true only for a confirmed commit of this transaction. */
+  public void addListener(Consumer<Boolean> listener) {
+    var unused = decision.thenAccept(listener);
   }
 
   public void notifyListeners(boolean isCommitted) {

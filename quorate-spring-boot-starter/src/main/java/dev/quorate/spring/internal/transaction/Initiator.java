@@ -12,6 +12,7 @@ import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.spring.internal.context.DecisionListeners;
 import dev.quorate.spring.internal.context.EarlyResults;
 import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.spring.internal.context.ResultBeans;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import dev.quorate.spring.internal.local.OutcomeCallbacks;
@@ -38,6 +39,7 @@ public final class Initiator {
   private final OutcomeCallbacks callbacks;
   private final Observations observations;
   private final ParticipantHosts hosts;
+  private final ResultBeans resultBeans;
   private final Duration defaultTimeout;
 
   public Initiator(
@@ -45,11 +47,13 @@ public final class Initiator {
       OutcomeCallbacks callbacks,
       Observations observations,
       ParticipantHosts hosts,
+      ResultBeans resultBeans,
       Duration defaultTimeout) {
     this.client = client;
     this.callbacks = callbacks;
     this.observations = observations;
     this.hosts = hosts;
+    this.resultBeans = resultBeans;
     this.defaultTimeout = defaultTimeout;
   }
 
@@ -88,13 +92,13 @@ public final class Initiator {
     callbacks.registerInitiator(attempt.transaction.getId());
     DecisionListeners responses =
         DecisionListeners.attachToInitiator(attempt.transaction.getContext());
-    EarlyResults earlyResults = EarlyResults.trackArguments(call.getArguments());
+    EarlyResults earlyResults = new EarlyResults(responses);
     try {
-      attempt.runMethod(call);
+      attempt.runMethod(call, earlyResults);
       return attempt;
     } finally {
-      responses.notifyListeners(attempt.status == STATUS_COMMITTED);
       earlyResults.recordDecision(attempt.status == STATUS_COMMITTED);
+      responses.notifyListeners(attempt.status == STATUS_COMMITTED);
       observation.lowCardinalityKeyValue(Observations.OUTCOME_KEY, attempt.getOutcomeName());
       if (attempt.status != STATUS_COMMITTED) {
         PersistenceContexts.clearEntityManagers();
@@ -115,9 +119,10 @@ public final class Initiator {
       this.transaction = transaction;
     }
 
-    void runMethod(ProxyMethodInvocation call) throws Throwable {
+    void runMethod(ProxyMethodInvocation call, EarlyResults earlyResults) throws Throwable {
       try (transaction;
           TransactionScope ignored = TransactionScope.bindContext(transaction.getContext())) {
+        earlyResults.observeResults(call, resultBeans);
         result = invokeMethod(call);
         if (!MethodResults.isFailedResult(call, result)) {
           MethodResults.refuseDeferredWork(call, result);

@@ -1,0 +1,145 @@
+package dev.quorate.spring.internal.context;
+
+import static java.util.Objects.requireNonNull;
+
+import java.lang.reflect.Field;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.springframework.util.ReflectionUtils;
+import org.springframework.web.context.request.async.DeferredResult;
+
+/**
+ * Records which transactions complete a future or a {@code DeferredResult}. Spring MVC registers
+ * its callback only after the handler has returned, so this class registers one earlier.
+ */
+final class ObservedResult {
+  /** Bounds the wait for a callback that other code has replaced, or that follows a slow one. */
+  private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The methods of a future and its tasks that run the callbacks on the completing thread. */
+  private static final Set<String> COMPLETING_METHODS =
+      Set.of("complete", "completeExceptionally", "cancel", "run", "exec");
+
+  private static final Field RESULT_HANDLER_FIELD =
+      requireNonNull(ReflectionUtils.findField(DeferredResult.class, "resultHandler"));
+  private static final Map<Object, ObservedResult> OBSERVATION_BY_RESULT =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  static {
+    ReflectionUtils.makeAccessible(RESULT_HANDLER_FIELD);
+  }
+
+  /**
+   * The transactions that can have completed the result. The value is true if the result is an
+   * argument, which the transaction may also complete on a thread without its context.
+   */
+  private final Map<DecisionListeners, Boolean> candidates = new ConcurrentHashMap<>();
+
+  private final CompletableFuture<List<DecisionListeners>> completers = new CompletableFuture<>();
+
+  private ObservedResult() {}
+
+  /** Returns null if {@code result} is complete, or if Spring MVC has its callback. */
+  static @Nullable ObservedResult observeResult(Object result) {
+    if (!isUnset(result)) {
+      return null;
+    }
+    if (result instanceof DeferredResult<?> deferred) {
+      // DeferredResult guards its only callback with its monitor.
+      synchronized (deferred) {
+        if (ReflectionUtils.getField(RESULT_HANDLER_FIELD, deferred) == null
+            && !deferred.isSetOrExpired()) {
+          ObservedResult observed = new ObservedResult();
+          OBSERVATION_BY_RESULT.put(deferred, observed);
+          deferred.setResultHandler(value -> observed.recordCompletingThread());
+        }
+        return findObservation(deferred);
+      }
+    }
+    ObservedResult observed = findObservation(result);
+    if (observed != null) {
+      return observed;
+    }
+    ObservedResult created = new ObservedResult();
+    observed = OBSERVATION_BY_RESULT.putIfAbsent(result, created);
+    if (observed != null) {
+      return observed;
+    }
+    var unused =
+        ((CompletableFuture<?>) result).whenComplete((value, failure) -> created.handleFutureEnd());
+    return created;
+  }
+
+  static @Nullable ObservedResult findObservation(Object result) {
+    return OBSERVATION_BY_RESULT.get(result);
+  }
+
+  static boolean isUnset(Object result) {
+    try {
+      return result instanceof DeferredResult<?> deferred
+          ? !deferred.hasResult()
+          : !((CompletableFuture<?>) result).isDone();
+    } catch (UnsupportedOperationException minimalStage) {
+      return false; // Its holder cannot complete it.
+    }
+  }
+
+  void addCandidate(DecisionListeners transaction, boolean isArgument) {
+    candidates.merge(transaction, isArgument, Boolean::logicalOr);
+  }
+
+  void removeCandidate(DecisionListeners transaction) {
+    candidates.remove(transaction);
+  }
+
+  /** Returns the candidates that have the result as an argument. */
+  List<DecisionListeners> listOwners() {
+    return candidates.entrySet().stream()
+        .filter(Map.Entry::getValue)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the transactions that have completed the result, which must be complete. */
+  CompletableFuture<List<DecisionListeners>> findCompleters() {
+    return completers.isDone()
+        ? completers
+        : completers.completeOnTimeout(
+            List.copyOf(candidates.keySet()), CALLBACK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void recordCompletingThread() {
+    completers.complete(DecisionListeners.listUndecided());
+  }
+
+  private void handleFutureEnd() {
+    if (isOnCompletingThread()) {
+      recordCompletingThread();
+    } else {
+      completers.complete(List.copyOf(candidates.keySet()));
+    }
+  }
+
+  /** A thread that waits for a future, or adds a stage to it, can also run its callbacks. */
+  private static boolean isOnCompletingThread() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .dropWhile(frame -> !isFutureFrame(frame))
+                    .takeWhile(ObservedResult::isFutureFrame)
+                    .anyMatch(frame -> COMPLETING_METHODS.contains(frame.getMethodName())));
+  }
+
+  private static boolean isFutureFrame(StackWalker.StackFrame frame) {
+    return frame.getClassName().startsWith(CompletableFuture.class.getName());
+  }
+}

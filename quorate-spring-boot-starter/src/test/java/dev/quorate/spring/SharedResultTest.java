@@ -1,0 +1,359 @@
+package dev.quorate.spring;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.client.TransactionContext;
+import jakarta.servlet.Filter;
+import jakarta.servlet.http.HttpServletResponse;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.stereotype.Component;
+import org.springframework.util.function.ThrowingConsumer;
+import org.springframework.web.bind.annotation.RequestMapping;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.context.request.async.DeferredResult;
+
+/** A transaction completes a handler's result that it takes from a bean, not from an argument. */
+@SuppressWarnings("FutureReturnValueIgnored") // Spring MVC reads the future of a Handler.
+class SharedResultTest {
+  private static final String BODY = "done";
+
+  private static ConfigurableApplicationContext application;
+  private static Transactions transactions;
+  private static Registry registry;
+
+  /** Its threads belong to no request. */
+  private static ExecutorService workers;
+
+  private static volatile Handler handler;
+  private static volatile CountDownLatch handlerReturn;
+
+  interface Handler {
+    Object handleRequest(HttpServletResponse response) throws Exception;
+  }
+
+  static final class Job {
+    final DeferredResult<String> result = new DeferredResult<>();
+    final CompletableFuture<String> future = new CompletableFuture<>();
+  }
+
+  @Component
+  static class Registry {
+    final Map<String, List<Job>> jobsByName = new ConcurrentHashMap<>();
+
+    Job addJob(String name) {
+      Job job = new Job();
+      jobsByName.put(name, List.of(job));
+      return job;
+    }
+
+    Job completeJob(String name) {
+      Job job = requireNonNull(jobsByName.remove(name)).get(0);
+      job.result.setResult(BODY);
+      job.future.complete(BODY);
+      return job;
+    }
+  }
+
+  @EnableAutoConfiguration
+  @Import({Registry.class, Transactions.class, WebSecurity.class})
+  @RestController
+  static class Service {
+    @Bean
+    HttpClient httpClient() {
+      return HttpClient.newHttpClient();
+    }
+
+    @Bean
+    Filter handlerReturnObserver() {
+      return (request, response, chain) -> {
+        CountDownLatch latch = handlerReturn;
+        chain.doFilter(request, response);
+        latch.countDown();
+      };
+    }
+
+    @RequestMapping("/result")
+    Object returnResult(HttpServletResponse response) throws Exception {
+      return handler.handleRequest(response);
+    }
+
+    @RequestMapping("/output")
+    void writeOutput(HttpServletResponse response) throws Exception {
+      handler.handleRequest(response);
+    }
+  }
+
+  @BeforeAll
+  static void startService(@TempDir Path directory) {
+    application =
+        Applications.startWithEntryTable(
+            Service.class,
+            directory,
+            "shared-result",
+            "spring.main.web-application-type=servlet",
+            "quorate.participant-hosts=127.0.0.1");
+    transactions = application.getBean(Transactions.class);
+    registry = application.getBean(Registry.class);
+    workers = Executors.newCachedThreadPool(task -> new Thread(null, task, "worker", 0, false));
+  }
+
+  @AfterAll
+  static void stopService() {
+    workers.shutdownNow();
+    application.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "result, handler, decided",
+    "result, worker, decided",
+    "result, worker, undecided",
+    "result, worker, late",
+    "future, handler, decided",
+    "future, worker, decided",
+    "future, worker, undecided",
+    "future, worker, late",
+    "stage, handler, decided",
+    "stage, task, decided",
+    "stage, task, undecided",
+    "stage, worker, late",
+    "async-stage, task, late",
+  })
+  void resultFollowsTheTransactionThatCompletesIt(String kind, String thread, String timing)
+      throws Exception {
+    for (String outcome : List.of("commit", "rollback", "inner-commit", "inner-rollback")) {
+      HttpResponse<String> response =
+          fetchResponse("result", createHandler(kind, thread, timing, outcome));
+
+      assertThat(response.statusCode() + response.body())
+          .as(outcome)
+          .isEqualTo(outcome.endsWith("commit") ? 200 + BODY : "500");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"result, decided", "result, late", "future, undecided", "future, late"})
+  void participantFailsIfItsResultIsSetInAnotherTransactionThatRollsBack(String kind, String timing)
+      throws Exception {
+    transactions.runGlobal(
+        () -> fetchResponse("result", createHandler(kind, "worker", timing, "commit")));
+    transactions.assertRollback(
+        () -> fetchResponse("result", createHandler(kind, "worker", timing, "rollback")));
+  }
+
+  @Test
+  void participantDoesNotWaitForItsOwnTransaction() throws Exception {
+    Job job = registry.addJob("job");
+
+    transactions.runGlobal(
+        () -> {
+          registry.completeJob("job");
+          assertThat(fetchResponse("result", unused -> job.future).body()).isEqualTo(BODY);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"result", "future", "stage"})
+  void unrelatedResultIsSentWhileTransactionIsUndecided(String kind) {
+    registry.addJob("unrelated");
+    registry.addJob("job");
+
+    transactions.runAndRollBack(
+        () -> {
+          registry.completeJob("job");
+          Callable<HttpResponse<String>> request =
+              () ->
+                  fetchResponse(
+                      "result", unused -> selectResult(registry.completeJob("unrelated"), kind));
+          assertThat(workers.submit(request).get().body()).isEqualTo(BODY);
+        });
+  }
+
+  @Test
+  void fallbackAfterRollbackIsSent() throws Exception {
+    Handler fallbackHandler =
+        unused -> {
+          Job job = registry.addJob("job");
+          transactions.runAndRollBack(
+              () -> job.future.completeExceptionally(new IllegalStateException()));
+          return job.future.exceptionally(failure -> BODY);
+        };
+
+    assertThat(fetchResponse("result", fallbackHandler).body()).isEqualTo(BODY);
+  }
+
+  @Test
+  void timeoutResultIsSentWhileTransactionIsUndecided() {
+    DeferredResult<String> result = new DeferredResult<>(1L, BODY);
+
+    transactions.runAndRollBack(
+        () ->
+            assertThat(workers.submit(() -> fetchResponse("result", unused -> result)).get().body())
+                .isEqualTo(BODY));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stream, 1", "stream, 2000000", "writer, 1"})
+  void outputOfInnerTransactionFollowsItsOutcome(String kind, int length) throws Exception {
+    String text = "x".repeat(length);
+    Handler writingHandler =
+        response -> {
+          Consumer<String> output =
+              kind.equals("writer")
+                  ? response.getWriter()::write
+                  : (ThrowingConsumer<String>) response.getOutputStream()::print;
+          transactions.runGlobal(
+              () -> {
+                output.accept(text);
+                runInner(() -> output.accept("undone" + text), true);
+                runInner(() -> output.accept("committed"), false);
+                output.accept(BODY);
+              });
+          return BODY;
+        };
+
+    assertThat(fetchResponse("output", writingHandler).body().replace(text, "<text>"))
+        .isEqualTo("<text>committed" + BODY);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resultThatIsSharedAfterTheBeginFollowsTheOutcome() {
+    CountDownLatch jobCreation = new CountDownLatch(1);
+    CountDownLatch jobCompletion = new CountDownLatch(1);
+    Handler queueingHandler =
+        unused -> {
+          Job job = registry.addJob("job");
+          jobCreation.countDown();
+          waitForLatch(jobCompletion);
+          return job.future;
+        };
+    CompletableFuture<Integer> status = new CompletableFuture<>();
+
+    transactions.runAndRollBack(
+        () -> {
+          var unused =
+              workers.submit(
+                  () -> status.complete(fetchResponse("result", queueingHandler).statusCode()));
+          waitForLatch(jobCreation);
+          registry.completeJob("job");
+          jobCompletion.countDown();
+        });
+
+    assertThat(status.join()).isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void stageOfFutureThatWorkerCompletesEarlyFollowsTheOutcome() throws Exception {
+    assertThat(
+            fetchResponse("result", createHandler("stage", "worker", "decided", "rollback"))
+                .statusCode())
+        .isEqualTo(500);
+  }
+
+  private static Handler createHandler(String kind, String thread, String timing, String outcome) {
+    return unused -> {
+      Job job = registry.addJob("job");
+      Transactions.Work completion =
+          () -> {
+            if (timing.equals("late")) {
+              waitForLatch(handlerReturn);
+            }
+            registry.completeJob("job");
+            if (timing.equals("undecided")) {
+              waitForLatch(handlerReturn);
+            }
+          };
+      Executor executor =
+          switch (thread) {
+            case "handler" -> Runnable::run;
+            case "task" -> application.getBean("applicationTaskExecutor", Executor.class);
+            default -> workers;
+          };
+      Future<?> task =
+          CompletableFuture.supplyAsync(
+              () -> catchThrowable(() -> runTransaction(completion, outcome)), executor);
+      if (timing.equals("decided")) {
+        task.get();
+      } else if (timing.equals("undecided")) {
+        job.future.join();
+      }
+      return selectResult(job, kind);
+    };
+  }
+
+  private static Object selectResult(Job job, String kind) {
+    return switch (kind) {
+      case "result" -> job.result;
+      case "future" -> job.future;
+      case "stage" -> job.future.thenApply(String::trim);
+      default -> job.future.thenApplyAsync(String::trim, workers);
+    };
+  }
+
+  private static void runTransaction(Transactions.Work work, String outcome) throws Exception {
+    switch (outcome) {
+      case "commit" -> transactions.runGlobal(work);
+      case "rollback" -> transactions.runAndRollBack(work);
+      default -> transactions.runGlobal(() -> runInner(work, outcome.equals("inner-rollback")));
+    }
+  }
+
+  private static void runInner(Transactions.Work work, boolean rollsBack) {
+    var unused =
+        catchThrowable(
+            () ->
+                transactions.runIndependent(
+                    () -> {
+                      work.run();
+                      if (rollsBack) {
+                        TransactionContext.getCurrent().markRollbackOnly();
+                      }
+                    }));
+  }
+
+  private static void waitForLatch(CountDownLatch latch) throws InterruptedException {
+    assertThat(latch.await(20, TimeUnit.SECONDS)).isTrue();
+  }
+
+  private static HttpResponse<String> fetchResponse(String path, Handler requestHandler)
+      throws Exception {
+    handler = requestHandler;
+    handlerReturn = new CountDownLatch(1);
+    URI url = URI.create(Applications.getBaseUrl(application) + "/" + path);
+    return application
+        .getBean(HttpClient.class)
+        .send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
+  }
+}
