@@ -8,6 +8,9 @@
 
 **Fix.** The spellings are spread over 32 s. With continuous retries, a name of four, three, two or one letters is looked up every 2, 4, 8 or 16 s. The cost is that its first retries no longer get a new answer each second.
 
+**A flaw of that fix,** which a model found on the real system (fixes11/02): `n1` stayed stale for 25 s. The intervals followed the clock, so a spelling that was first used late was still cached at its next interval.
+The test began at phase 0, the only one without that. An interval now starts at the first use of its spelling, and the test covers all 32 phases.
+
 **What stays.** The cache answers each spelling for 30 s, so 2^n spellings allow no more lookups than that. A trailing dot would change the search domains, and the other ways around the cache were rejected before.
 
 **Tests.** `HostResolverTest.addressOfAShortNameIsRefreshedAtEvenIntervals`; `addressOfANameWithTwoLetters*` is expected to fail.

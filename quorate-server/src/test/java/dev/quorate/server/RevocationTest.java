@@ -1,5 +1,9 @@
 package dev.quorate.server;
 
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.RawConnection.createHello;
 import static java.util.Objects.requireNonNull;
@@ -132,19 +136,95 @@ class RevocationTest {
             Directory.newBuilder()
                 .addRevokedSerialNumbers(SerialNumbers.readRevocationId(leaked.certificateFile()))
                 .build());
-    ByteBuffer frame = ByteBuffer.allocate(PeerMessageCodec.getEncodedSize(gossip));
-    PeerMessageCodec.encode(gossip, frame);
 
     try (RawConnection peer = openConnection(3, leakedNode)) {
       peer.sendHello(
           createHello(Purpose.PEER).setClusterId(cluster.getConfig(3).cluster().id()).setNodeId(2));
-      peer.sendFrame(frame.array());
+      peer.sendFrame(encodeMessage(gossip));
       cluster.startNode(2);
       cluster.waitUntil(status -> status.nodes().getLast().isReachable());
 
       assertThat(sendHello(3, leaked).getRefusal()).isEmpty();
       peer.waitUntilClosed();
     }
+  }
+
+  /** A peer's own answer completes a majority, so no node can verify a peer's certificate. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void nodeThatReachesNoHolderOfARevocationRefusesTheRevokedPeer() throws IOException {
+    Path nodeCertificate = directory.resolve("certificates/node-2.pem");
+    cluster.stopNode(3);
+    assertThatIOException().isThrownBy(() -> revokeCertificate(nodeCertificate, Duration.ZERO));
+    cluster.killNode(2);
+    cluster.killNode(1);
+    cluster.startNode(3);
+
+    try (RawConnection peer = connectPeerToNode3(2)) {
+      // The node acknowledges a message once it has handled it.
+      assertThatIOException().isThrownBy(peer::readFrame);
+    }
+  }
+
+  /** So a leader cannot get a vote or a commit from a quorum without learning the revocation. */
+  @Test
+  void revocationsPrecedeEveryOtherMessageToAPeer() throws IOException {
+    revokeCertificate(leaked.certificateFile(), TIMEOUT);
+    cluster.killNode(1);
+    cluster.killNode(2);
+
+    try (RawConnection peer = connectPeerToNode3(1)) {
+      byte[] frame = peer.readFrame();
+      while (frame.length == 0) {
+        frame = peer.readFrame();
+      }
+
+      assertThat(PeerMessageCodec.decode(3, ByteBuffer.wrap(frame)))
+          .isEqualTo(
+              new PeerMessage.Gossip(
+                  3,
+                  Directory.newBuilder()
+                      .addRevokedSerialNumbers(
+                          SerialNumbers.readRevocationId(leaked.certificateFile()))
+                      .build()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatLostARevocationCompletesNoMajority(boolean isRestoredFromCopy) throws IOException {
+    Path original = cluster.getConfig(2).dataDirectory();
+    Path copy = directory.resolve("copy");
+    cluster.stopNode(2);
+    if (isRestoredFromCopy) {
+      try (Stream<Path> paths = Files.walk(original)) {
+        for (Path path : paths.toList()) {
+          Files.copy(path, copy.resolve(original.relativize(path)));
+        }
+      }
+    }
+    cluster.startNode(2);
+    cluster.waitUntil(ClusterStatus::isFullyReplicated);
+    cluster.stopNode(3);
+    revokeCertificate(leaked.certificateFile(), TIMEOUT);
+    cluster.killNode(1);
+    cluster.killNode(2);
+    Files.move(original, directory.resolve("lost"));
+    if (isRestoredFromCopy) {
+      Files.move(copy, original);
+    }
+    cluster.startNode(2);
+    cluster.startNode(3);
+
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(Duration.ofSeconds(20))
+        .until(() -> sendHello(2, leaked).getIsRetryable() && sendHello(3, leaked).getIsRetryable());
+
+    cluster.startNode(1);
+    cluster.waitUntil(ClusterStatus::isFullyReplicated);
+    assertThatIOException().isThrownBy(() -> sendHello(2, leaked));
+    assertThatIOException().isThrownBy(() -> sendHello(3, leaked));
   }
 
   /** Node 3 has the same input as if a partition had hidden a revocation of {@code leaked}. */
@@ -290,6 +370,21 @@ class RevocationTest {
   private void revokeCertificate(Path certificateFile, Duration timeout) throws IOException {
     new MembershipAdmin(cluster.getAdminClient(), timeout, _ -> {})
         .revokeCertificate(certificateFile);
+  }
+
+  /** Connects with the certificate of {@code peerId}, and sends one empty gossip message. */
+  private RawConnection connectPeerToNode3(int peerId) throws IOException {
+    RawConnection peer = openConnection(3, requireNonNull(cluster.getConfig(peerId).tls()));
+    peer.sendHello(
+        createHello(Purpose.PEER).setClusterId(cluster.getConfig(3).cluster().id()).setNodeId(peerId));
+    peer.sendFrame(encodeMessage(new PeerMessage.Gossip(peerId, Directory.getDefaultInstance())));
+    return peer;
+  }
+
+  private static byte[] encodeMessage(PeerMessage message) {
+    ByteBuffer frame = ByteBuffer.allocate(PeerMessageCodec.getEncodedSize(message));
+    PeerMessageCodec.encode(message, frame);
+    return frame.array();
   }
 
   private Welcome sendHello(int nodeId, TlsConfig tls) throws IOException {

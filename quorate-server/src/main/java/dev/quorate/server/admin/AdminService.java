@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminService {
   /** The refusal if {@link #fetchRevocations} fails. */
   public static final String UNVERIFIED_CERTIFICATE_REFUSAL =
-      "The node runs, but reaches too few nodes to verify that the certificate is not revoked";
+      "The node runs, but reaches too few nodes with intact disks to verify that the certificate is not revoked";
 
   private static final long REQUEST_TIMEOUT_S = 10;
 

@@ -56,12 +56,16 @@ public final class MembershipAdmin {
         () -> {
           ClusterStatus status = client.getClusterStatus();
           List<Integer> storedIds = client.listConfirmingNodeIds(status.nodes(), request);
-          checkRevocation(status, storedIds, holder);
+          // Only a status from after the revocation shows that no other node still leads.
+          checkRevocation(
+              storedIds.size() == status.nodes().size() ? status : client.getClusterStatus(),
+              storedIds,
+              holder);
           return storedIds;
         });
   }
 
-  private static void checkRevocation(
+  static void checkRevocation(
       ClusterStatus status, List<Integer> storedIds, Identity holder) throws IOException {
     String summary =
         "Only %d of %d nodes confirmed the revocation"
@@ -90,6 +94,16 @@ public final class MembershipAdmin {
       throw new IOException(
           "%s, and the nodes %s can accept the certificate as a peer; start or remove them, and repeat it"
               .formatted(summary, missingIds.stream().filter(id -> id != node.nodeId()).toList()));
+    }
+    // Any later leader learns the revocation from its quorum before it serves.
+    Predicate<GroupStatus> mayHaveUninformedLeader =
+        group ->
+            !storedIds.contains(group.leaderNodeId())
+                && group.listMemberNodeIds().stream().anyMatch(missingIds::contains);
+    if (status.groups().stream().anyMatch(mayHaveUninformedLeader)) {
+      throw new IOException(
+          "%s, and the nodes %s may still lead %s; repeat it when a reachable node leads"
+              .formatted(summary, missingIds, status.describeGroups(mayHaveUninformedLeader)));
     }
   }
 

@@ -151,8 +151,8 @@ public final class DataDirectory implements Closeable {
     return revocationSync;
   }
 
-  /** Puts {@code revocations} into effect, and stores new ones in the background. */
-  void addRevocations(List<String> revocations) {
+  /** Puts {@code revocations} into effect, and stores new ones in the background. Thread-safe. */
+  public void addRevocations(List<String> revocations) {
     if (!revocations.isEmpty()) {
       updateMetadata(
           builder -> {

@@ -93,11 +93,10 @@ public final class LoopCore {
     lastFlushMs = nextMaintenanceMs;
     revocationSync = dataDirectory.getRevocationSync();
     // A node with neither a peer nor a replica has an empty disk, and is not a cluster of one.
-    if (!dataDirectory.listInitialReplicas().isEmpty()) {
-      revocationSync.checkMajority(directory.listPeerIds());
-    }
+    revocationSync.recordQueryResult(
+        !dataDirectory.listInitialReplicas().isEmpty() && directory.listPeerIds().isEmpty());
     revocationQueries =
-        new RevocationQueries(config.nodeId(), directory, router, revocationSync::listLedGroups);
+        new RevocationQueries(config.nodeId(), directory, router, revocationSync);
     requestQueue = new RequestQueue(runtime);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
@@ -372,15 +371,16 @@ public final class LoopCore {
 
   private void handleGossip(PeerMessage.Gossip gossip) {
     Directory received = gossip.directory();
-    dataDirectory.addRevocations(received.getRevokedSerialNumbersList());
     if (received.getRevocationQueryId() != 0) {
-      Directory.Builder reply =
-          Directory.newBuilder()
-              .setRevocationReplyId(received.getRevocationQueryId())
-              .addAllLedGroups(revocationSync.listLedGroups())
-              .addAllRevokedSerialNumbers(dataDirectory.listRevokedSerialNumbers());
-      router.sendToNode(
-          gossip.senderNodeId(), new PeerMessage.Gossip(config.nodeId(), reply.build()));
+      if (revocationSync.isIntactSource()) {
+        Directory.Builder reply =
+            Directory.newBuilder()
+                .setRevocationReplyId(received.getRevocationQueryId())
+                .addAllLedGroups(revocationSync.listLedGroups())
+                .addAllRevokedSerialNumbers(dataDirectory.listRevokedSerialNumbers());
+        router.sendToNode(
+            gossip.senderNodeId(), new PeerMessage.Gossip(config.nodeId(), reply.build()));
+      }
       return;
     }
     if (received.getRevocationReplyId() != 0) {
@@ -392,12 +392,11 @@ public final class LoopCore {
       return;
     }
     router.handleGossip(gossip);
-    // Only the sender's whole directory has both nodes and routes.
+    // The sender has just become reachable, and clients are refused until it has answered.
     if (!revocationSync.isComplete()
         && received.getNodesCount() > 0
-        && received.getRoutesCount() > 0) {
-      revocationSync.addSource(gossip.senderNodeId());
-      revocationSync.checkMajority(directory.listPeerIds());
+        && gossip.senderNodeId() != config.nodeId()) {
+      revocationQueries.repeatQueries();
     }
   }
 
@@ -412,7 +411,7 @@ public final class LoopCore {
 
   private void continueRevocationSync() {
     List<Integer> peerIds = directory.listPeerIds();
-    revocationSync.listMissingSources(peerIds).forEach(router::requestDirectory);
+    peerIds.forEach(router::requestDirectory);
     if (!peerIds.isEmpty()) {
       var _ =
           fetchRevocations(/* requiresMajority= */ false)
@@ -464,6 +463,8 @@ public final class LoopCore {
       dataDirectory.saveNodes(directory.listNodes());
     }
     revocationSync.recordLedGroups(loopIndex, listLedGroups());
+    revocationSync.recordRoles(
+        loopIndex, listReplicaStatuses().stream().map(ReplicaStatus::role).toList());
     if (loopIndex == 0 && !revocationSync.isComplete()) {
       continueRevocationSync();
     }

@@ -8,12 +8,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Fetches the revocations that this node may have missed while it was down or cut off. A confirmed
  * revocation is stored by a majority of the nodes and by a member of every quorum of every group,
- * so either kind of set has it.
+ * so either kind of set has it, if only {@linkplain RevocationSync#isIntactSource intact} nodes count.
  */
 final class RevocationQueries {
   /** Below the timeout of an operator's request, so that the refusal reaches the operator. */
@@ -22,7 +21,7 @@ final class RevocationQueries {
   private final int nodeId;
   private final ClusterDirectory directory;
   private final MessageRouter router;
-  private final Supplier<List<VoterSet>> ledGroups;
+  private final RevocationSync sync;
   private final List<Query> queries = new ArrayList<>();
   private long nextRepetitionMs;
 
@@ -38,11 +37,11 @@ final class RevocationQueries {
       int nodeId,
       ClusterDirectory directory,
       MessageRouter router,
-      Supplier<List<VoterSet>> ledGroups) {
+      RevocationSync sync) {
     this.nodeId = nodeId;
     this.directory = directory;
     this.router = router;
-    this.ledGroups = ledGroups;
+    this.sync = sync;
   }
 
   CompletableFuture<Boolean> startQuery(long queryId, boolean requiresMajority, long nowMs) {
@@ -51,8 +50,8 @@ final class RevocationQueries {
             queryId,
             nowMs,
             requiresMajority,
-            new HashSet<>(Set.of(nodeId)),
-            new HashSet<>(ledGroups.get()),
+            new HashSet<>(),
+            new HashSet<>(sync.listLedGroups()),
             new CompletableFuture<>());
     queries.add(query);
     sendQuery(query);
@@ -76,12 +75,19 @@ final class RevocationQueries {
     queries.removeIf(query -> tryFinishQuery(query, nowMs));
     if (nowMs >= nextRepetitionMs) {
       nextRepetitionMs = nowMs + Timeouts.PROBE_MS;
-      queries.forEach(this::sendQuery);
+      repeatQueries();
     }
+  }
+
+  void repeatQueries() {
+    queries.forEach(this::sendQuery);
   }
 
   private boolean tryFinishQuery(Query query, long nowMs) {
     long elapsedMs = nowMs - query.startMs();
+    if (sync.isIntactSource() || directory.listPeerIds().isEmpty()) {
+      query.sourceNodeIds().add(nodeId);
+    }
     boolean isAnswered =
         2 * query.sourceNodeIds().size() > directory.listPeerIds().size() + 1
             || (!query.requiresMajority()

@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.raft.Role;
 import dev.quorate.server.wire.VoterSet;
 import java.security.cert.Certificate;
 import java.util.List;
@@ -8,8 +9,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Tracks whether a starting node has received the revocations that it missed. A confirmed
- * revocation is stored by a majority of the nodes, so any majority has it. It is thread-safe.
+ * Tracks whether a starting node has received the revocations that it missed, and whether it still
+ * has those that it confirmed. It is thread-safe.
  */
 public final class RevocationSync {
   /** The refusal for any certificate but a node's until {@link #isComplete}. */
@@ -17,9 +18,12 @@ public final class RevocationSync {
       "The node is starting, and has not received the revoked certificates from a majority of the"
           + " nodes";
 
-  private final Set<Integer> sourceNodeIds = ConcurrentHashMap.newKeySet();
+  private static final Set<Role> INTACT_ROLES =
+      Set.of(Role.LEADER, Role.CANDIDATE, Role.FOLLOWER, Role.HALTED);
+
   private final Set<Certificate> dialedCertificates = ConcurrentHashMap.newKeySet();
   private final Map<Integer, List<VoterSet>> ledGroupsByLoop = new ConcurrentHashMap<>();
+  private final Map<Integer, List<Role>> rolesByLoop = new ConcurrentHashMap<>();
   private volatile boolean isComplete;
 
   public RevocationSync(boolean usesTls) {
@@ -39,9 +43,19 @@ public final class RevocationSync {
     return dialedCertificates.contains(certificate);
   }
 
-  /** Records that all revocations of {@code peerId} are in effect on this node. */
-  void addSource(int peerId) {
-    sourceNodeIds.add(peerId);
+  void recordRoles(int loopIndex, List<Role> roles) {
+    rolesByLoop.put(loopIndex, roles);
+  }
+
+  /**
+   * Returns whether this node counts toward a majority. An empty or outdated disk may have lost a
+   * revocation. A replica votes again only after its leader's messages, which the revocations
+   * precede.
+   */
+  boolean isIntactSource() {
+    List<Role> roles = rolesByLoop.values().stream().flatMap(List::stream).toList();
+    return roles.stream().anyMatch(INTACT_ROLES::contains)
+        || (isComplete && !roles.contains(Role.RECOVERING));
   }
 
   void recordLedGroups(int loopIndex, List<VoterSet> groups) {
@@ -51,16 +65,6 @@ public final class RevocationSync {
   /** Returns the voters of the groups that this node leads, as of each loop's last maintenance. */
   List<VoterSet> listLedGroups() {
     return ledGroupsByLoop.values().stream().flatMap(List::stream).toList();
-  }
-
-  List<Integer> listMissingSources(List<Integer> peerIds) {
-    return peerIds.stream().filter(peerId -> !sourceNodeIds.contains(peerId)).toList();
-  }
-
-  void checkMajority(List<Integer> peerIds) {
-    if (2 * listMissingSources(peerIds).size() < peerIds.size() + 1) {
-      isComplete = true;
-    }
   }
 
   void recordQueryResult(boolean isAnswered) {

@@ -1,5 +1,7 @@
 package dev.quorate.server.transport;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.quorate.server.config.NodeEndpoint;
@@ -22,6 +24,8 @@ final class LoopThread implements PeerLinks.Listener {
   private final List<GroupLoop> loops = new ArrayList<>();
   private final PeerLinks peers;
   private IntPredicate removedNodes = _ -> false;
+  private Supplier<List<String>> revocationSource = List::of;
+  private Consumer<List<String>> revocationHandler = _ -> {};
   private int roundTripUs;
   private boolean isTickScheduled;
 
@@ -37,6 +41,8 @@ final class LoopThread implements PeerLinks.Listener {
 
   void start(DataDirectory dataDirectory) {
     removedNodes = dataDirectory::isNodeRemoved;
+    revocationSource = dataDirectory::listRevokedSerialNumbers;
+    revocationHandler = dataDirectory::addRevocations;
     eventLoop.start();
   }
 
@@ -70,6 +76,10 @@ final class LoopThread implements PeerLinks.Listener {
 
   @Override
   public void handleMessage(PeerMessage message) {
+    if (message instanceof PeerMessage.Gossip gossip) {
+      // They take effect before the next message, which may be for another loop.
+      revocationHandler.accept(gossip.directory().getRevokedSerialNumbersList());
+    }
     GroupLoop recipient = allLoops.get(context.layout().findRecipientIndex(message));
     if (loops.contains(recipient)) {
       recipient.getCore().handleMessage(message);
@@ -86,6 +96,11 @@ final class LoopThread implements PeerLinks.Listener {
   @Override
   public boolean isNodeRemoved(int nodeId) {
     return removedNodes.test(nodeId);
+  }
+
+  @Override
+  public List<String> listRevocations() {
+    return revocationSource.get();
   }
 
   /** Moves the loops that were assigned to other threads. It must not run within a task. */

@@ -1,5 +1,7 @@
 package dev.quorate.server.transport;
 
+import dev.quorate.server.wire.Directory;
+import java.util.List;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.server.core.PeerMessage;
 import dev.quorate.server.core.PeerMessageCodec;
@@ -45,6 +47,7 @@ final class PeerConnection implements FrameListener {
   private long lastInputMs = EventLoop.getMonotonicTimeMs();
   private long handledReadCount;
   private long pingArrivalNanos;
+  private int sentRevocationCount;
   private boolean isPingUnanswered;
   private boolean isAcknowledgementDue;
   private boolean hasReceivedMessage;
@@ -89,9 +92,8 @@ final class PeerConnection implements FrameListener {
     if (!channel.getChannel().isWritable()) {
       return;
     }
-    channel.sendFrame(
-        PeerMessageCodec.getEncodedSize(message),
-        output -> PeerMessageCodec.encode(message, output));
+    sendNewRevocations();
+    sendFrame(message);
     long nowNanos = System.nanoTime();
     if (roundTrip.tryStartPing(nowNanos)) {
       channel.sendFrame(Byte.BYTES, output -> output.put(PING_TYPE));
@@ -149,6 +151,24 @@ final class PeerConnection implements FrameListener {
   @Override
   public void handleClosed() {
     closeHandler.accept(channel.getCloseReason());
+  }
+
+  /** Every quorum has a holder, so no leader gets its votes or commits without the revocation. */
+  private void sendNewRevocations() {
+    List<String> revocations = listener.listRevocations();
+    if (revocations.size() != sentRevocationCount) {
+      sentRevocationCount = revocations.size();
+      // The sender's id is not encoded; the recipient takes it from the connection.
+      sendFrame(
+          new PeerMessage.Gossip(
+              /* senderNodeId= */ 0, Directory.newBuilder().addAllRevokedSerialNumbers(revocations).build()));
+    }
+  }
+
+  private void sendFrame(PeerMessage message) {
+    channel.sendFrame(
+        PeerMessageCodec.getEncodedSize(message),
+        output -> PeerMessageCodec.encode(message, output));
   }
 
   private void recordInput() {

@@ -15,6 +15,9 @@ final class PeerLinks {
     void handlePeerDisconnected(int nodeId);
 
     boolean isNodeRemoved(int nodeId);
+
+    /** Returns the revoked certificates. The list only grows. */
+    List<String> listRevocations();
   }
 
   private final NodeContext context;

@@ -1,5 +1,7 @@
 package dev.quorate.client.internal.netty;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import dev.quorate.client.ServerAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -16,10 +18,15 @@ final class HostResolver {
   /** No spelling is used again before this time, when its answer has left the cache. */
   private static final int SPELLING_CYCLE_S = 32;
 
-  private HostResolver() {}
+  /** The JVM has one cache, so all its clients take their spellings from one sequence. */
+  static final HostResolver SHARED = new HostResolver();
+
+  private final Map<String, Spelling> spellingsByHost = new ConcurrentHashMap<>();
+
+  private record Spelling(long caseBits, long firstUseNanos) {}
 
   /** Blocks, and returns an unresolved address if the lookup fails. */
-  static InetSocketAddress resolveAddress(ServerAddress address, long nowNanos) {
+  InetSocketAddress resolveAddress(ServerAddress address, long nowNanos) {
     var resolved = new InetSocketAddress(selectSpelling(address.host(), nowNanos), address.port());
     // Unlike DNS and /etc/hosts, the resolver of jdk.net.hosts.file needs the exact spelling.
     return resolved.isUnresolved()
@@ -27,10 +34,20 @@ final class HostResolver {
         : resolved;
   }
 
-  static String selectSpelling(String host, long nowNanos) {
+  /** An interval starts at the first use of its spelling, as the lifetime in the cache does. */
+  String selectSpelling(String host, long nowNanos) {
     long letterCount = host.chars().filter(Character::isLetter).count();
     long intervalS = Math.max(1, SPELLING_CYCLE_S >> Math.min(letterCount, Integer.SIZE - 1));
-    long caseBits = Math.floorDiv(nowNanos, TimeUnit.SECONDS.toNanos(intervalS));
+    long caseBits = 
+        spellingsByHost
+            .merge(
+                host,
+                new Spelling(1, nowNanos),
+                (current, unused) ->
+                    nowNanos - current.firstUseNanos() < TimeUnit.SECONDS.toNanos(intervalS)
+                        ? current
+                        : new Spelling(current.caseBits() + 1, nowNanos))
+            .caseBits();
     char[] spelling = host.toCharArray();
     for (int index = 0; index < spelling.length; index++) {
       char character = spelling[index];

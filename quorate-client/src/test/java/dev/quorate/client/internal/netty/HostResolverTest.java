@@ -13,6 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostResolverTest {
+  private final HostResolver localhostResolver = new HostResolver();
+
   /** The JVM's cache returns the same object, and its resolver a new one. */
   @Test
   void answerIsCachedForOneSecond() {
@@ -25,22 +27,25 @@ class HostResolverTest {
   @ParameterizedTest
   @CsvSource({"n1, 16", "db1, 8", "srv1, 4", "node1, 2", "quorate-1, 1"})
   void addressOfAShortNameIsRefreshedAtEvenIntervals(String host, long expectedIntervalS) {
-    assertThat(measureLongestRefreshIntervalS(host)).isEqualTo(expectedIntervalS);
+    for (long startS = 0; startS < 32; startS++) {
+      assertThat(measureLongestRefreshIntervalS(host, startS)).isEqualTo(expectedIntervalS);
+    }
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void addressOfANameWithTwoLettersIsRefreshedWithinTwoSeconds() {
-    assertThat(measureLongestRefreshIntervalS("db1")).isLessThanOrEqualTo(2);
+    assertThat(measureLongestRefreshIntervalS("db1", 0)).isLessThanOrEqualTo(2);
   }
 
   /** Resolves {@code host} every second, through a cache with the JVM's default of 30 s. */
-  private static long measureLongestRefreshIntervalS(String host) {
+  private static long measureLongestRefreshIntervalS(String host, long startS) {
+    HostResolver resolver = new HostResolver();
     Map<String, Long> expiriesS = new HashMap<>();
-    long refreshS = 0;
+    long refreshS = startS;
     long longestIntervalS = 0;
-    for (long nowS = 0; nowS < 200; nowS++) {
-      String spelling = HostResolver.selectSpelling(host, SECONDS.toNanos(nowS));
+    for (long nowS = startS; nowS < 200; nowS++) {
+      String spelling = resolver.selectSpelling(host, SECONDS.toNanos(nowS));
       if (nowS >= expiriesS.getOrDefault(spelling, 0L)) {
         expiriesS.put(spelling, nowS + 30);
         longestIntervalS = Math.max(longestIntervalS, nowS - refreshS);
@@ -50,7 +55,7 @@ class HostResolverTest {
     return longestIntervalS;
   }
 
-  private static InetAddress resolveLocalhost(long nowNanos) {
-    return HostResolver.resolveAddress(new ServerAddress("localhost", 7450), nowNanos).getAddress();
+  private InetAddress resolveLocalhost(long nowNanos) {
+    return localhostResolver.resolveAddress(new ServerAddress("localhost", 7450), nowNanos).getAddress();
   }
 }
