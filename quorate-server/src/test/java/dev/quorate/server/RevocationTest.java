@@ -1,9 +1,5 @@
 package dev.quorate.server;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.RawConnection.createHello;
 import static java.util.Objects.requireNonNull;
@@ -41,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -51,6 +48,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevocationTest {
   @TempDir Path directory;
@@ -219,7 +219,8 @@ class RevocationTest {
     await()
         .during(Duration.ofSeconds(2))
         .atMost(Duration.ofSeconds(20))
-        .until(() -> sendHello(2, leaked).getIsRetryable() && sendHello(3, leaked).getIsRetryable());
+        .until(
+            () -> sendHello(2, leaked).getIsRetryable() && sendHello(3, leaked).getIsRetryable());
 
     cluster.startNode(1);
     cluster.waitUntil(ClusterStatus::isFullyReplicated);
@@ -376,7 +377,9 @@ class RevocationTest {
   private RawConnection connectPeerToNode3(int peerId) throws IOException {
     RawConnection peer = openConnection(3, requireNonNull(cluster.getConfig(peerId).tls()));
     peer.sendHello(
-        createHello(Purpose.PEER).setClusterId(cluster.getConfig(3).cluster().id()).setNodeId(peerId));
+        createHello(Purpose.PEER)
+            .setClusterId(cluster.getConfig(3).cluster().id())
+            .setNodeId(peerId));
     peer.sendFrame(encodeMessage(new PeerMessage.Gossip(peerId, Directory.getDefaultInstance())));
     return peer;
   }

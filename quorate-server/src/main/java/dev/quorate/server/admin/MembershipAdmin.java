@@ -65,8 +65,8 @@ public final class MembershipAdmin {
         });
   }
 
-  static void checkRevocation(
-      ClusterStatus status, List<Integer> storedIds, Identity holder) throws IOException {
+  static void checkRevocation(ClusterStatus status, List<Integer> storedIds, Identity holder)
+      throws IOException {
     String summary =
         "Only %d of %d nodes confirmed the revocation"
             .formatted(storedIds.size(), status.nodes().size());

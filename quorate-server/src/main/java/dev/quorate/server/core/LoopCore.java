@@ -95,8 +95,7 @@ public final class LoopCore {
     // A node with neither a peer nor a replica has an empty disk, and is not a cluster of one.
     revocationSync.recordQueryResult(
         !dataDirectory.listInitialReplicas().isEmpty() && directory.listPeerIds().isEmpty());
-    revocationQueries =
-        new RevocationQueries(config.nodeId(), directory, router, revocationSync);
+    revocationQueries = new RevocationQueries(config.nodeId(), directory, router, revocationSync);
     requestQueue = new RequestQueue(runtime);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {

@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Fetches the revocations that this node may have missed while it was down or cut off. A confirmed
  * revocation is stored by a majority of the nodes and by a member of every quorum of every group,
- * so either kind of set has it, if only {@linkplain RevocationSync#isIntactSource intact} nodes count.
+ * so either kind of set has it, if only {@linkplain RevocationSync#isIntactSource intact} nodes
+ * count.
  */
 final class RevocationQueries {
   /** Below the timeout of an operator's request, so that the refusal reaches the operator. */
@@ -34,10 +35,7 @@ final class RevocationQueries {
       CompletableFuture<Boolean> result) {}
 
   RevocationQueries(
-      int nodeId,
-      ClusterDirectory directory,
-      MessageRouter router,
-      RevocationSync sync) {
+      int nodeId, ClusterDirectory directory, MessageRouter router, RevocationSync sync) {
     this.nodeId = nodeId;
     this.directory = directory;
     this.router = router;

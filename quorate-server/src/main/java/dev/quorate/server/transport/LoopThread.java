@@ -1,7 +1,5 @@
 package dev.quorate.server.transport;
 
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.quorate.server.config.NodeEndpoint;
@@ -11,7 +9,9 @@ import dev.quorate.server.core.PeerMessage;
 import dev.quorate.server.wire.Directory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * A thread that runs any number of {@link GroupLoop}s. They share its turns, and so one write to

@@ -1,13 +1,13 @@
 package dev.quorate.server.transport;
 
-import dev.quorate.server.wire.Directory;
-import java.util.List;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.server.core.PeerMessage;
 import dev.quorate.server.core.PeerMessageCodec;
+import dev.quorate.server.wire.Directory;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -161,7 +161,8 @@ final class PeerConnection implements FrameListener {
       // The sender's id is not encoded; the recipient takes it from the connection.
       sendFrame(
           new PeerMessage.Gossip(
-              /* senderNodeId= */ 0, Directory.newBuilder().addAllRevokedSerialNumbers(revocations).build()));
+              /* senderNodeId= */ 0,
+              Directory.newBuilder().addAllRevokedSerialNumbers(revocations).build()));
     }
   }
 

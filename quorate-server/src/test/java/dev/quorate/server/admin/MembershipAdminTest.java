@@ -35,6 +35,8 @@ class MembershipAdminTest {
     GroupStatus group =
         new GroupStatus(0, leaderNodeId, 1, NODE_IDS, List.of(), List.of(), 0, 0, List.of());
     MembershipAdmin.checkRevocation(
-        new ClusterStatus("cluster", nodes, List.of(group)), storedIds, new Identity.Service(List.of("stock")));
+        new ClusterStatus("cluster", nodes, List.of(group)),
+        storedIds,
+        new Identity.Service(List.of("stock")));
   }
 }

@@ -1,9 +1,9 @@
 package dev.quorate.client.internal.netty;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.quorate.client.ServerAddress;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -38,7 +38,7 @@ final class HostResolver {
   String selectSpelling(String host, long nowNanos) {
     long letterCount = host.chars().filter(Character::isLetter).count();
     long intervalS = Math.max(1, SPELLING_CYCLE_S >> Math.min(letterCount, Integer.SIZE - 1));
-    long caseBits = 
+    long caseBits =
         spellingsByHost
             .merge(
                 host,

@@ -109,7 +109,8 @@ final class NettyEnvironment implements ClientEnvironment {
       // A name lookup blocks, so it must not run on the loop.
       resolver.execute(
           () -> {
-            InetSocketAddress resolved = HostResolver.SHARED.resolveAddress(address, getTimeNanos());
+            InetSocketAddress resolved =
+                HostResolver.SHARED.resolveAddress(address, getTimeNanos());
             execute(() -> connection.open(bootstrap, resolved));
           });
     }

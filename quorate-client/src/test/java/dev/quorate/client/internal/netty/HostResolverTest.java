@@ -56,6 +56,8 @@ class HostResolverTest {
   }
 
   private InetAddress resolveLocalhost(long nowNanos) {
-    return localhostResolver.resolveAddress(new ServerAddress("localhost", 7450), nowNanos).getAddress();
+    return localhostResolver
+        .resolveAddress(new ServerAddress("localhost", 7450), nowNanos)
+        .getAddress();
   }
 }
