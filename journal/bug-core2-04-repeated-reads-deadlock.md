@@ -18,3 +18,5 @@ A repeated read that the history finds stale is checked again against the keys t
 `RepeatedRequestTest.laterWriterThatIsUndone*` shows it, and `earlierWriterThatIsUndone*` and `confirmBeforeTheRepetition*` the reads that must stay stale.
 
 **Tests.** `RepeatedRequestTest.waitingReadIgnoresHoldersAfterItsFirstArrival`, `waitingCheckIgnoresOnlyHoldersThatAreKnownToBeLater` and `BranchTest.repeatedAcquireNamesItsFirstArrival`.
+Three tests of `RepeatedRequestTest` are expected to fail, one for each limit. Each needs a history that no process has: an order that was never reported, or undos beyond any fixed bound of memory.
+Snapshots could carry the bounded part. That was not tried: it would make advisory state part of the format, to spare a retry.

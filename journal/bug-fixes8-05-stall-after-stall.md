@@ -11,6 +11,9 @@ It does so once until its timeout is back at the minimum, because the balancer c
 
 **Failed attempt.** Any follower that was ahead of the leader's disk counted as fast. Two equally slow disks with staggered fsyncs then caused a late election.
 
-**Cost.** One more election if the leader has the only slow disk and a node is down. A third stall within about 10 s, after the same node leads again, still waits for the long timeout.
+**Cost.** One more election if the leader has the only slow disk and a node is down.
 
-**Tests.** `ElectionTest.recentStallOfAllDisksDoesNotDelayFailover`. `electionsEndWithSlowDisksWhileANodeIsDown` and `electionsEndIfLeadershipReturnsToTheOnlySlowDisk` guard slow disks.
+**A third stall,** after the same node led again, still took 16.4 s in the simulator. The single early step-down is now a timeout that doubles at each use: 1, 2, 4 s, as without the stall of all disks.
+It cannot stay at one second, because a disk that is merely slow would then cause elections forever. Such a disk costs one election per doubling.
+
+**Tests.** `ElectionTest.recentStallOfAllDisksDoesNotDelayFailover` and `secondStallOfALeader*`. `electionsEndWithSlowDisksWhileANodeIsDown` and `electionsEndIfLeadershipReturnsToTheOnlySlowDisk` guard slow disks.

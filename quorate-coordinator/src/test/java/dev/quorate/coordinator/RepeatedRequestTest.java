@@ -1,5 +1,6 @@
 package dev.quorate.coordinator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.TestClient.Call;
@@ -224,6 +225,49 @@ class RepeatedRequestTest {
     reads.checkRead(reads.createRead(MARK), 1_000);
 
     assertThat(getLastArrivalIndex()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void hundredsOfLaterUndosBeforeTheRepetitionLeaveAReadValid() {
+    CheckLocksRequest.Builder check = createRepeatedCheck(reads.createRead(MARK));
+    for (int count = 0; count < 400; count++) {
+      reads.undoTransaction(reads.prepareMarks(MARK));
+    }
+
+    assertThat(validateCheck(check)).isEqualTo(ReadResult.READ_VALID);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void readThatIsRepeatedAtALeaderWithANewSnapshotIsValid() throws IOException {
+    CheckLocksRequest.Builder check = createRepeatedCheck(reads.createRead(MARK));
+    reads.prepareMarks(MARK + 1);
+
+    cluster.replaceLeader(1);
+    reconnect(/* isFailover= */ true);
+
+    assertThat(validateCheck(check)).isEqualTo(ReadResult.READ_VALID);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void readThatIsRepeatedBeforeItsArrivalIsReportedIgnoresLaterHolders() {
+    long writerId = reads.prepareMarks(MARK);
+    CheckLocksRequest.Builder check =
+        CheckLocksRequest.newBuilder().addReads(reads.createRead(MARK)).setWaitMs(1_000);
+    stock.group.isQuorumLost = true;
+    reads.sendCheck(check);
+    check.setFirstArrivalIndex(getLastArrivalIndex());
+    stock.group.isQuorumLost = false;
+    reconnect(/* isFailover= */ true);
+    reads.prepareMarks(MARK);
+
+    Call call = reads.sendCheck(check);
+    cluster.commit(writerId);
+    cluster.runFor(1_100);
+
+    assertThat(TestReads.getReadResult(call)).isEqualTo(ReadResult.READ_VALID);
   }
 
   private long getLastArrivalIndex() {

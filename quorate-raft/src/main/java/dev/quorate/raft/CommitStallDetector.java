@@ -3,7 +3,7 @@ package dev.quorate.raft;
 /**
  * Detects a leader that hears a quorum but commits nothing, because a disk of that quorum stalls.
  * It outlives terms: its timeout is twice the longest recent delay, so disks that are merely slow
- * cause only a few elections. If only its own disk stalls, a leader ignores that delay once.
+ * cause only a few elections. A stall of only its own disk has a separate timeout, which doubles at each use.
  */
 final class CommitStallDetector {
   /** A delay is remembered for this multiple of its length or of the progress timeout. */
@@ -25,8 +25,8 @@ final class CommitStallDetector {
   private long sampleStartMs;
   private boolean areFollowersFast;
 
-  /** Set until the timeout is back at its minimum, so that a slow disk adds only one election. */
-  private boolean hasSteppedDownEarly;
+  /** Counts until the timeout is back at its minimum, so that a slow disk adds few elections. */
+  private int earlyStepDownCount;
 
   CommitStallDetector(ReplicaContext context) {
     this.context = context;
@@ -64,7 +64,9 @@ final class CommitStallDetector {
       progressMs = nowMs;
     }
     long minTimeoutMs = context.getSettings().getProgressTimeoutMs();
-    hasSteppedDownEarly &= getTimeoutMs() > minTimeoutMs;
+    if (getTimeoutMs() == minTimeoutMs) {
+      earlyStepDownCount = 0;
+    }
     long replicatedIndex =
         replicators.getQuorumValue(log.getLastIndex(), Replicator::getMatchIndex);
     measureReplication(replicatedIndex, nowMs);
@@ -80,10 +82,10 @@ final class CommitStallDetector {
       return true;
     }
     if (delayMs <= getTimeoutMs()) {
-      if (hasSteppedDownEarly || !isOnlyOwnDiskStalled(replicatedIndex)) {
+      if (delayMs <= minTimeoutMs << earlyStepDownCount || !isOnlyOwnDiskStalled(replicatedIndex)) {
         return true;
       }
-      hasSteppedDownEarly = true;
+      earlyStepDownCount++;
     }
     recordDelay(delayMs, nowMs);
     return false;

@@ -197,6 +197,39 @@ class ElectionTest {
     assertThat(cluster.findLeader().filter(node -> !node.equals(leader))).isPresent();
   }
 
+  @Property(seed = "80", tries = 10)
+  void secondStallOfALeaderAfterAStallOfAllDisksOnlyDoublesItsFailoverTime(@ForAll long seed) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(
+            seed, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
+    cluster.startLoad(50, 20);
+    cluster.getNodes().forEach(node -> node.setFsyncDelayMs(9_000, 9_000));
+    cluster.runFor(8_000);
+    cluster.getNodes().forEach(node -> node.setFsyncDelayMs(1, 1));
+    cluster.runFor(3_000);
+    SimulatedNode leader = cluster.waitForLeader();
+    int peerId = leader.getId() % 3 + 1;
+    leader.setFsyncDelayMs(2_500, 2_500);
+    cluster.getNetwork().blockLink(leader.getId(), peerId);
+    cluster.runFor(2_000);
+    assertThat(leader.isLeading()).isFalse();
+    leader.setFsyncDelayMs(1, 1);
+    cluster.getNetwork().unblockLinks();
+    cluster.runFor(1_000);
+    cluster.waitForLeader().submit(replica -> replica.transferLeadership(leader.getId()));
+    cluster.waitUntil("the first leader leads again", leader::isLeading);
+    cluster.runFor(500);
+
+    leader.setFsyncDelayMs(600_000, 600_000);
+    cluster.getNetwork().blockLink(leader.getId(), peerId);
+
+    assertThat(
+            cluster.waitUntil(
+                "another node leads",
+                () -> cluster.findLeader().filter(node -> !node.equals(leader)).isPresent()))
+        .isLessThan(3_000);
+  }
+
   @Property(seed = "72", tries = 20)
   void leaderWhoseQuorumNeedsAStalledFollowerStepsDown(@ForAll long seed) {
     SimulatedCluster cluster =

@@ -16,10 +16,17 @@ public final class HeapLayout {
   /** Code, connections and queued requests, which do not shrink with the heap. */
   private static final long FIXED_BYTES = 128 << 20;
 
+  /** What a leader keeps for each group: a channel and a signing key. */
+  private static final long GROUP_PAIR_BYTES = 2 << 10;
+
+  /** The part of {@link #FIXED_BYTES} for those pairs. The rest reduces the memory budget. */
+  private static final long FIXED_GROUP_PAIR_BYTES = 8 << 20;
+
   private final MemoryBudget memoryBudget;
   private final DiagnosticLog diagnosticLog;
   private final long logBytesPerGroup;
 
+  /** Throws {@link IllegalArgumentException} if the heap is too small for the group count. */
   public HeapLayout(NodeConfig config, long heapBytes) {
     ClusterConfig cluster = config.cluster();
     int hostedGroupCount =
@@ -27,6 +34,21 @@ public final class HeapLayout {
             cluster.groupCount() * cluster.replicasPerGroup(),
             Math.max(cluster.replicasPerGroup(), cluster.nodes().size()));
     long stateBytes = Math.max((heapBytes - FIXED_BYTES) / 2, heapBytes / 4);
+    // After failures, a node can lead every group that it hosts.
+    long leaderBytes =
+        Math.max(
+            0, GROUP_PAIR_BYTES * hostedGroupCount * cluster.groupCount() - FIXED_GROUP_PAIR_BYTES);
+    if (leaderBytes > stateBytes / 2) {
+      throw new IllegalArgumentException(
+          ("cluster.group_count is %d, so a node with %d replicas needs a heap of at least %d MiB,"
+                  + " but has %d MiB; raise -Xmx in QUORATE_JAVA_OPTIONS")
+              .formatted(
+                  cluster.groupCount(),
+                  hostedGroupCount,
+                  Math.ceilDiv(4 * leaderBytes + FIXED_BYTES, 1 << 20),
+                  heapBytes >> 20));
+    }
+    stateBytes -= leaderBytes;
     memoryBudget =
         new MemoryBudget(config.nodeId(), stateBytes, stateBytes / 16 / hostedGroupCount);
     diagnosticLog = new DiagnosticLog(heapBytes / 32, InstantSource.system());

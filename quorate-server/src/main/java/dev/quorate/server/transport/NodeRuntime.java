@@ -36,7 +36,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   private volatile @Nullable HistoryRecorder history;
 
   /**
-   * Checks the listen address and the TLS files, and starts idle event loops.
+   * Checks the listen address, the heap size and the TLS files, and starts idle event loops.
    *
    * @param failureHandler runs on a loop that has stopped because an invariant is violated
    */
@@ -47,6 +47,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
       Consumer<Throwable> failureHandler)
       throws IOException {
     listenAddress = resolveListenAddress(config);
+    HeapLayout heap = new HeapLayout(config, Runtime.getRuntime().maxMemory());
     TlsConfig tls = config.tls();
     credentials =
         tls == null
@@ -66,7 +67,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
     context =
         new NodeContext(
             config,
-            new HeapLayout(config, Runtime.getRuntime().maxMemory()),
+            heap,
             new LoopLayout(groupCount, loopCount),
             sockets,
             new SchedulingDelayMeter(),
