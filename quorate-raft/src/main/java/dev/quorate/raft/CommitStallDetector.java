@@ -3,7 +3,8 @@ package dev.quorate.raft;
 /**
  * Detects a leader that hears a quorum but commits nothing, because a disk of that quorum stalls.
  * It outlives terms: its timeout is twice the longest recent delay, so disks that are merely slow
- * cause only a few elections. A stall of only its own disk has a separate timeout, which doubles at each use.
+ * cause only a few elections. A stall of only its own disk has a separate timeout, which doubles at
+ * each use.
  */
 final class CommitStallDetector {
   /** A delay is remembered for this multiple of its length or of the progress timeout. */

@@ -34,7 +34,9 @@ class HeapLayoutTest {
 
   private static HeapLayout createLayout(int nodeCount, int groupCount, long heapMib) {
     List<Address> addresses =
-        IntStream.rangeClosed(1, nodeCount).mapToObj(port -> new Address("localhost", port)).toList();
+        IntStream.rangeClosed(1, nodeCount)
+            .mapToObj(port -> new Address("localhost", port))
+            .toList();
     ClusterConfig cluster = ClusterConfig.create(addresses, groupCount, 3);
     return new HeapLayout(NodeConfig.create(1, Path.of("node-1"), cluster), heapMib << 20);
   }
