@@ -9,3 +9,13 @@
 **Cost.** That undo is parked, and the operator deletes the row.
 
 **Test.** `AddedColumnTest.undoKeepsCommittedKeylessRowThatDiffersInAddedColumn`
+
+## Second fix: the DDL waits
+
+Through the wrapper or in a migration, a new column of a table without a key now waits for that table's writers, so no undo is parked. On MariaDB and MySQL it then needs `LOCK TABLES`.
+
+After DDL that bypasses the wrapper, no exact undo exists. `ADD weight DEFAULT 10` and an insert of weight 3 leave the same rows, definition and record as `ADD weight DEFAULT 3`,
+`SET DEFAULT 10` and an insert of weight 10, but the undo must delete the other row.
+
+**Test.** `MigrationTest#newColumnOfKeylessTableWaitsForItsWriter`. Expected to fail: `AddedColumnTest#undoAfterDdlThatBypassesTheWrapperIsNotParked`, and the first test of this bug,
+`MigrationTest#undoKeepsCommittedKeylessRowThatDiffersInAddedColumn`, which requires DDL that does not wait.

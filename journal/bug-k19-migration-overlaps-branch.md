@@ -16,8 +16,12 @@ Rejected: locking `quorate_undo`, which also stops its draining; and a global lo
 **Cost.** A round trip in a transaction's first branch on a table. Global writes wait during `CREATE UNIQUE INDEX CONCURRENTLY`, and in all tables during a
 procedure or a backfill with foreign keys. A branch that cannot be replayed fails with 40001.
 
-**Still open.** A tool outside the service bypasses the wrapper. Behind PgBouncer a session lock could be left in another client's session, where it
-would stop all branches, so statements that cannot run in a transaction only wait there. `UndoKnownIssueTest` shows the first; no test shows the second.
+**Still open.** A tool outside the service bypasses the wrapper. Its query is the same to the server as any other client's, and only a lock that
+each branch held until the decision could stop it, which would be two-phase commit in the database. `UndoKnownIssueTest#migrationOutsideTheServiceCopiesNoUndoneValue` is expected to fail.
+
+**Behind PgBouncer** a session lock could be left in another client's session, so statements that cannot run in a transaction at first only waited there. An idle
+transaction on a second connection now holds their lock. It must have no snapshot, for which `CREATE INDEX CONCURRENTLY` would wait
+(`PgbouncerTest#noBranchCommitsDuringStatementOutsideTransaction`).
 
 The test also showed `bug-spring-migration-user-without-url.md`.
 

@@ -2,6 +2,8 @@ package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.QuorateSchema;
@@ -9,6 +11,7 @@ import dev.quorate.protocol.wire.UndoOrder;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The undo of rows without a key after a column was added to their table. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -55,6 +58,18 @@ final class AddedColumnTest extends EngineTest {
                     database.getName(), transaction.getId(), UndoOrder.Mode.RESTORE));
     createWait().until(() -> QuorateSchema.listUndoRecords(database.getConnection()).isEmpty());
     assertThat(database.queryRows(query)).containsExactly("3", "10");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoAfterDdlThatBypassesTheWrapperIsNotParked() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "One server suffices, and SQLite has row ids");
+    GlobalTransaction transaction = insertTagsAndAddColumn("(5)");
+    database.execute("INSERT INTO tag VALUES (5, 3)");
+
+    assertThatCode(() -> wrapped.rollBack(transaction)).doesNotThrowAnyException();
+    assertThat(database.queryRows("SELECT weight FROM tag WHERE purchase_id = 5"))
+        .containsExactly("3");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
@@ -16,14 +17,20 @@ import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transactions that overlap a guarded statement of a migration. */
 final class MigrationOverlapTest {
@@ -154,6 +161,126 @@ final class MigrationOverlapTest {
     }
   }
 
+  /** The foreign key makes the backfill wait for the writers of all tables. */
+  @Test
+  void backfillSucceedsIfEarlierDdlBlocksTheWriterOfAnotherTable() throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, TestCluster.TIMEOUT);
+        Connection connection = openMigrationConnection(wrapped, TestCluster.TIMEOUT)) {
+      wrapped.getDatabase().execute("CREATE TABLE depot (id INT PRIMARY KEY)");
+      connection.setAutoCommit(false);
+      executeSql(connection, "ALTER TABLE stock ADD weight INT");
+      executeSql(connection, "CREATE INDEX by_weight ON stock (weight)");
+      executeSql(connection, "ALTER TABLE stock ADD depot_id INT REFERENCES depot");
+      CompletableFuture<Void> writer = startWriterOfBothTables(wrapped);
+
+      executeSql(connection, "UPDATE stock SET weight = quantity");
+      executeSql(connection, "DROP INDEX by_weight");
+      connection.commit();
+
+      writer.join();
+      wrapped.waitUntilSettled();
+      assertThat(wrapped.getDatabase().queryRows("SELECT * FROM stock"))
+          .containsExactly("1,10,10,null");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void backfillSucceedsIfEarlierBackfillBlocksTheWriterOfItsTable() throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, TestCluster.TIMEOUT);
+        Connection connection = openMigrationConnection(wrapped, SHORT_TIMEOUT)) {
+      connection.setAutoCommit(false);
+      executeSql(connection, "UPDATE stock SET quantity = 20");
+      CompletableFuture<Void> writer = startWriterOfBothTables(wrapped);
+
+      Throwable failure = catchThrowable(() -> executeSql(connection, "UPDATE note SET id = -id"));
+      connection.rollback();
+      writer.join();
+
+      assertThat(failure).isNull();
+    }
+  }
+
+  @Test
+  void timeoutAfterRollbackOfEarlierDdlRollsBackTheTransaction() throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, TestCluster.TIMEOUT);
+        Connection connection = openMigrationConnection(wrapped, SHORT_TIMEOUT)) {
+      connection.setAutoCommit(false);
+      executeSql(connection, "ALTER TABLE stock ADD weight INT");
+      wrapped.execute(wrapped.beginTransaction(), "INSERT INTO note VALUES (1)");
+
+      assertThatThrownBy(() -> executeSql(connection, "UPDATE note SET id = -id"))
+          .isInstanceOf(SQLTransactionRollbackException.class)
+          .hasMessageContaining("could invalidate the undo");
+      assertThat(wrapped.getDatabase().queryRows("SELECT * FROM stock")).containsExactly("1,10");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO stock VALUES (2, 20)", "ALTER TABLE stock ADD size INT"})
+  void writeThroughDriverConnectionIsNotRolledBackWithEarlierDdl(String sql) throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, TestCluster.TIMEOUT);
+        Connection connection = openMigrationConnection(wrapped, SHORT_TIMEOUT)) {
+      connection.setAutoCommit(false);
+      executeSql(connection, "ALTER TABLE stock ADD weight INT");
+      executeSql(connection.getMetaData().getConnection(), sql);
+      executeSql(connection, "CREATE INDEX by_weight ON stock (weight)");
+      wrapped.execute(wrapped.beginTransaction(), "INSERT INTO note VALUES (1)");
+
+      assertThatThrownBy(() -> executeSql(connection, "UPDATE note SET id = -id"))
+          .hasMessageContaining("could invalidate the undo");
+      connection.commit();
+
+      assertThat(wrapped.getDatabase().queryRows("SELECT * FROM stock"))
+          .isIn(List.of("1,10,null", "2,20,null"), List.of("1,10,null,null"));
+    }
+  }
+
+  /** Transactions overlap, and each writes both tables in two branches. */
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+  void backfillThatJoinsTwoBusyTablesSucceeds(Engine engine) throws Exception {
+    assumeTrue(engine != Engine.SQLITE, "SQLite has no advisory locks");
+    try (WrappedDatabase wrapped = createDatabase(engine, TestCluster.TIMEOUT);
+        Connection connection = openMigrationConnection(wrapped, TestCluster.TIMEOUT)) {
+      AtomicInteger nextId = new AtomicInteger(2);
+      AtomicBoolean isStopped = new AtomicBoolean();
+      List<FutureTask<Boolean>> writers = new ArrayList<>();
+      for (List<String> tables :
+          List.of(List.of("stock", "note"), List.of("note", "stock"), List.of("stock", "note"))) {
+        long delayMs = 70 + 30 * writers.size();
+        FutureTask<Boolean> writer =
+            new FutureTask<>(
+                () -> {
+                  while (!isStopped.get()) {
+                    GlobalTransaction transaction = wrapped.beginTransaction();
+                    String sql = "INSERT INTO %s (id) VALUES (" + nextId.getAndIncrement() + ")";
+                    wrapped.execute(transaction, sql.formatted(tables.get(0)));
+                    Thread.sleep(delayMs);
+                    wrapped.execute(transaction, sql.formatted(tables.get(1)));
+                    transaction.rollback();
+                  }
+                  return true;
+                });
+        writers.add(writer);
+        new Thread(writer).start();
+      }
+      createWait().until(() -> nextId.get() > 8);
+
+      try {
+        executeSql(connection, "UPDATE stock SET quantity = (SELECT count(*) FROM note)");
+      } finally {
+        isStopped.set(true);
+        for (FutureTask<Boolean> writer : writers) {
+          writer.get();
+        }
+      }
+
+      wrapped.waitUntilSettled();
+      assertThat(wrapped.getDatabase().queryRows("SELECT * FROM stock")).containsExactly("1,0");
+    }
+  }
+
   @Test
   void indexDropBlocksOnlyTheTableOfAUniqueIndex() throws Exception {
     try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, SHORT_TIMEOUT)) {
@@ -256,6 +383,21 @@ final class MigrationOverlapTest {
         database, pool -> {}, DataSourceOptions.builder().setLockWaitTimeout(lockWaitTimeout));
   }
 
+  /** Writes {@code note}, and then on another thread updates {@code stock} and rolls back. */
+  private static CompletableFuture<Void> startWriterOfBothTables(WrappedDatabase wrapped)
+      throws SQLException {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "INSERT INTO note VALUES (1)");
+    return wrapped.executeAsync(transaction, UPDATE_SQL).thenRun(transaction::rollback);
+  }
+
+  private static Connection openMigrationConnection(WrappedDatabase wrapped, Duration timeout)
+      throws SQLException {
+    DataSource pool = wrapped.getDatabase().createDataSource("");
+    return MigrationConnection.wrapConnection(
+        pool, pool.getConnection(), MigrationConnection.findResourceDialect(pool), timeout);
+  }
+
   /** Runs {@code statement} instead of {@code sql}, under the guard of {@code sql}. */
   private static void runGuarded(
       WrappedDatabase wrapped,
@@ -275,7 +417,8 @@ final class MigrationOverlapTest {
       Dialect dialect = MigrationConnection.findResourceDialect(database.createDataSource(""));
       MigrationEffects effects = MigrationEffects.findEffects(sql, dialect.getSyntax());
       MigrationGuard guard =
-          new MigrationGuard(connection, dialect, recordReader, effects, timeout);
+          new MigrationGuard(
+              connection, database.createDataSource(""), dialect, recordReader, effects, timeout);
       guard.awaitCurrentWriters();
       guard.runStatement(/* isInTransaction= */ false, statement);
     }

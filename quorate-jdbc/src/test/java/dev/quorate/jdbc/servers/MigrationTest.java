@@ -4,6 +4,7 @@ import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.zaxxer.hikari.HikariDataSource;
@@ -21,6 +22,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -169,7 +171,6 @@ final class MigrationTest extends EngineTest {
 
   /** The record commits after the wait that precedes the DDL. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void ddlOfMigrationDoesNotBlockTheUndoThatItsBackfillAwaits() throws Exception {
     assumeTrue(engine == Engine.POSTGRESQL, "The test uses PostgreSQL's lock queue");
     createStock();
@@ -202,6 +203,123 @@ final class MigrationTest extends EngineTest {
 
       assertThatCode(() -> executeSql(connection, "UPDATE stock SET weight = quantity"))
           .doesNotThrowAnyException();
+      connection.commit();
+    }
+    assertThat(database.queryRows("SELECT weight FROM stock WHERE id = 1")).containsExactly("10");
+  }
+
+  @Test
+  void backfillAfterAddedColumnAwaitsWriterThatBeganDuringTheInitialWait() throws Exception {
+    createStock();
+    GlobalTransaction first = wrapped.beginTransaction();
+    wrapped.execute(first, "UPDATE stock SET quantity = 7 WHERE id = 2");
+    try (Connection connection = openMigrationConnection(TestCluster.TIMEOUT)) {
+      connection.setAutoCommit(false);
+      FutureTask<Boolean> migration =
+          new FutureTask<>(
+              () -> {
+                executeSql(connection, "ALTER TABLE stock ADD COLUMN weight INT");
+                executeSql(connection, "UPDATE stock SET weight = quantity");
+                connection.commit();
+                return true;
+              });
+      Thread thread = new Thread(migration);
+      thread.start();
+      WrappedDatabase.createWait().until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+      GlobalTransaction second = wrapped.beginTransaction();
+      wrapped.execute(second, "UPDATE stock SET quantity = 7 WHERE id = 1");
+
+      first.commit();
+      WrappedDatabase.createWait()
+          .during(Duration.ofMillis(200))
+          .until(() -> database.queryRows("SELECT 1 FROM quorate_undo").size() == 1);
+      second.rollback();
+      migration.get();
+    }
+    assertThat(database.queryRows("SELECT weight FROM stock WHERE id = 1")).containsExactly("10");
+  }
+
+  @Test
+  void additiveDdlInTransactionRunsDespiteUndecidedWriter() throws SQLException {
+    createStock();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, DELETE);
+    try (Connection connection = openMigrationConnection(TIMEOUT)) {
+      connection.setAutoCommit(false);
+      executeSql(connection, "ALTER TABLE stock ADD COLUMN weight INT DEFAULT 5");
+      executeSql(connection, "CREATE INDEX by_weight ON stock (weight)");
+      connection.commit();
+    }
+    wrapped.rollBack(transaction);
+
+    assertThat(database.queryRows("SELECT weight FROM stock WHERE id = 1")).containsExactly("5");
+  }
+
+  @Test
+  void newColumnOfKeylessTableWaitsForItsWriter() throws SQLException {
+    assumeTrue(engine != Engine.SQLITE, "SQLite identifies a row by its row id");
+    database.execute("CREATE TABLE tag (purchase_id INT, name VARCHAR(9))");
+    String ddl = "ALTER TABLE tag ADD weight INT DEFAULT 10";
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "INSERT INTO tag VALUES (5, 'gift')");
+    for (boolean isAutoCommit : List.of(true, false)) {
+      assertTimesOut(() -> executeLocally(ddl, isAutoCommit));
+      try (Connection connection = openMigrationConnection(TIMEOUT)) {
+        connection.setAutoCommit(isAutoCommit);
+        assertTimesOut(() -> executeSql(connection, ddl));
+      }
+    }
+    executeLocally(
+        chooseSql("CREATE INDEX ON tag (name)", "ALTER TABLE tag ADD INDEX (name)"), true);
+    wrapped.rollBack(transaction);
+
+    executeLocally(ddl, true);
+    assertThat(database.queryRows("SELECT weight FROM tag")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "The DDL waits for the writer", withExceptions = AssertionError.class)
+  void undoKeepsCommittedKeylessRowThatDiffersInAddedColumn() throws SQLException {
+    assumeTrue(engine.isMysqlFamily(), "The undo must find the row through the index");
+    database.execute(
+        "CREATE TABLE tag (purchase_id INT)",
+        "INSERT INTO tag VALUES (1), (2), (3), (4), (6), (7), (8), (9)");
+    GlobalTransaction writer = wrapped.beginTransaction();
+    wrapped.execute(writer, "INSERT INTO tag VALUES (5)");
+    assertThatCode(() -> executeLocally("ALTER TABLE tag ADD weight INT DEFAULT 10", true))
+        .doesNotThrowAnyException();
+    executeLocally("CREATE INDEX tag_weight ON tag (purchase_id, weight)", true);
+    executeLocally("INSERT INTO tag VALUES (5, 3)", true);
+    wrapped.rollBack(writer);
+    assertThat(database.queryRows("SELECT weight FROM tag WHERE purchase_id = 5"))
+        .containsExactly("3");
+  }
+
+  /** Each writer begins before the previous one ends, so some record always names the table. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sqliteBackfillExcludesNewWriters() throws Exception {
+    assumeTrue(engine == Engine.SQLITE, "The servers have advisory locks");
+    createStock();
+    GlobalTransaction previous = wrapped.beginTransaction();
+    wrapped.execute(previous, DELETE);
+    try (Connection connection = openMigrationConnection(Duration.ofSeconds(1))) {
+      FutureTask<Integer> migration =
+          new FutureTask<>(
+              () -> connection.createStatement().executeUpdate("UPDATE stock SET depot = 0"));
+      new Thread(migration).start();
+      for (int id = 10; !migration.isDone(); id++) {
+        GlobalTransaction next = wrapped.beginTransaction();
+        CompletableFuture<Void> write =
+            wrapped.executeAsync(next, "INSERT INTO stock (id) VALUES (" + id + ")");
+        Throwable failure = catchThrowable(write::join);
+        if (failure == null || String.valueOf(failure.getMessage()).contains("migration")) {
+          previous.commit();
+          previous = next;
+        }
+      }
+
+      assertThatCode(migration::get).doesNotThrowAnyException();
     }
   }
 
@@ -314,7 +432,13 @@ final class MigrationTest extends EngineTest {
       Dialect dialect = MigrationConnection.findResourceDialect(database.createDataSource(""));
       MigrationEffects effects = MigrationEffects.findEffects(CREATE_INDEX, dialect.getSyntax());
       MigrationGuard guard =
-          new MigrationGuard(connection, dialect, this::readRecords, effects, TIMEOUT);
+          new MigrationGuard(
+              connection,
+              database.createDataSource(""),
+              dialect,
+              this::readRecords,
+              effects,
+              TIMEOUT);
       guard.awaitCurrentWriters();
       wrapped.execute(transaction, DELETE);
 

@@ -2,16 +2,23 @@ package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import dev.quorate.testdatabases.DatabaseServer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The application, phase two and another client share one session through PgBouncer. */
@@ -81,6 +88,60 @@ class PgbouncerTest {
       connection.commit();
 
       assertThat(database.dumpTable("stock")).isEmpty();
+    }
+  }
+
+  /** The statement waits for another client's lock on the table {@code note} meanwhile. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, CALL backfill()",
+    "true, CREATE UNIQUE INDEX CONCURRENTLY by_id ON note (id)",
+    "false, CREATE UNIQUE INDEX CONCURRENTLY by_id ON note (id)"
+  })
+  void noBranchCommitsDuringStatementOutsideTransaction(boolean isMigrationTool, String sql)
+      throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
+    String waitersSql =
+        "SELECT 1 FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))";
+    String insert =
+        "INSERT INTO %s VALUES (1)".formatted(sql.startsWith("CALL") ? "stock" : "note");
+    database.execute(
+        "CREATE TABLE stock (id INT PRIMARY KEY)",
+        "CREATE TABLE note (id INT PRIMARY KEY)",
+        "CREATE PROCEDURE backfill() LANGUAGE plpgsql AS $$ BEGIN COMMIT; LOCK TABLE note IN SHARE MODE; END $$");
+    try (DatabaseServer pgbouncer =
+            Engine.POSTGRESQL.getServer().startPgbouncer(database.getName(), 4);
+        WrappedDatabase wrapped =
+            new WrappedDatabase(
+                database,
+                pool -> pool.setJdbcUrl(pgbouncer.getJdbcUrl("postgres")),
+                DataSourceOptions.builder().setLockWaitTimeout(Duration.ofMillis(500)));
+        HikariDataSource pool = new HikariDataSource()) {
+      pool.setJdbcUrl(pgbouncer.getJdbcUrl("postgres"));
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      try (Connection connection =
+          isMigrationTool
+              ? MigrationConnection.wrapConnection(
+                  pool,
+                  pool.getConnection(),
+                  MigrationConnection.findResourceDialect(pool),
+                  TestCluster.TIMEOUT)
+              : wrapped.getInstance().getDataSource().getConnection()) {
+        FutureTask<Boolean> migration =
+            new FutureTask<>(() -> connection.createStatement().execute(sql));
+
+        database.execute("BEGIN", "LOCK TABLE note IN ROW EXCLUSIVE MODE");
+        new Thread(migration).start();
+        WrappedDatabase.createWait().until(() -> !database.queryRows(waitersSql).isEmpty());
+
+        Throwable failure = catchThrowable(() -> wrapped.execute(transaction, insert));
+        database.execute("COMMIT");
+        migration.get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+        assertThat(failure).hasMessageContaining("migration");
+      }
+      wrapped.rollBack(transaction);
+      wrapped.assertUndone("note", "INSERT INTO note VALUES (1)");
     }
   }
 

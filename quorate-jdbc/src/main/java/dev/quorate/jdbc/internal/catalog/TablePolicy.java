@@ -187,6 +187,10 @@ public record TablePolicy(
         && table.refusalReason() == null;
   }
 
+  public static boolean isKeyless(TableMetadata table) {
+    return findKeyColumns(table).isEmpty();
+  }
+
   static List<String> findKeyColumns(TableMetadata table) {
     if (!table.primaryKey().isEmpty()) {
       return table.primaryKey();

@@ -22,13 +22,17 @@ record GuardedDdlStep(DirectStep ddl, MigrationGuard guard) implements Step {
       throws SQLException {
     Participant participant = connection.getParticipant();
     Dialect dialect = participant.sessions().getDialect();
+    SessionHolder holder = connection.getHolder();
     MigrationEffects effects = MigrationEffects.findEffects(sql, dialect.getSyntax());
+    if (!effects.additions().isEmpty()) {
+      effects =
+          MigrationGuard.resolveAdditions(holder.getSession().getConnection(), dialect, effects);
+    }
     if (effects.kind() == MigrationEffects.Kind.NONE
         || effects.kind() == MigrationEffects.Kind.QUERY
         || effects.kind() == MigrationEffects.Kind.DATA) {
       return null;
     }
-    SessionHolder holder = connection.getHolder();
     CatalogReader outsideReader = participant.outsideReader();
     boolean needsOutsideReader =
         dialect.getConstraintControl() != ConstraintControl.POSTGRESQL
@@ -36,6 +40,7 @@ record GuardedDdlStep(DirectStep ddl, MigrationGuard guard) implements Step {
     MigrationGuard guard =
         new MigrationGuard(
             holder.getSession().getConnection(),
+            participant.sessions().getPool(),
             dialect,
             needsOutsideReader ? outsideReader : holder,
             effects,

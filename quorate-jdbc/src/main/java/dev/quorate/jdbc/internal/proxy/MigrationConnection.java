@@ -11,6 +11,7 @@ import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.sql.Scripts;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import dev.quorate.jdbc.internal.undo.UndoTable;
@@ -22,6 +23,7 @@ import java.sql.Wrapper;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class MigrationConnection extends JdbcProxy {
   /** A migration may be about to create the schema or the database. */
   private static final List<String> NO_DEFAULT_SCHEMA_STATES = List.of("3D000", "3F000");
+
+  /** The writers that a statement still awaits after this may be blocked by earlier DDL. */
+  private static final Duration DDL_REPLAY_DELAY = Duration.ofSeconds(1);
 
   private final Connection delegate;
   private final DataSource pool;
@@ -54,6 +59,9 @@ public final class MigrationConnection extends JdbcProxy {
    * Whether the open transaction has no savepoint, no write and no read of an application's table.
    */
   private boolean isRestartable = true;
+
+  /** Null unless the open transaction has run only replayable DDL since it was restartable. */
+  private @Nullable MigrationDdlLog ddlLog;
 
   private MigrationConnection(
       DataSource pool,
@@ -123,6 +131,9 @@ public final class MigrationConnection extends JdbcProxy {
   @Override
   @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
       throws SQLException {
+    if (method.getName().matches("commit|rollback|releaseSavepoint|set.*")) {
+      ddlLog = null;
+    }
     Object result = callDelegate(delegate, method, arguments);
     switch (method.getName()) {
       case "commit", "rollback" -> isRestartable = arguments.size() == 0;
@@ -154,7 +165,9 @@ public final class MigrationConnection extends JdbcProxy {
     return (arguments.size() > 0 && arguments.getValue(0) instanceof String sql) ? sql : null;
   }
 
-  private void runGuarded(Collection<String> texts, MigrationGuard.GuardedStatement statement)
+  /** Runs {@code statement}, whose SQL is {@code texts}, and maintains {@link #ddlLog}. */
+  private void runLogged(
+      Collection<String> texts, boolean isPrepared, MigrationGuard.GuardedStatement statement)
       throws SQLException {
     List<String> statements = new ArrayList<>();
     for (String text : texts) {
@@ -162,7 +175,87 @@ public final class MigrationConnection extends JdbcProxy {
       statements.addAll(
           parts.isEmpty() ? List.of(text) : parts.stream().map(SqlFragment::text).toList());
     }
+    MigrationDdlLog log = ddlLog;
+    ddlLog = null;
+    MigrationEffects effects = resolveEffects(statements);
+    boolean isReplayable =
+        !isPrepared && MigrationDdlLog.isReplayable(texts, statements, effects, dialect);
+    if (log != null && (isReplayable || effects.kind() != MigrationEffects.Kind.NONE)) {
+      if (!log.isComplete()) {
+        log = null;
+      } else if (isBlocked(effects)) {
+        replayDdl(log, statements);
+        log = null;
+      }
+    }
+    if (isReplayable
+        && isRestartable
+        && dialect.getConstraintControl() != ConstraintControl.MYSQL
+        && !hasBegunWithSql
+        && !delegate.getAutoCommit()
+        && !(hasDroppedObject && !hasUndoTable())) {
+      prepareTransaction(effects, /* mayWrite= */ true); // On SQLite it restarts the transaction.
+      isRestartable = false;
+      log = new MigrationDdlLog(delegate, dialect);
+    }
+    runGuarded(statements, effects, statement);
+    if (isReplayable && log != null) {
+      log.addStatements(statements);
+      ddlLog = log;
+    }
+  }
+
+  private MigrationEffects resolveEffects(List<String> statements) throws SQLException {
+    return MigrationGuard.resolveAdditions(
+        delegate, dialect, MigrationEffects.findEffects(statements, dialect.getSyntax()));
+  }
+
+  /** Returns whether the writers that a statement with {@code effects} awaits remain. */
+  private boolean isBlocked(MigrationEffects effects) throws SQLException {
+    if (effects.kind() == MigrationEffects.Kind.NONE || (hasDroppedObject && !hasUndoTable())) {
+      return false;
+    }
+    MigrationGuard guard = createGuard(effects, Collections.min(List.of(timeout, DDL_REPLAY_DELAY)));
+    return dialect.getSingleWriter().isPresent() ? guard.hasWriters() : !guard.tryLockTransaction();
+  }
+
+  /**
+   * Rolls back the DDL of {@code log}, locks its tables and those of {@code nextStatements}, and
+   * runs it again. A failure rolls back the transaction, which could otherwise commit without it.
+   */
+  private void replayDdl(MigrationDdlLog log, List<String> nextStatements) throws SQLException {
+    List<String> statements = new ArrayList<>(log.getStatements());
+    statements.addAll(nextStatements);
     MigrationEffects effects = MigrationEffects.findEffects(statements, dialect.getSyntax());
+    for (MigrationEffects.Addition addition : effects.additions()) {
+      effects = effects.addDefinitionChange(addition.table());
+    }
+    MigrationGuard guard = createGuard(effects, timeout);
+    try {
+      log.rollBackStatements();
+      isRestartable = dialect.getSingleWriter().isPresent();
+      if (isRestartable) {
+        prepareTransaction(effects, /* mayWrite= */ true);
+      } else {
+        guard.lockTransaction();
+      }
+      for (String sql : log.getStatements()) {
+        runGuarded(
+            List.of(sql), resolveEffects(List.of(sql)), () -> Queries.executeSql(delegate, sql));
+      }
+    } catch (SQLException | RuntimeException failure) {
+      try {
+        delegate.rollback();
+      } catch (SQLException rollbackFailure) {
+        failure.addSuppressed(rollbackFailure);
+      }
+      throw SqlErrors.createSerializationFailure(String.valueOf(failure.getMessage()), failure);
+    }
+  }
+
+  private void runGuarded(
+      List<String> statements, MigrationEffects effects, MigrationGuard.GuardedStatement statement)
+      throws SQLException {
     boolean isInTransaction = hasBegunWithSql || !delegate.getAutoCommit();
     boolean controlsLocks = false;
     for (String sql : statements) {
@@ -184,8 +277,7 @@ public final class MigrationConnection extends JdbcProxy {
       return;
     }
 
-    MigrationGuard guard =
-        new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
+    MigrationGuard guard = createGuard(effects, timeout);
     isRestartable &= guard.isEmpty() || !isInTransaction;
     guard.awaitCurrentWriters();
     if (holdsTableLocks || guard.isEmpty()) {
@@ -203,6 +295,17 @@ public final class MigrationConnection extends JdbcProxy {
     } else {
       guard.runStatement(isInTransaction, statement);
     }
+  }
+
+  private MigrationGuard createGuard(MigrationEffects effects, Duration guardTimeout)
+      throws SQLException {
+    return new MigrationGuard(
+        delegate,
+        requireNonNullElse(recordPool, pool),
+        dialect,
+        this::readRecords,
+        effects,
+        guardTimeout);
   }
 
   /** MariaDB and MySQL hide a table from an account that has no privilege on it. */
@@ -243,8 +346,7 @@ public final class MigrationConnection extends JdbcProxy {
         && isRestartable
         && effects.kind() == MigrationEffects.Kind.NONE) {
       // Additive DDL keeps its table locked while a later backfill waits.
-      new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout)
-          .awaitWritersOfAllTables();
+      createGuard(effects, timeout).awaitWritersOfAllTables();
       isRestartable = false;
     }
   }
@@ -255,8 +357,7 @@ public final class MigrationConnection extends JdbcProxy {
    * later statements may name.
    */
   private void awaitSqliteWriters(MigrationEffects effects) throws SQLException {
-    MigrationGuard guard =
-        new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
+    MigrationGuard guard = createGuard(effects, timeout);
     if (guard.isEmpty()
         && (effects.kind() == MigrationEffects.Kind.QUERY
             || effects.kind() == MigrationEffects.Kind.DATA)) {
@@ -368,7 +469,7 @@ public final class MigrationConnection extends JdbcProxy {
           batch.clear();
         }
         @Nullable Object[] result = new Object[1];
-        runGuarded(texts, () -> result[0] = callDelegate(statement, method, arguments));
+        runLogged(texts, preparedSql != null, () -> result[0] = callDelegate(statement, method, arguments));
         return result[0];
       }
       return callDelegate(statement, method, arguments);

@@ -63,6 +63,10 @@ public final class SessionSource {
     return idleTransactionTimeout;
   }
 
+  public DataSource getPool() {
+    return pool;
+  }
+
   public Dialect getDialect() {
     return dialect;
   }

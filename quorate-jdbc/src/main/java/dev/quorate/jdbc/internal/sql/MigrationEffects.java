@@ -14,9 +14,13 @@ import java.util.Set;
  *
  * @param relations the tables or indexes concerned, and possibly other names
  * @param calls the functions that a query, a write or DDL may call
+ * @param additions the additive DDL on existing tables, which the other components omit
  */
 public record MigrationEffects(
-    Kind kind, List<RelationName> relations, List<FunctionCalls.Call> calls) {
+    Kind kind,
+    List<RelationName> relations,
+    List<FunctionCalls.Call> calls,
+    List<Addition> additions) {
   private static final MigrationEffects NONE = new MigrationEffects(Kind.NONE, List.of());
   private static final MigrationEffects UNKNOWN = new MigrationEffects(Kind.UNKNOWN, List.of());
 
@@ -36,8 +40,24 @@ public record MigrationEffects(
     UNKNOWN
   }
 
+  /** A new column or plain index of {@code table}. */
+  public record Addition(RelationName table, boolean addsColumn) {}
+
   private MigrationEffects(Kind kind, List<RelationName> relations) {
     this(kind, relations, List.of());
+  }
+
+  private MigrationEffects(
+      Kind kind, List<RelationName> relations, List<FunctionCalls.Call> calls) {
+    this(kind, relations, calls, List.of());
+  }
+
+  /** Returns these effects together with a change of the definition of {@code table}. */
+  public MigrationEffects addDefinitionChange(RelationName table) {
+    List<RelationName> names = new ArrayList<>(relations);
+    names.add(table);
+    return new MigrationEffects(
+        Collections.max(List.of(kind, Kind.DEFINITION)), names, calls, additions);
   }
 
   /** Returns the joint effects of {@code statements}, which run in one call. */
@@ -45,13 +65,15 @@ public record MigrationEffects(
     Kind kind = Kind.NONE;
     List<FunctionCalls.Call> calls = new ArrayList<>();
     List<RelationName> names = new ArrayList<>();
+    List<Addition> additions = new ArrayList<>();
     for (String sql : statements) {
       MigrationEffects effects = findEffects(sql, syntax);
       kind = Collections.max(List.of(kind, effects.kind));
       names.addAll(effects.relations);
       calls.addAll(effects.calls);
+      additions.addAll(effects.additions);
     }
-    return new MigrationEffects(kind, names, calls);
+    return new MigrationEffects(kind, names, calls, additions);
   }
 
   /** Returns the first word of {@code sql} in upper case, or an empty text. */
@@ -124,7 +146,8 @@ public record MigrationEffects(
       if (isCreation
           && tokens.isKeyword(typeIndex, "INDEX")
           && !tokens.isKeyword(typeIndex - 1, "UNIQUE")) {
-        return NONE;
+        return createAddition(
+            tokens, tokens.findKeyword(typeIndex, "ON") + 1, /* addsColumn= */ false);
       }
       addName(names, tokens, tokens.findKeyword(typeIndex, "ON") + 1);
       // On PostgreSQL an index is a relation.
@@ -149,10 +172,12 @@ public record MigrationEffects(
           : NONE;
     }
     int nameIndex = skipModifiers(tokens, typeIndex + 1);
-    if (tokens.isKeyword(0, "ALTER")
-        && tokens.sliceFrom(TableParser.skipName(tokens, nameIndex)).splitList().stream()
-            .allMatch(MigrationEffects::isAdditive)) {
-      return NONE;
+    if (tokens.isKeyword(0, "ALTER")) {
+      List<Tokens> actions = tokens.sliceFrom(TableParser.skipName(tokens, nameIndex)).splitList();
+      if (actions.stream().allMatch(MigrationEffects::isAdditive)) {
+        return createAddition(
+            tokens, nameIndex, actions.stream().anyMatch(MigrationEffects::addsColumn));
+      }
     }
     if (!isCreation || tokens.isKeyword(2, "REPLACE")) {
       addName(names, tokens, nameIndex);
@@ -188,6 +213,22 @@ public record MigrationEffects(
       kind = Kind.CONCURRENT;
     }
     return names.isEmpty() && calls.isEmpty() ? NONE : new MigrationEffects(kind, names, calls);
+  }
+
+  private static MigrationEffects createAddition(Tokens tokens, int nameIndex, boolean addsColumn)
+      throws SQLException {
+    List<RelationName> names = new ArrayList<>();
+    addName(names, tokens, nameIndex);
+    return new MigrationEffects(
+        Kind.NONE,
+        List.of(),
+        List.of(),
+        names.stream().map(name -> new Addition(name, addsColumn)).toList());
+  }
+
+  private static boolean addsColumn(Tokens action) {
+    return action.isKeyword(0, "ADD")
+        && !action.isKeyword(1, "INDEX", "KEY", "FULLTEXT", "SPATIAL");
   }
 
   /** Returns whether an {@code action} of ALTER TABLE leaves every recorded row restorable. */

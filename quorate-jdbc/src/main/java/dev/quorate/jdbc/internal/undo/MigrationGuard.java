@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.undo;
 
+import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import javax.sql.DataSource;
 
 /**
  * Runs one statement that could invalidate an undo, or read a value that is undone, under a {@link
@@ -37,7 +39,12 @@ public final class MigrationGuard {
           "(?i)(pg_catalog|information_schema|performance_schema|mysql|sys)\\..*|.*\\.(quorate_.*|sqlite_.*|flyway_schema_history|databasechangelog(lock)?)");
 
   /** The transaction of a record may itself wait for a branch that the lock delays. */
-  private static final Duration MAX_LOCKED_WAIT = Duration.ofSeconds(1);
+  private static final Duration MIN_LOCKED_WAIT = Duration.ofSeconds(1);
+
+  /**
+   * Each attempt doubles its wait up to this, since transactions can be slower than the minimum.
+   */
+  private static final Duration MAX_LOCKED_WAIT = Duration.ofSeconds(4);
 
   private static final long POLL_INTERVAL_MS = 20;
 
@@ -47,7 +54,16 @@ public final class MigrationGuard {
     void runStatement() throws SQLException;
   }
 
+  private static final class WriterTimeoutException extends SQLTransientException {
+    private static final long serialVersionUID = 1;
+
+    WriterTimeoutException(String message) {
+      super(message, "40001");
+    }
+  }
+
   private final Connection connection;
+  private final DataSource lockPool;
   private final Dialect dialect;
   private final CatalogReader recordReader;
   private final long deadlineNanos;
@@ -55,15 +71,20 @@ public final class MigrationGuard {
   private final Set<TableName> tables = new HashSet<>();
   private boolean mayConcernAnyTable;
 
-  /** {@code recordReader} must see all committed rows, whatever {@code connection} has locked. */
+  /**
+   * {@code recordReader} must see all committed rows, whatever {@code connection} has locked.
+   * {@code lockPool} lends a second connection behind a pooler such as PgBouncer.
+   */
   public MigrationGuard(
       Connection connection,
+      DataSource lockPool,
       Dialect dialect,
       CatalogReader recordReader,
       MigrationEffects effects,
       Duration timeout)
       throws SQLException {
     this.connection = connection;
+    this.lockPool = lockPool;
     this.dialect = dialect;
     this.recordReader = recordReader;
     deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -79,6 +100,32 @@ public final class MigrationGuard {
       }
     }
     mayConcernAnyTable = mayConcernAnyTable || callsStoredFunction(effects.calls());
+  }
+
+  /**
+   * Returns {@code effects}, with a new column of a table without a key as a change of its
+   * definition. An undo could not tell its row from one that differs only in that column, except by
+   * SQLite's row id.
+   */
+  public static MigrationEffects resolveAdditions(
+      Connection connection, Dialect dialect, MigrationEffects effects) throws SQLException {
+    MigrationEffects resolved = effects;
+    for (MigrationEffects.Addition addition : effects.additions()) {
+      RelationName name = addition.table();
+      TableName table =
+          addition.addsColumn() && dialect.getSingleWriter().isEmpty()
+              ? dialect.resolveTable(connection, name.schema(), name.name()).orElse(null)
+              : null;
+      if (table != null
+          && dialect.loadTable(connection, table).filter(TablePolicy::isKeyless).isPresent()) {
+        resolved = resolved.addDefinitionChange(name);
+      }
+    }
+    return resolved;
+  }
+
+  private boolean hasTimedOut() {
+    return System.nanoTime() - deadlineNanos >= 0;
   }
 
   /** Returns whether the statement concerns no table that a branch can write. */
@@ -100,7 +147,7 @@ public final class MigrationGuard {
    */
   public void awaitWritersOfAllTables() throws SQLException {
     Set<Long> transactionIds = findWriters(/* includesAnyTable= */ true);
-    while (!transactionIds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+    while (!transactionIds.isEmpty() && !hasTimedOut()) {
       sleepPollInterval();
       transactionIds.retainAll(findWriters(/* includesAnyTable= */ true));
     }
@@ -129,20 +176,42 @@ public final class MigrationGuard {
    */
   public void runUnderSessionLock(Connection lockConnection, GuardedStatement statement)
       throws SQLException {
-    boolean hasSessionLocks =
-        switch (dialect.getConstraintControl()) {
-          case MYSQL -> true;
-          case SQLITE -> false;
-          // Behind a pooler, the release could reach another session.
-          case POSTGRESQL ->
-              Dialects.findProvider(lockConnection.getMetaData())
-                  .getServerInspector()
-                  .keepsServer(lockConnection);
-        };
-    if (hasSessionLocks) {
-      runLocked(lockConnection, Scope.SESSION, statement);
-    } else {
-      statement.runStatement();
+    switch (dialect.getConstraintControl()) {
+      case MYSQL -> runLocked(lockConnection, Scope.SESSION, statement);
+      case SQLITE -> statement.runStatement();
+      case POSTGRESQL -> {
+        if (isEmpty()
+            || Dialects.findProvider(lockConnection.getMetaData())
+                .getServerInspector()
+                .keepsServer(lockConnection)) {
+          runLocked(lockConnection, Scope.SESSION, statement);
+        } else {
+          // Behind a pooler, the release of a session lock could reach another session.
+          try (Connection other = lockPool.getConnection()) {
+            other.setAutoCommit(true);
+            runLocked(other, Scope.IDLE_TRANSACTION, statement);
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Takes the lock for the rest of the open PostgreSQL transaction, once no record names the
+   * tables. It fails with 40001 if writers remain at the timeout.
+   */
+  public void lockTransaction() throws SQLException {
+    awaitCurrentWriters();
+    runLocked(connection, Scope.OPEN_TRANSACTION, () -> {});
+  }
+
+  /** Like {@link #lockTransaction}, but returns false at the timeout. */
+  public boolean tryLockTransaction() throws SQLException {
+    try {
+      lockTransaction();
+      return true;
+    } catch (WriterTimeoutException timeout) {
+      return false;
     }
   }
 
@@ -152,25 +221,37 @@ public final class MigrationGuard {
       statement.runStatement();
       return;
     }
-    MigrationKeys keys =
-        new MigrationKeys(dialect, mayConcernAnyTable ? Set.of() : tables, mayConcernAnyTable);
-    MigrationLock lock = new MigrationLock(lockConnection, dialect, keys, scope);
-    while (!tryRunLocked(lock, statement)) {
+    boolean locksAnyTable = mayConcernAnyTable;
+    for (long waitNanos = MIN_LOCKED_WAIT.toNanos();
+        ;
+        waitNanos = Math.min(2 * waitNanos, MAX_LOCKED_WAIT.toNanos())) {
+      MigrationKeys keys =
+          new MigrationKeys(dialect, locksAnyTable ? Set.of() : tables, locksAnyTable);
+      MigrationLock lock = new MigrationLock(lockConnection, dialect, keys, scope);
+      if (tryRunLocked(lock, locksAnyTable, waitNanos, statement)) {
+        lock.releaseLock(/* keepsChanges= */ true);
+        return;
+      }
       lock.abandonLock();
       pauseBeforePoll();
       awaitCurrentWriters();
+      // A transaction with a record of one table may wait for the key of another. The key of all
+      // tables does not delay it, but needs the end of unrelated writers, so attempts alternate.
+      locksAnyTable = mayConcernAnyTable || (tables.size() > 1 && !locksAnyTable);
     }
-    lock.releaseLock(/* keepsChanges= */ true);
   }
 
-  private boolean tryRunLocked(MigrationLock lock, GuardedStatement statement) throws SQLException {
+  private boolean tryRunLocked(
+      MigrationLock lock, boolean locksAnyTable, long waitNanos, GuardedStatement statement)
+      throws SQLException {
     try {
       if (!lock.tryAcquireLock()) {
         return false;
       }
-      long endNanos = System.nanoTime() + MAX_LOCKED_WAIT.toNanos();
-      while (!findWriters().isEmpty()) {
-        if (System.nanoTime() - endNanos >= 0 || System.nanoTime() - deadlineNanos >= 0) {
+      // SQLite's lock also stops phase two.
+      long endNanos = System.nanoTime() + (dialect.getSingleWriter().isPresent() ? 0 : waitNanos);
+      while (!findWriters(locksAnyTable).isEmpty()) {
+        if (System.nanoTime() - endNanos >= 0 || hasTimedOut()) {
           return false;
         }
         sleepPollInterval();
@@ -271,11 +352,10 @@ public final class MigrationGuard {
   }
 
   private void pauseBeforePoll() throws SQLException {
-    if (System.nanoTime() - deadlineNanos >= 0) {
-      throw new SQLTransientException(
+    if (hasTimedOut()) {
+      throw new WriterTimeoutException(
           "The statement could invalidate the undo of a global transaction that has written %s, and that did not end within the lock wait timeout"
-              .formatted(mayConcernAnyTable ? "this database" : tables),
-          "40001");
+              .formatted(mayConcernAnyTable ? "this database" : tables));
     }
     sleepPollInterval();
   }

@@ -19,6 +19,8 @@ final class MigrationLock {
   enum Scope {
     OPEN_TRANSACTION,
     NEW_TRANSACTION,
+    /** A PostgreSQL transaction that is idle while another connection runs the statement. */
+    IDLE_TRANSACTION,
     SESSION
   }
 
@@ -39,7 +41,10 @@ final class MigrationLock {
    * call {@link #abandonLock}.
    */
   boolean tryAcquireLock() throws SQLException {
-    if (scope != Scope.SESSION) {
+    if (scope == Scope.IDLE_TRANSACTION) {
+      // CREATE INDEX CONCURRENTLY would wait for a snapshot of this transaction.
+      Queries.executeSql(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
+    } else if (scope != Scope.SESSION) {
       Queries.executeSql(connection, scope == Scope.OPEN_TRANSACTION ? SAVEPOINT : "BEGIN");
     }
     if (dialect.getSingleWriter().isPresent()) {
@@ -56,6 +61,10 @@ final class MigrationLock {
           "SELECT set_config('lock_timeout', '1s', true), %s, set_config('lock_timeout', ?, true)"
               .formatted(keys.formatKeys(function + "(%s)", ", ")),
           Queries.queryString(connection, "SHOW lock_timeout"));
+      if (scope == Scope.IDLE_TRANSACTION) {
+        // It also replaces the portal of the query, which holds a snapshot.
+        Queries.executeSql(connection, "SET LOCAL idle_in_transaction_session_timeout = 0");
+      }
       return true;
     } catch (SQLException failure) {
       if (dialect.classifyFailure(failure) == FailureKind.LOCK_TIMEOUT) {
@@ -85,7 +94,7 @@ final class MigrationLock {
 
   /** Leaves an open transaction as it is. */
   void releaseLock(boolean keepsChanges) throws SQLException {
-    if (scope == Scope.NEW_TRANSACTION) {
+    if (scope == Scope.NEW_TRANSACTION || scope == Scope.IDLE_TRANSACTION) {
       Queries.executeSql(connection, keepsChanges ? "COMMIT" : "ROLLBACK");
     } else if (scope == Scope.SESSION) {
       Queries.executeSql(

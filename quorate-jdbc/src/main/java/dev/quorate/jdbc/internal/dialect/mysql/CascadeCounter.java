@@ -79,7 +79,7 @@ final class CascadeCounter {
                 OPEN_COUNT_SQL,
                 openCount,
                 digestSql,
-                Queries.queryString(connection, "SELECT " + digestSql));
+                InformationSchema.queryStrings(connection, "SELECT " + digestSql).get(0));
     return "BEGIN %s %s; END"
         .formatted(
             formatPreparations(), MysqlProbes.formatCheck(condition, "Foreign keys have changed"));

@@ -449,7 +449,7 @@ final class MysqlCatalog {
   /** MariaDB opens every table for this query anyway, so it returns all of their foreign keys. */
   private List<Constraint> readConstraints(Connection connection, TableName table)
       throws SQLException {
-    return Queries.queryRows(
+    return InformationSchema.queryRows(
         connection,
         """
         SELECT constraint_schema, table_name, constraint_name, unique_constraint_schema,
@@ -530,15 +530,15 @@ final class MysqlCatalog {
   private <T> List<T> queryTableRows(
       Connection connection, String sql, Queries.RowMapper<T> mapper, TableName table)
       throws SQLException {
-    List<T> results = new ArrayList<>();
-    Queries.queryRows(
-        connection,
-        sql,
+    Queries.RowMapper<Optional<T>> filter =
         row ->
-            settings.isSameTable(readTableName(row, 1), table) && results.add(mapper.mapRow(row)),
-        table.schema(),
-        table.name());
-    return results;
+            settings.isSameTable(readTableName(row, 1), table)
+                ? Optional.of(mapper.mapRow(row))
+                : Optional.empty();
+    return InformationSchema.queryRows(connection, sql, filter, table.schema(), table.name())
+        .stream()
+        .flatMap(Optional::stream)
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /** MySQL escapes the quotes and backslashes of an expression once more than SQL needs. */

@@ -13,7 +13,7 @@ final class MysqlErrors {
   private static final int DUPLICATE_ENTRY = 1062;
   static final int NO_SUCH_TABLE = 1146;
   private static final int ERROR_DURING_COMMIT = 1180;
-  private static final int LOCK_WAIT_TIMEOUT = 1205;
+  static final int LOCK_WAIT_TIMEOUT = 1205;
   private static final int LOCK_TABLE_FULL = 1206;
   private static final int RECORD_CHANGED = 1020;
   private static final int DATA_TRUNCATED = 1265;

@@ -104,7 +104,7 @@ final class MysqlStoredCode implements StoredCode {
   @Override
   public @Nullable String findViewQuery(Connection connection, TableName view) throws SQLException {
     String sql = "SELECT COALESCE(view_definition, '') FROM information_schema.views";
-    return Queries.queryStrings(
+    return InformationSchema.queryStrings(
             connection, sql + MysqlCatalog.TABLE_FILTER, view.schema(), view.name())
         .stream()
         .findFirst()
@@ -122,7 +122,7 @@ final class MysqlStoredCode implements StoredCode {
       throws SQLException {
     String schemaName = schema == null ? namespace : schema.text();
     List<String> types =
-        Queries.queryStrings(
+        InformationSchema.queryStrings(
             connection,
             "SELECT table_type FROM information_schema.tables" + MysqlCatalog.TABLE_FILTER,
             schemaName,
