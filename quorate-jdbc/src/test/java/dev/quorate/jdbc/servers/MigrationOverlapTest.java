@@ -248,7 +248,7 @@ final class MigrationOverlapTest {
       List<FutureTask<Boolean>> writers = new ArrayList<>();
       for (List<String> tables :
           List.of(List.of("stock", "note"), List.of("note", "stock"), List.of("stock", "note"))) {
-        long delayMs = 70 + 30 * writers.size();
+        long delayMs = 70 + 30L * writers.size();
         FutureTask<Boolean> writer =
             new FutureTask<>(
                 () -> {

@@ -215,7 +215,8 @@ public final class MigrationConnection extends JdbcProxy {
     if (effects.kind() == MigrationEffects.Kind.NONE || (hasDroppedObject && !hasUndoTable())) {
       return false;
     }
-    MigrationGuard guard = createGuard(effects, Collections.min(List.of(timeout, DDL_REPLAY_DELAY)));
+    MigrationGuard guard =
+        createGuard(effects, Collections.min(List.of(timeout, DDL_REPLAY_DELAY)));
     return dialect.getSingleWriter().isPresent() ? guard.hasWriters() : !guard.tryLockTransaction();
   }
 
@@ -469,7 +470,10 @@ public final class MigrationConnection extends JdbcProxy {
           batch.clear();
         }
         @Nullable Object[] result = new Object[1];
-        runLogged(texts, preparedSql != null, () -> result[0] = callDelegate(statement, method, arguments));
+        runLogged(
+            texts,
+            preparedSql != null,
+            () -> result[0] = callDelegate(statement, method, arguments));
         return result[0];
       }
       return callDelegate(statement, method, arguments);

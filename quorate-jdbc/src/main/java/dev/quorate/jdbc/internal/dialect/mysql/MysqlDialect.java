@@ -232,7 +232,8 @@ final class MysqlDialect implements Dialect {
           }
           return Map.entry(row.getString(1), text);
         };
-    return InformationSchema.queryRows(connection, sql, mapper, table.schema(), table.name()).stream()
+    return InformationSchema.queryRows(connection, sql, mapper, table.schema(), table.name())
+        .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
