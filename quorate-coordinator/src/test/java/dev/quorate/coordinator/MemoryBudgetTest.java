@@ -248,4 +248,25 @@ class MemoryBudgetTest {
         .lock(transactionId, IntStream.range(nextRow - KEYS_PER_REQUEST, nextRow).toArray())
         .getReply();
   }
+
+  @Test
+  void appliedUndosOfManyResourcesLeaveTheBudgetFree() {
+    List<TestInstance> instances = connectSmallResources();
+    for (TestInstance instance : instances) {
+      for (int count = 0; count < 30; count++) {
+        long transactionId = cluster.begin();
+        lockNewRows(instance, transactionId);
+        instance.vote(transactionId, Vote.PREPARED);
+        cluster.rollBack(transactionId);
+      }
+      while (instance.group.coordinator.getStatistics().getBacklogCount() > 0) {
+        instance.applyOrders();
+      }
+    }
+    cluster.runFor(1_000);
+
+    assertThat(cluster.memoryBudget.getUsedBytes())
+        .isLessThan((instances.size() + 2) * EMPTY_RESOURCE_BYTES + BUDGET_BYTES / 16);
+    assertThat(lockNewRows(wallet, cluster.begin()).getStatus()).isEqualTo(Status.OK);
+  }
 }

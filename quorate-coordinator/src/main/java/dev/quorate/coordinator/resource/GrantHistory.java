@@ -62,7 +62,11 @@ final class GrantHistory {
         new Undo(index, undone.writeKeys(), undone.marks(), lastGrants.get(undone.transactionId()));
     recentUndos.add(undo);
     recentUndoBytes += undo.estimateSizeBytes();
-    while (recentUndoBytes > MAX_RECENT_UNDO_BYTES) {
+    limitRecentUndos(MAX_RECENT_UNDO_BYTES);
+  }
+
+  void limitRecentUndos(long maxBytes) {
+    while (recentUndoBytes > maxBytes) {
       Undo evicted = recentUndos.remove();
       recentUndoBytes -= evicted.estimateSizeBytes();
       lastEvictedUndoIndex = evicted.index();

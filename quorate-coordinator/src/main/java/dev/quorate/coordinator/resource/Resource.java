@@ -314,6 +314,18 @@ public final class Resource {
     return grantHistory.findUndosOfEarlierGrants(grantIndex);
   }
 
+  /** Returns the size of the undos behind {@link #findUndosOfEarlierGrants}. */
+  public long getRecentUndoBytes() {
+    return grantHistory.getRecentUndoBytes();
+  }
+
+  /** Evicts at least half of {@link #getRecentUndoBytes}, and returns the freed size. */
+  public long evictOlderRecentUndos() {
+    long sizeBytes = getRecentUndoBytes();
+    grantHistory.limitRecentUndos(sizeBytes / 2);
+    return sizeBytes - getRecentUndoBytes();
+  }
+
   public long getNextWaiterId() {
     return nextWaiterId;
   }

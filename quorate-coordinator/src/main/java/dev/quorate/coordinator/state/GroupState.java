@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.state;
 
+import static java.util.Comparator.comparingLong;
 import static dev.quorate.coordinator.state.CommandCallbacks.reportResult;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
@@ -76,6 +77,8 @@ public final class GroupState {
   private long lastRetirementIndex;
   private int undoneKeyCount;
   private long maxUndoneKeyCount = UndoHistory.MAX_UNDONE_KEY_COUNT;
+  private long recentUndoBytes;
+  private long maxRecentUndoBytes = Long.MAX_VALUE;
 
   /** Creates the state of a group before its first entry. */
   public GroupState(int groupId) {
@@ -142,7 +145,9 @@ public final class GroupState {
     return sizeBytes;
   }
 
+  /** Limits the undone keys and the recent undos of all resources to {@code maxBytes} each. */
   public void limitUndoHistories(long maxBytes) {
+    maxRecentUndoBytes = maxBytes;
     maxUndoneKeyCount = Math.min(UndoHistory.MAX_UNDONE_KEY_COUNT, maxBytes / UNDONE_KEY_BYTES);
   }
 
@@ -382,7 +387,14 @@ public final class GroupState {
   private void completePhaseTwo(PhaseTwoDone result) {
     Resource resource = getResource(result.getResourceId());
     undoneKeyCount -= resource.getUndoHistory().getKeyCount();
+    recentUndoBytes -= resource.getRecentUndoBytes();
     resource.completePhaseTwo(result);
+    recentUndoBytes += resource.getRecentUndoBytes();
+    while (recentUndoBytes > maxRecentUndoBytes) {
+      recentUndoBytes -=
+          Collections.max(resources.values(), comparingLong(Resource::getRecentUndoBytes))
+              .evictOlderRecentUndos();
+    }
     undoneKeyCount += resource.getUndoHistory().getKeyCount();
     while (undoneKeyCount > maxUndoneKeyCount) {
       undoneKeyCount -=
@@ -397,6 +409,7 @@ public final class GroupState {
   private void removeResource(long resourceId) {
     if (resources.remove(resourceId) instanceof Resource removed) {
       lastRetirementIndex = clock.getIndex();
+      recentUndoBytes -= removed.getRecentUndoBytes();
       undoneKeyCount -= removed.getUndoHistory().getKeyCount();
       conflictResolutions.removeIf(resolution -> resolution.getResourceId() == resourceId);
     }

@@ -294,7 +294,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         .backgroundExecutor()
         .execute(
             () -> {
-              InetSocketAddress address = target.get().address().resolve();
+              InetSocketAddress address = context.sockets().resolvePeerAddress(target.get().address());
               loop.execute(
                   () -> {
                     channel.setBudget(budget);

@@ -168,7 +168,7 @@ final class PeerLink implements FrameListener {
         .backgroundExecutor()
         .execute(
             () -> {
-              InetSocketAddress address = peer.address().resolve();
+              InetSocketAddress address = context.sockets().resolvePeerAddress(peer.address());
               loop.execute(() -> connect(address));
             });
   }

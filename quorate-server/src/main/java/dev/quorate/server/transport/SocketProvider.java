@@ -1,5 +1,9 @@
 package dev.quorate.server.transport;
 
+import java.net.InetSocketAddress;
+import io.netty.util.NetUtil;
+import dev.quorate.server.config.Address;
+import dev.quorate.protocol.HostAddressCache;
 import dev.quorate.protocol.TcpOptions;
 import dev.quorate.server.core.RevocationSync;
 import io.netty.buffer.ByteBufAllocator;
@@ -31,6 +35,7 @@ final class SocketProvider {
   private static final int CACHED_BUFFER_COUNT = 64;
 
   private final ByteBufAllocator allocator;
+  private final HostAddressCache hostAddresses = new HostAddressCache();
   private final ChannelCustomizer customizer;
   private final @Nullable ReloadingCredentials credentials;
   private volatile Supplier<List<String>> revokedSerialNumbers = List::of;
@@ -74,6 +79,14 @@ final class SocketProvider {
                 .config()
                 .setOption(new IntegerUnixChannelOption("TCP_RTO_MIN_US", level, name), value));
     return channel;
+  }
+
+  /** Blocks, and returns an unresolved address if the peer's host has never been resolved. */
+  InetSocketAddress resolvePeerAddress(Address address) {
+    String host = address.host();
+    return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)
+        ? address.resolve()
+        : hostAddresses.resolveAddress(host, address.port(), address::resolve);
   }
 
   /** Call it before the first connection. */

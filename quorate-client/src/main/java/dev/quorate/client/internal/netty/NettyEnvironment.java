@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.netty;
 
+import dev.quorate.protocol.HostAddressCache;
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.ClientEnvironment;
 import dev.quorate.client.internal.core.Connection;
@@ -24,6 +25,8 @@ final class NettyEnvironment implements ClientEnvironment {
 
   /** Shared, so that the clients of one loop tick in one wake-up. */
   private static final long ORIGIN_NANOS = System.nanoTime();
+
+  private static final HostAddressCache HOST_ADDRESSES = new HostAddressCache();
 
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
@@ -110,7 +113,7 @@ final class NettyEnvironment implements ClientEnvironment {
       resolver.execute(
           () -> {
             InetSocketAddress resolved =
-                HostResolver.SHARED.resolveAddress(address, getTimeNanos());
+                HOST_ADDRESSES.resolveAddress(host, address.port(), () -> HostResolver.SHARED.resolveAddress(address, getTimeNanos()));
             execute(() -> connection.open(bootstrap, resolved));
           });
     }
