@@ -1,8 +1,8 @@
 package dev.quorate.coordinator.state;
 
-import static java.util.Comparator.comparingLong;
 import static dev.quorate.coordinator.state.CommandCallbacks.reportResult;
 import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.coordinator.command.Acquire;

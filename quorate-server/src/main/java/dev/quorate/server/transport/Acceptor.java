@@ -294,7 +294,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         .backgroundExecutor()
         .execute(
             () -> {
-              InetSocketAddress address = context.sockets().resolvePeerAddress(target.get().address());
+              InetSocketAddress address =
+                  context.sockets().resolvePeerAddress(target.get().address());
               loop.execute(
                   () -> {
                     channel.setBudget(budget);

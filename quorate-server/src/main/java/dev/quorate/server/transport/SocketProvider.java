@@ -1,10 +1,8 @@
 package dev.quorate.server.transport;
 
-import java.net.InetSocketAddress;
-import io.netty.util.NetUtil;
-import dev.quorate.server.config.Address;
 import dev.quorate.protocol.HostAddressCache;
 import dev.quorate.protocol.TcpOptions;
+import dev.quorate.server.config.Address;
 import dev.quorate.server.core.RevocationSync;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -21,6 +19,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

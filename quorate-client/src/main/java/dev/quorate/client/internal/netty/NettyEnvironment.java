@@ -1,10 +1,10 @@
 package dev.quorate.client.internal.netty;
 
-import dev.quorate.protocol.HostAddressCache;
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.ClientEnvironment;
 import dev.quorate.client.internal.core.Connection;
 import dev.quorate.client.internal.core.TunnelRoute;
+import dev.quorate.protocol.HostAddressCache;
 import dev.quorate.protocol.wire.Hello;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
@@ -113,7 +113,10 @@ final class NettyEnvironment implements ClientEnvironment {
       resolver.execute(
           () -> {
             InetSocketAddress resolved =
-                HOST_ADDRESSES.resolveAddress(host, address.port(), () -> HostResolver.SHARED.resolveAddress(address, getTimeNanos()));
+                HOST_ADDRESSES.resolveAddress(
+                    host,
+                    address.port(),
+                    () -> HostResolver.SHARED.resolveAddress(address, getTimeNanos()));
             execute(() -> connection.open(bootstrap, resolved));
           });
     }
