@@ -269,4 +269,18 @@ class MemoryBudgetTest {
         .isLessThan((instances.size() + 2) * EMPTY_RESOURCE_BYTES + BUDGET_BYTES / 16);
     assertThat(lockNewRows(wallet, cluster.begin()).getStatus()).isEqualTo(Status.OK);
   }
+
+  @Test
+  void fullBudgetRefusesEvenTheLocksOfASmallResource() {
+    long openId = cluster.begin();
+    long fillerBytes = BUDGET_BYTES * 95 / 100 - cluster.memoryBudget.getUsedBytes();
+    cluster.memoryBudget.addUsedBytes(fillerBytes);
+    assertThat(wallet.lock(openId, 1).getStatus()).isEqualTo(Status.OK);
+
+    cluster.memoryBudget.addUsedBytes(BUDGET_BYTES * 6 / 100);
+    Reply reply = stock.lock(openId, 1).getReply();
+
+    assertThat(reply.getStatus()).isEqualTo(Status.OVERLOADED);
+    assertThat(reply.getDetail()).endsWith("memory budget of 2 MiB, which follows its heap size");
+  }
 }
