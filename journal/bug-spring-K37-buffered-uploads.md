@@ -7,12 +7,10 @@
 **Fix.** `StreamingRequestFactory` replaces the client's cached intercepting factory, and omits the interceptors if no transaction is bound and all are the starter's.
 It sets a private field; without that field, or after `setRequestFactory`, the client buffers and propagates as before. A body of unknown length is now chunked, which the changelog states.
 
-Inside a transaction, `UploadRequest` runs the starter's interceptors, which never read the body, around a streaming request. It streams a body of over 1 MiB, or one of unknown
-length that is not JSON or a similar format. The JDK client writes a streamed body on its own thread, so the body gets the transaction there, and the serialization of entities stays buffered.
-
-**Cost.** A multipart body in a transaction is now chunked, and a failure of an upload's source rolls back, like any failed call.
+Inside a transaction, `UploadRequest` runs the starter's interceptors, which never read the body, around a streaming request. A body of over 1 MiB waits in a temporary file;
+passing its source to the transport was wrong (`bug-fixes12-02-03-upload-source-runs-in-transport.md`).
 
 **Still open.** `setRequestFactory` clears the cached factory without a callback, and a subclass may override the methods that supply it. Both buffer.
 
-**Test.** `CallFaultTest.uploadStreamsAndFollowsTheOutcome` ends its source only after the participant has started. Two assertions of `UploadStreamingTest` that required the buffering
+**Test.** `CallFaultTest.largeUploadIsNotHeldInTheHeap`. Two assertions of `UploadStreamingTest` that required the buffering
 are inverted; its two tests of the open cases are expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.management.ThreadMXBean;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.FaultProxy.Fault;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -61,7 +63,9 @@ import org.springframework.core.io.InputStreamResource;
 import org.springframework.core.io.Resource;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.HttpStatusCode;
+import org.springframework.http.MediaType;
 import org.springframework.http.ResponseEntity;
+import org.springframework.http.StreamingHttpOutputMessage;
 import org.springframework.http.client.BufferingClientHttpRequestFactory;
 import org.springframework.http.client.ClientHttpRequestFactory;
 import org.springframework.http.client.ClientHttpRequestInterceptor;
@@ -99,7 +103,6 @@ class CallFaultTest {
           HttpClient.newBuilder().followRedirects(HttpClient.Redirect.ALWAYS).build());
 
   private static final int LARGE_BODY_BYTES = 5 << 20;
-  private static final Set<String> STARTED_UPLOADS = ConcurrentHashMap.newKeySet();
 
   private static ConfigurableApplicationContext participant;
   private static ConfigurableApplicationContext caller;
@@ -173,13 +176,19 @@ class CallFaultTest {
     @RequestMapping("/upload/{orderId}")
     String debitAndReadUpload(@PathVariable String orderId, HttpServletRequest request)
         throws Exception {
-      STARTED_UPLOADS.add(orderId);
       insertDebit(orderId);
       InputStream body =
           request.getContentType().startsWith("multipart/")
               ? request.getPart("file").getInputStream()
               : request.getInputStream();
       return Long.toString(body.transferTo(OutputStream.nullOutputStream()));
+    }
+
+    @RequestMapping("/moved-upload/{orderId}")
+    ResponseEntity<Void> redirectUpload(@PathVariable String orderId, InputStream body)
+        throws IOException {
+      body.transferTo(OutputStream.nullOutputStream());
+      return ResponseEntity.status(307).header("Location", "/upload/" + orderId).build();
     }
 
     @RequestMapping("/content-length")
@@ -489,11 +498,11 @@ class CallFaultTest {
     RestTemplate template = new RestTemplate(factory);
     TransactionRequestInterceptor.addTo(template);
     String url = baseUrl + "/upload/" + orderId;
-    Runnable waitForParticipant =
+    Thread callerThread = Thread.currentThread();
+    Runnable verifyThread =
         () -> {
           assertThat(TransactionContext.getCurrent()).isNotNull();
-          Applications.waitUntilAsserted(
-              () -> assertThat(STARTED_UPLOADS.remove(orderId)).isTrue());
+          assertThat(Thread.currentThread()).isSameAs(callerThread);
         };
     Transactions.Work uploads =
         () -> {
@@ -502,11 +511,11 @@ class CallFaultTest {
                   client
                       .post()
                       .uri(url)
-                      .body(createUpload(waitForParticipant))
+                      .body(createUpload(verifyThread))
                       .retrieve()
                       .body(String.class))
               .isEqualTo(expected);
-          assertThat(template.postForObject(url, createUpload(waitForParticipant), String.class))
+          assertThat(template.postForObject(url, createUpload(verifyThread), String.class))
               .isEqualTo(expected);
         };
 
@@ -517,13 +526,73 @@ class CallFaultTest {
             () -> {
               throw new IllegalStateException("Intended failure");
             });
-    transactions.assertRollback(
-        () ->
-            assertThat(
-                    catchThrowable(() -> template.postForObject(url, failingUpload, String.class)))
-                .isNotNull());
+    assertThatThrownBy(
+            () ->
+                transactions.runGlobal(
+                    () -> template.postForObject(url, failingUpload, String.class)))
+        .hasMessage("Intended failure");
 
     assertDebitCount(2);
+  }
+
+  @Test
+  void largeUploadIsNotHeldInTheHeap() throws Exception {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    RestClient client =
+        caller
+            .getBean(RestClient.Builder.class)
+            .requestFactory(new JdkClientHttpRequestFactory())
+            .build();
+    byte[] chunk = new byte[1 << 20];
+    int chunkCount = 64;
+    StreamingHttpOutputMessage.Body source =
+        output -> {
+          long initialByteCount = threads.getCurrentThreadAllocatedBytes();
+          for (int index = 0; index < chunkCount; index++) {
+            output.write(chunk);
+          }
+          assertThat(threads.getCurrentThreadAllocatedBytes() - initialByteCount)
+              .isLessThan(16L * chunk.length);
+        };
+
+    String byteCount =
+        transactions.callGlobal(
+            () ->
+                client
+                    .post()
+                    .uri(baseUrl + "/upload/" + orderId)
+                    .contentType(MediaType.APPLICATION_OCTET_STREAM)
+                    .body(source)
+                    .retrieve()
+                    .body(String.class));
+
+    assertThat(byteCount).isEqualTo(Integer.toString(chunkCount * chunk.length));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, LARGE_BODY_BYTES})
+  void uploadFromStreamArrivesInFullAfterRedirect(int byteCount) throws Exception {
+    HttpClient transport =
+        HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
+    RestClient client =
+        caller
+            .getBean(RestClient.Builder.class)
+            .requestFactory(new JdkClientHttpRequestFactory(transport))
+            .build();
+    InputStream source = new ByteArrayInputStream(new byte[byteCount]);
+
+    String receivedByteCount =
+        transactions.callGlobal(
+            () ->
+                client
+                    .post()
+                    .uri(baseUrl + "/moved-upload/" + orderId)
+                    .contentType(MediaType.APPLICATION_OCTET_STREAM)
+                    .body(source::transferTo)
+                    .retrieve()
+                    .body(String.class));
+
+    assertThat(receivedByteCount).isEqualTo(Integer.toString(byteCount));
   }
 
   @ParameterizedTest

@@ -12,13 +12,16 @@ import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.sql.DataSource;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -282,6 +285,8 @@ class LifecycleTest {
               replica -> replica.createStatement().addBatch(insert),
               replica -> replica.createStatement().execute("/* purge */ DELETE FROM entry"),
               replica -> replica.createStatement().execute("DROP TABLE entry"),
+              replica -> replica.createStatement().execute("CALL debit_wallet(1)"),
+              replica -> replica.createStatement().execute("DO $$ BEGIN debit_wallet(1); END $$"),
               replica -> {
                 replica.setReadOnly(false);
                 replica.prepareStatement("SELECT debit_wallet(1)");
@@ -299,6 +304,21 @@ class LifecycleTest {
                       .hasStackTraceContaining("cannot be undone");
                 });
           }
+        }
+      }
+
+      try (Connection replica = bean.getConnection()) {
+        replica.setReadOnly(true);
+        Statement statement = replica.createStatement();
+        statement.addBatch(insert);
+        PreparedStatement prepared = replica.prepareStatement(insert);
+        PreparedStatement query = replica.prepareStatement("SELECT name FROM entry");
+        transactions.runGlobal(() -> query.executeQuery().close());
+        for (ThrowingCallable write :
+            List.<ThrowingCallable>of(
+                () -> statement.execute(insert), statement::executeBatch, prepared::execute)) {
+          transactions.assertRollback(
+              () -> assertThatThrownBy(write).hasStackTraceContaining("cannot be undone"));
         }
       }
 

@@ -2,11 +2,14 @@ package dev.quorate.spring;
 
 import static dev.quorate.spring.Applications.insertEntry;
 import static dev.quorate.spring.Applications.readSettledEntries;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.springframework.transaction.interceptor.TransactionAspectSupport.currentTransactionStatus;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.registerSynchronization;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
@@ -17,6 +20,8 @@ import jakarta.persistence.EntityManager;
 import jakarta.persistence.Id;
 import jakarta.persistence.PostPersist;
 import jakarta.persistence.Transient;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,11 +40,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.jdbc.DataSourceBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.orm.jpa.JpaTransactionManager;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
@@ -68,6 +77,12 @@ class LocalTransactionTest {
   @EnableAsync
   @Import({Transactions.class, Orders.class})
   static class Service {
+    /** Lets the tests see each borrow of the wrapper. */
+    @Bean
+    DataSource dataSource(@Value("${spring.datasource.url}") String url) {
+      return new KeyRecorder(DataSourceBuilder.create().url(url).build());
+    }
+
     @Bean
     PersistenceManagedTypes managedTypes() {
       return PersistenceManagedTypes.of(Purchase.class.getName());
@@ -82,6 +97,28 @@ class LocalTransactionTest {
     @PostPersist
     void runInsertCallback() {
       insertCallback.run();
+    }
+  }
+
+  /** Records the tenant key that each thread has when it requests a connection. */
+  static class KeyRecorder extends DelegatingDataSource implements AutoCloseable {
+    @SuppressWarnings("ThreadLocalUsage")
+    final ThreadLocal<List<Object>> keys = ThreadLocal.withInitial(ArrayList::new);
+
+    KeyRecorder(DataSource target) {
+      super(target);
+    }
+
+    @Override
+    public Connection getConnection() throws SQLException {
+      keys.get()
+          .add(requireNonNullElse(TransactionSynchronizationManager.getResource("tenant"), ""));
+      return super.getConnection();
+    }
+
+    @Override
+    public void close() throws SQLException {
+      unwrap(HikariDataSource.class).close();
     }
   }
 
@@ -558,6 +595,33 @@ class LocalTransactionTest {
     assertThat(lookupKeys).containsOnly("north");
   }
 
+  @ParameterizedTest
+  @MethodSource("listSuspensions")
+  void lazyTargetAndPoolSeeMutableKeyDuringSuspension(String suspension) throws Exception {
+    var selector = new KeyRecorder(database);
+    var bean =
+        (DataSource)
+            application
+                .getBean(DataSourcePostProcessor.class)
+                .postProcessAfterInitialization(
+                    new LazyConnectionDataSourceProxy(selector), "lazy");
+    var pool =
+        (KeyRecorder) requireNonNull(((DelegatingDataSource) database).getTargetDataSource());
+    AtomicReference<String> tenant = new AtomicReference<>("north");
+
+    runSuspended(
+        suspension,
+        Map.of("tenant", tenant),
+        /* hasBuffer= */ true,
+        () -> {
+          selector.keys.get().clear();
+          pool.keys.get().clear();
+          new JdbcTemplate(bean).execute("SELECT 1");
+          assertThat(selector.keys.get()).containsOnly(tenant);
+          assertThat(pool.keys.get()).containsOnly(tenant);
+        });
+  }
+
   private static void assertMutableKeyIsVisible(String suspension, boolean hasBuffer)
       throws Exception {
     runSuspended(
@@ -609,6 +673,30 @@ class LocalTransactionTest {
         });
 
     assertThat(CALLS).containsExactly("[inner]", "[nested]", "[before, after]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void suspensionHidesTheBufferOfEventListener(boolean hasLocalTransaction) throws Exception {
+    Transactions.Work caller =
+        () -> {
+          TransactionSynchronizationManager.bindResource("outbox", new ArrayList<String>());
+          try {
+            application.publishEvent(new OrderPlaced("outbox"));
+            transactions.runIndependent(
+                () ->
+                    assertThat(TransactionSynchronizationManager.hasResource("outbox")).isFalse());
+          } finally {
+            TransactionSynchronizationManager.unbindResource("outbox");
+          }
+          throw new IllegalStateException("Intended failure");
+        };
+
+    assertThatThrownBy(
+            () ->
+                transactions.runGlobal(
+                    hasLocalTransaction ? () -> transactions.runLocal(caller) : caller))
+        .hasMessage("Intended failure");
   }
 
   @Test

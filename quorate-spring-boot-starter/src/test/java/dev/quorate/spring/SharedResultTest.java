@@ -12,6 +12,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +66,19 @@ class SharedResultTest {
   static final class Job {
     final DeferredResult<String> result = new DeferredResult<>();
     final CompletableFuture<String> future = new CompletableFuture<>();
+
+    void completeResults() {
+      result.setResult(BODY);
+      future.complete(BODY);
+    }
+  }
+
+  static final class Envelope<T> {
+    final T reply;
+
+    Envelope(T reply) {
+      this.reply = reply;
+    }
   }
 
   @Component
@@ -78,8 +93,7 @@ class SharedResultTest {
 
     Job completeJob(String name) {
       Job job = requireNonNull(jobsByName.remove(name)).get(0);
-      job.result.setResult(BODY);
-      job.future.complete(BODY);
+      job.completeResults();
       return job;
     }
   }
@@ -212,14 +226,41 @@ class SharedResultTest {
     assertThat(fetchResponse("result", fallbackHandler).body()).isEqualTo(BODY);
   }
 
-  @Test
-  void timeoutResultIsSentWhileTransactionIsUndecided() {
-    DeferredResult<String> result = new DeferredResult<>(1L, BODY);
+  @ParameterizedTest
+  @ValueSource(strings = {"result", "future"})
+  void timeoutResultIsSentWhileTransactionIsUndecided(String kind) {
+    CompletableFuture<String> future = new CompletableFuture<>();
+    Object result = kind.equals("result") ? new DeferredResult<String>(1L, BODY) : future;
 
     transactions.runAndRollBack(
-        () ->
-            assertThat(workers.submit(() -> fetchResponse("result", unused -> result)).get().body())
-                .isEqualTo(BODY));
+        () -> {
+          Future<HttpResponse<String>> response = startRequest(result);
+          future.completeOnTimeout(BODY, 1, TimeUnit.MILLISECONDS);
+          assertThat(response.get().body()).isEqualTo(BODY);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"result, true", "result, false", "future, true", "future, false"})
+  void argumentFollowsTheOutcomeIfThreadWithoutContextCompletesIt(String kind, boolean isLate)
+      throws Exception {
+    Job job = new Job();
+    AtomicReference<Job> hiddenJob = new AtomicReference<>(job);
+    Envelope<Object> envelope = new Envelope<>(selectResult(job, kind));
+    List<Future<HttpResponse<String>>> responses = new ArrayList<>();
+
+    transactions.runAndRollBack(
+        () -> {
+          if (isLate) {
+            responses.add(startRequest(envelope.reply));
+          }
+          workers.submit(() -> requireNonNull(hiddenJob.get()).completeResults()).get();
+          if (!isLate) {
+            responses.add(startRequest(envelope.reply));
+          }
+        });
+
+    assertThat(responses.get(0).get().statusCode()).isEqualTo(500);
   }
 
   @ParameterizedTest
@@ -341,6 +382,22 @@ class SharedResultTest {
                         TransactionContext.getCurrent().markRollbackOnly();
                       }
                     }));
+  }
+
+  /** Returns after the handler has returned {@code result}. */
+  private static Future<HttpResponse<String>> startRequest(Object result)
+      throws InterruptedException {
+    CountDownLatch handlerStart = new CountDownLatch(1);
+    Handler returningHandler =
+        unused -> {
+          handlerStart.countDown();
+          return result;
+        };
+    Future<HttpResponse<String>> response =
+        workers.submit(() -> fetchResponse("result", returningHandler));
+    waitForLatch(handlerStart);
+    waitForLatch(handlerReturn);
+    return response;
   }
 
   private static void waitForLatch(CountDownLatch latch) throws InterruptedException {

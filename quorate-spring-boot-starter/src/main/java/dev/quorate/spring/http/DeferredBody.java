@@ -5,16 +5,22 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import org.jspecify.annotations.Nullable;
 
-/** The unsent bytes of a response. A large body overflows to a temporary file. Not thread-safe. */
+/**
+ * The unsent bytes of a request or a response. A large body overflows to a temporary file. Only
+ * calls of {@link #writeTo} may be concurrent.
+ */
 final class DeferredBody {
   private static final int MAX_MEMORY_BYTES = 1 << 20;
+  private static final int CHUNK_BYTES = 16 << 10;
 
   private final ByteArrayOutputStream lastBytes = new ByteArrayOutputStream();
   private @Nullable FileChannel overflowFile;
@@ -36,7 +42,7 @@ final class DeferredBody {
     if (overflowFile == null) {
       overflowFile =
           FileChannel.open(
-              Files.createTempFile("quorate-response", null), READ, WRITE, DELETE_ON_CLOSE);
+              Files.createTempFile("quorate-body", null), READ, WRITE, DELETE_ON_CLOSE);
     }
     OutputStream file = Channels.newOutputStream(overflowFile);
     lastBytes.writeTo(file);
@@ -57,8 +63,16 @@ final class DeferredBody {
   }
 
   void writeTo(OutputStream target) throws IOException {
-    if (overflowFile != null) {
-      Channels.newInputStream(overflowFile.position(0)).transferTo(target);
+    FileChannel file = overflowFile;
+    long fileByteCount = overflowByteCount;
+    if (file != null) {
+      ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
+      for (long offset = 0; offset < fileByteCount; offset += chunk.position()) {
+        if (file.read(chunk.clear(), offset) < 0) {
+          throw new EOFException("The temporary file of a body ends at offset " + offset);
+        }
+        target.write(chunk.array(), 0, chunk.position());
+      }
     }
     lastBytes.writeTo(target);
   }

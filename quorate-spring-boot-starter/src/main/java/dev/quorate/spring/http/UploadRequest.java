@@ -1,13 +1,9 @@
 package dev.quorate.spring.http;
 
-import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.context.InterfaceProxies;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import org.springframework.http.MediaType;
 import org.springframework.http.StreamingHttpOutputMessage;
 import org.springframework.http.client.ClientHttpRequest;
 import org.springframework.http.client.ClientHttpRequestFactory;
@@ -17,32 +13,26 @@ import org.springframework.http.client.support.HttpRequestWrapper;
 import org.springframework.web.client.ResourceAccessException;
 
 /**
- * A request whose interceptors are all the starter's, which do not read the body. It streams an
- * upload. Any other body is buffered, because a transport may write a streamed one on another
- * thread, where the serialization of an entity must not use the caller's session.
+ * A request whose interceptors are all the starter's, which do not read the body. It keeps a large
+ * body in a temporary file. The body's source never reaches the transport, which may run it on a
+ * thread without the caller's local transaction, after the response, or again for a redirect.
  */
 final class UploadRequest extends HttpRequestWrapper
     implements ClientHttpRequest, StreamingHttpOutputMessage {
-  private static final long MAX_BUFFERED_BYTES = 1 << 20;
-  private static final Pattern SERIALIZED_SUBTYPE = Pattern.compile(".*(json|xml|yaml|cbor|smile)");
-
   private final ClientHttpRequest bufferedRequest;
   private final ClientHttpRequestFactory transport;
   private final List<ClientHttpRequestInterceptor> interceptors;
-  private @Nullable Body streamedBody;
+  private final DeferredBody content = new DeferredBody();
 
-  /** A body whose source, which may run SQL, has the transaction on any thread. */
-  private record TransactionalBody(Body source, TransactionContext context) implements Body {
+  private record RepeatableBody(DeferredBody content) implements Body {
     @Override
     public void writeTo(OutputStream output) throws IOException {
-      try (TransactionScope ignored = TransactionScope.bindContext(context)) {
-        source.writeTo(output);
-      }
+      content.writeTo(output);
     }
 
     @Override
     public boolean repeatable() {
-      return source.repeatable();
+      return true;
     }
   }
 
@@ -57,18 +47,29 @@ final class UploadRequest extends HttpRequestWrapper
   }
 
   @Override
-  public OutputStream getBody() throws IOException {
-    return bufferedRequest.getBody();
+  public OutputStream getBody() {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        content.appendBytes(bytes, offset, length);
+      }
+    };
   }
 
   @Override
   public void setBody(Body body) {
-    if (isUpload()) {
-      streamedBody = body;
-      return;
-    }
     try {
-      body.writeTo(getBody());
+      try {
+        body.writeTo(getBody());
+      } catch (IOException | RuntimeException failure) {
+        content.discardBytes();
+        throw failure;
+      }
     } catch (IOException failure) {
       throw new ResourceAccessException(
           "Could not write the body of a " + getMethod() + " request", failure);
@@ -77,20 +78,43 @@ final class UploadRequest extends HttpRequestWrapper
 
   @Override
   public ClientHttpResponse execute() throws IOException {
-    Body body = streamedBody;
-    if (body == null) {
+    if (!content.hasOverflowed()) {
+      content.writeTo(bufferedRequest.getBody());
       return bufferedRequest.execute();
     }
+    ClientHttpResponse response;
+    try {
+      response = executeRequest(createStreamingRequest(), 0);
+    } catch (IOException | RuntimeException failure) {
+      content.discardBytes();
+      throw failure;
+    }
+    // A transport can return the response while it is still sending the file.
+    return InterfaceProxies.createProxy(
+        ClientHttpResponse.class,
+        response,
+        (method, target) -> {
+          Object result = target.proceed();
+          if (method.getName().equals("close")) {
+            content.discardBytes();
+          }
+          return result;
+        });
+  }
+
+  private ClientHttpRequest createStreamingRequest() throws IOException {
     ClientHttpRequest request = transport.createRequest(getURI(), getMethod());
     getHeaders().forEach((name, values) -> request.getHeaders().addAll(name, values));
+    if (getHeaders().getContentLength() < 0) {
+      request.getHeaders().setContentLength(content.getByteCount());
+    }
     request.getAttributes().putAll(getAttributes());
     if (request instanceof StreamingHttpOutputMessage message) {
-      TransactionContext context = TransactionContext.getCurrent();
-      message.setBody(context == null ? body : new TransactionalBody(body, context));
+      message.setBody(new RepeatableBody(content));
     } else {
-      body.writeTo(request.getBody());
+      content.writeTo(request.getBody());
     }
-    return executeRequest(request, 0);
+    return request;
   }
 
   private ClientHttpResponse executeRequest(ClientHttpRequest request, int interceptorIndex)
@@ -103,14 +127,5 @@ final class UploadRequest extends HttpRequestWrapper
                 request,
                 new byte[0],
                 (sameRequest, emptyBody) -> executeRequest(request, interceptorIndex + 1));
-  }
-
-  private boolean isUpload() {
-    long byteCount = getHeaders().getContentLength();
-    if (byteCount >= 0) {
-      return byteCount > MAX_BUFFERED_BYTES;
-    }
-    MediaType type = getHeaders().getContentType();
-    return type == null || !SERIALIZED_SUBTYPE.matcher(type.getSubtype()).matches();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,12 @@ public final class EarlyResults {
       ClassUtils.isPresent(
           "org.springframework.web.context.request.async.DeferredResult",
           EarlyResults.class.getClassLoader());
+
+  private static final Set<String> TIMEOUT_METHODS =
+      Set.of(
+          "org.springframework.web.context.request.async.StandardServletAsyncWebRequest.onTimeout",
+          "java.util.concurrent.CompletableFuture$DelayedCompleter.run",
+          "java.util.concurrent.CompletableFuture$Timeout.run");
 
   private final DecisionListeners transaction;
   private final @Nullable RequestTransactions request = RequestTransactions.findCurrent();
@@ -67,23 +74,21 @@ public final class EarlyResults {
   public static CompletableFuture<List<DecisionListeners>> findCompleters(
       Object result, boolean isEarly, RequestTransactions request) {
     ObservedResult observed = ObservedResult.findObservation(result);
-    CompletableFuture<List<DecisionListeners>> completers;
-    // A future is unset after a timeout. Spring MVC replaces the callback of a DeferredResult.
-    if (observed == null
-        || ObservedResult.isUnset(result)
-        || (!isEarly && result instanceof DeferredResult)) {
-      completers = CompletableFuture.completedFuture(DecisionListeners.listUndecided());
-    } else {
-      completers =
-          observed
-              .findCompleters()
-              .thenApply(direct -> direct.isEmpty() && isEarly ? observed.listOwners() : direct);
+    if (ObservedResult.isUnset(result) || (observed != null && isCalledByTimeout())) {
+      return CompletableFuture.completedFuture(List.of());
     }
-    return completers.thenCompose(
-        direct ->
-            direct.isEmpty()
-                ? request.findCompleters()
-                : CompletableFuture.completedFuture(direct));
+    // Spring MVC replaces the callback of a DeferredResult that is still unset.
+    CompletableFuture<List<DecisionListeners>> completers =
+        observed == null || (!isEarly && result instanceof DeferredResult)
+            ? CompletableFuture.completedFuture(DecisionListeners.listUndecided())
+            : observed.findCompleters();
+    return completers
+        .thenApply(direct -> direct.isEmpty() && observed != null ? observed.listOwners() : direct)
+        .thenCompose(
+            known ->
+                known.isEmpty()
+                    ? request.findCompleters()
+                    : CompletableFuture.completedFuture(known));
   }
 
   /** Precedes {@link DecisionListeners#notifyListeners}. */
@@ -131,6 +136,17 @@ public final class EarlyResults {
       observed.addCandidate(transaction, isArgument);
       observations.put(result, observed);
     }
+  }
+
+  /** The result of a timeout reports nothing about a transaction, and must not wait for one. */
+  private static boolean isCalledByTimeout() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(
+                    frame ->
+                        TIMEOUT_METHODS.contains(
+                            frame.getClassName() + '.' + frame.getMethodName())));
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -47,7 +47,7 @@ final class ObservedResult {
 
   private ObservedResult() {}
 
-  /** Returns null if {@code result} is complete, or if Spring MVC has its callback. */
+  /** Returns null if {@code result} is complete. */
   static @Nullable ObservedResult observeResult(Object result) {
     if (!isUnset(result)) {
       return null;
@@ -55,13 +55,15 @@ final class ObservedResult {
     if (result instanceof DeferredResult<?> deferred) {
       // DeferredResult guards its only callback with its monitor.
       synchronized (deferred) {
-        if (ReflectionUtils.getField(RESULT_HANDLER_FIELD, deferred) == null
-            && !deferred.isSetOrExpired()) {
-          ObservedResult observed = new ObservedResult();
-          OBSERVATION_BY_RESULT.put(deferred, observed);
+        if (deferred.isSetOrExpired()) {
+          return null;
+        }
+        ObservedResult observed =
+            OBSERVATION_BY_RESULT.computeIfAbsent(deferred, key -> new ObservedResult());
+        if (ReflectionUtils.getField(RESULT_HANDLER_FIELD, deferred) == null) {
           deferred.setResultHandler(value -> observed.recordCompletingThread());
         }
-        return findObservation(deferred);
+        return observed;
       }
     }
     ObservedResult observed = findObservation(result);

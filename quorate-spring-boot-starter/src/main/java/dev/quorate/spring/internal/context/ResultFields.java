@@ -3,7 +3,6 @@ package dev.quorate.spring.internal.context;
 import java.lang.reflect.Field;
 import java.lang.reflect.MalformedParameterizedTypeException;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.TypeVariable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -88,14 +87,13 @@ final class ResultFields {
     return beanFields;
   }
 
-  /** Other fields, such as a registry's map, may hold the results of unrelated requests. */
-  boolean isOwnedField(Field field) {
-    return isClosureOrRecord || isResultClass(field.getType());
+  boolean isClosureOrRecord() {
+    return isClosureOrRecord;
   }
 
   private static boolean canHoldResult(Field field, int maxDepth) {
     try {
-      return (maxDepth == MAX_TYPE_DEPTH && field.getGenericType() instanceof TypeVariable)
+      return (maxDepth == MAX_TYPE_DEPTH && field.getType() == Object.class)
           || canHoldResult(ResolvableType.forField(field), maxDepth);
     } catch (TypeNotPresentException | MalformedParameterizedTypeException | LinkageError absent) {
       return false; // The type belongs to an absent optional dependency.

@@ -75,7 +75,7 @@ final class ResultSearch {
 
   private void searchValue(@Nullable Object value, int depth, boolean isArgument) {
     remainingObjectCount--;
-    if (value instanceof DeferredResult || value instanceof CompletableFuture) {
+    if (value != null && isResult(value)) {
       resultConsumer.accept(value, isArgument);
     } else if (value == null || depth == MAX_DEPTH || remainingObjectCount < 0) {
       return;
@@ -93,10 +93,10 @@ final class ResultSearch {
     } else {
       ResultFields fields = ResultFields.forClass(value.getClass());
       for (Field field : fields.listInstanceFields()) {
+        Object child = ReflectionUtils.getField(field, value);
+        // Another field, such as a registry's map, may hold the results of unrelated requests.
         searchValue(
-            ReflectionUtils.getField(field, value),
-            depth + 1,
-            isArgument && fields.isOwnedField(field));
+            child, depth + 1, isArgument && (fields.isClosureOrRecord() || isResult(child)));
       }
     }
   }
@@ -113,6 +113,10 @@ final class ResultSearch {
         // Repeats, because its owner modifies it under a lock that this search does not know.
       }
     }
+  }
+
+  private static boolean isResult(@Nullable Object value) {
+    return value instanceof DeferredResult || value instanceof CompletableFuture;
   }
 
   private static boolean isPlainCollection(Class<?> type) {

@@ -13,6 +13,8 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.spring.internal.context.HiddenResources;
+import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.spring.internal.context.Invocation;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -173,8 +175,15 @@ public final class ManagedDataSource extends DelegatingDataSource {
     creationLock.lock();
     try {
       if (wrapper == null) {
+        // The wrapper borrows at the first statement, and the pool may then select a tenant's
+        // schema.
+        DataSource pool =
+            InterfaceProxies.createProxy(
+                DataSource.class,
+                getPool(),
+                (method, target) -> HiddenResources.callWithResources(target));
         QuorateDataSource created =
-            QuorateDataSource.wrap(client, resourceName.value(), getPool(), options);
+            QuorateDataSource.wrap(client, resourceName.value(), pool, options);
         mappedVersions.forEach(version -> declareVersion(created, version));
         wrapper = created;
       }

@@ -26,8 +26,8 @@ final class ReplicaStatements {
   private ReplicaStatements() {}
 
   /**
-   * Returns whether {@code sql} is a read. A routine's body is unknown, so a call counts as one
-   * only with {@code isReadOnly}, or if the pool of {@code replica} is read-only.
+   * Returns whether {@code sql} is a read. A routine's body is unknown, so a call counts as one if
+   * the pool of {@code replica} is read-only, and a function's also with {@code isReadOnly}.
    */
   static boolean isRead(String sql, Connection replica, boolean isReadOnly) throws SQLException {
     SqlSyntax syntax =
@@ -38,9 +38,9 @@ final class ReplicaStatements {
     if (!effects.writtenRelations().isEmpty() || StatementParser.isAdministration(sql, syntax)) {
       return false;
     }
-    return isReadOnly
-        || (SqlEffects.hasOnlyKnownVerbs(sql, syntax)
-            && effects.procedureNames().isEmpty()
-            && (effects.calls().isEmpty() || replica.isReadOnly()));
+    if (!SqlEffects.hasOnlyKnownVerbs(sql, syntax) || !effects.procedureNames().isEmpty()) {
+      return isReadOnly && replica.isReadOnly();
+    }
+    return isReadOnly || effects.calls().isEmpty() || replica.isReadOnly();
   }
 }

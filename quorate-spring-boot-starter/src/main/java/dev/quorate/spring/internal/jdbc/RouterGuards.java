@@ -9,10 +9,13 @@ import java.lang.reflect.Modifier;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.ProxyFactory;
@@ -30,6 +33,11 @@ import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 final class RouterGuards {
   /** Identifies the advice of {@link #createGuard}. */
   private interface DataSourceGuard extends MethodInterceptor {}
+
+  /** Refuses SQL of an unwrapped connection in a global transaction. Null stands for any query. */
+  private interface SqlGuard {
+    void verifySql(@Nullable String sql) throws SQLException;
+  }
 
   private RouterGuards() {}
 
@@ -92,6 +100,8 @@ final class RouterGuards {
     ProxyFactory factory = new ProxyFactory(connection);
     factory.setInterfaces(
         connection instanceof ConnectionProxy ? ConnectionProxy.class : Connection.class);
+    // A lazy connection selects its target during a later call.
+    factory.addAdvice((MethodInterceptor) call -> HiddenResources.callWithResources(call::proceed));
     factory.addAdvice(
         (MethodInterceptor)
             call -> {
@@ -104,41 +114,63 @@ final class RouterGuards {
               if (isReadOnly.get()) {
                 isReplica.set(true);
               }
-              TransactionContext context = TransactionContext.getCurrent();
-              if (context == null || connection.isWrapperFor(QuorateConnection.class)) {
+              if (connection.isWrapperFor(QuorateConnection.class)) {
                 return call.proceed();
               }
-              if (!isReplica.get()) {
-                throw recordRefusal(context, beanName);
-              }
-              MethodInterceptor readGuard = createReadGuard(connection, isReadOnly, beanName);
-              Object statement = requireNonNull(readGuard.invoke(call));
-              if (call.getMethod().getReturnType() != Statement.class) {
-                return statement;
-              }
-              ProxyFactory statementFactory = new ProxyFactory(statement);
-              statementFactory.setInterfaces(Statement.class);
-              statementFactory.addAdvice(readGuard);
-              return statementFactory.getProxy(RouterGuards.class.getClassLoader());
+              SqlGuard guard =
+                  sql -> {
+                    TransactionContext context = TransactionContext.getCurrent();
+                    if (context != null
+                        && !(isReplica.get()
+                            && (sql == null
+                                || ReplicaStatements.isRead(sql, connection, isReadOnly.get())))) {
+                      throw recordRefusal(context, beanName);
+                    }
+                  };
+              String preparedSql = findSql(call);
+              guard.verifySql(preparedSql);
+              return guardStatement(
+                  requireNonNull(call.proceed()),
+                  call.getMethod().getReturnType(),
+                  preparedSql,
+                  guard);
             });
     return (Connection) factory.getProxy(RouterGuards.class.getClassLoader());
   }
 
-  /** The result refuses a call that prepares or executes a write in a global transaction. */
-  private static MethodInterceptor createReadGuard(
-      Connection replica, AtomicBoolean isReadOnly, String beanName) {
-    return call -> {
-      TransactionContext context = TransactionContext.getCurrent();
-      String name = call.getMethod().getName();
-      if (context != null
-          && (name.startsWith("prepare") || name.startsWith("execute") || name.equals("addBatch"))
-          && call.getArguments().length > 0
-          && call.getArguments()[0] instanceof String sql
-          && !ReplicaStatements.isRead(sql, replica, isReadOnly.get())) {
-        throw recordRefusal(context, beanName);
-      }
-      return call.proceed();
-    };
+  /** A statement may be older than the global transaction, so each execution is verified. */
+  private static Object guardStatement(
+      Object statement, Class<?> type, @Nullable String preparedSql, SqlGuard guard) {
+    List<String> batch = new ArrayList<>();
+    ProxyFactory factory = new ProxyFactory(statement);
+    factory.setInterfaces(type);
+    factory.addAdvice(
+        (MethodInterceptor)
+            call -> {
+              String name = call.getMethod().getName();
+              String ownSql = findSql(call);
+              if (name.startsWith("execute") || name.equals("addBatch")) {
+                guard.verifySql(ownSql == null ? preparedSql : ownSql);
+              }
+              if (name.equals("addBatch") && ownSql != null) {
+                batch.add(ownSql);
+              } else if (name.startsWith("execute") && name.endsWith("Batch")) {
+                for (String sql : batch) {
+                  guard.verifySql(sql);
+                }
+                batch.clear();
+              } else if (name.equals("clearBatch")) {
+                batch.clear();
+              }
+              return call.proceed();
+            });
+    return factory.getProxy(RouterGuards.class.getClassLoader());
+  }
+
+  private static @Nullable String findSql(MethodInvocation call) {
+    return call.getArguments().length > 0 && call.getArguments()[0] instanceof String sql
+        ? sql
+        : null;
   }
 
   /** Only the target's guard sees a transaction manager's call of {@code setReadOnly}. */

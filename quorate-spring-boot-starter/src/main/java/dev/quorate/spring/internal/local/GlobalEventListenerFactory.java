@@ -41,6 +41,7 @@ public final class GlobalEventListenerFactory extends RestrictedTransactionalEve
           processEvent(event);
           return;
         }
+        SynchronizationBuffers.recordListener(context);
         callbacks
             .get()
             .addCallback(

@@ -35,7 +35,7 @@ public final class LocalSuspension implements AutoCloseable {
     unmanagedEntities = UnmanagedEntities.forContext(context);
     // Before doBegin, Spring has already suspended the synchronizations that may own a buffer.
     Set<Object> bufferKeys =
-        replacesEntityManagers
+        replacesEntityManagers && !SynchronizationBuffers.hasListener(context)
             ? SynchronizationBuffers.findBufferKeys()
             : SynchronizationBuffers.listCandidateKeys();
     try {

@@ -1,5 +1,6 @@
 package dev.quorate.spring.internal.local;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.LocalSynchronization;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.ResourceHolder;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -29,14 +31,25 @@ final class SynchronizationBuffers {
           "dev.quorate.spring.internal.",
           "org.springframework.jdbc.",
           "org.springframework.orm.",
-          "org.springframework.transaction.event.",
           "org.mybatis.");
 
   /** The resources at the begin of a scope. With {@code hasOuterScope}, that scope may own them. */
   private record InheritedResources(Set<Object> keys, boolean hasOuterScope)
       implements LocalSynchronization {}
 
+  /** Whether a global transaction has an event listener that no synchronization represents. */
+  private record ListenerFlag(AtomicBoolean isSet) {}
+
   private SynchronizationBuffers() {}
+
+  /** Follows an event of {@code context} outside a local transaction, which may own any buffer. */
+  static void recordListener(TransactionContext context) {
+    getListenerFlag(context).set(true);
+  }
+
+  static boolean hasListener(TransactionContext context) {
+    return getListenerFlag(context).get();
+  }
 
   /** Follows the begin of a scope with synchronizations. */
   static void recordInheritedResources(boolean hasOuterScope) {
@@ -82,6 +95,12 @@ final class SynchronizationBuffers {
               }
             });
     return keys;
+  }
+
+  private static AtomicBoolean getListenerFlag(TransactionContext context) {
+    return context
+        .getAttachment(ListenerFlag.class, () -> new ListenerFlag(new AtomicBoolean()))
+        .isSet();
   }
 
   /** Such a resource stops its reader from registering a second synchronization. */

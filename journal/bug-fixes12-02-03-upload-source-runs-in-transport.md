@@ -1,0 +1,13 @@
+# An upload arrives empty, or its source outlives the commit
+
+**Found by** a model, testing the real system; regressions of b186d993. A source that queried the rows of its local transaction sent none. One that could be read once sent nothing
+after a 307. With Reactor Netty, the commit preceded the source's last write or exception. All of them committed.
+
+**Cause.** `UploadRequest` passed the source to the transport, which chooses its thread, when it runs and how often.
+
+**Fix.** The source runs once, on the caller's thread, before the call. The transport gets a repeatable copy with a `Content-Length`.
+
+**Cost.** A body of over 1 MiB, now also JSON, goes through a temporary file, and the call starts only after its last byte.
+
+**Test.** In `CallFaultTest`: `uploadFromStreamArrivesInFullAfterRedirect` and `uploadStreamsAndFollowsTheOutcome`. The latter required the call to start before the source ended, which is the
+cause. It now requires the caller's thread, and `largeUploadIsNotHeldInTheHeap` checks the bound on the heap.
