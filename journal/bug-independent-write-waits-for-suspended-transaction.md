@@ -8,6 +8,6 @@
 
 **Fix.** `GlobalWait` releases the connection and repeats that check every 20 ms until the other writers are decided. What counts as valid is unchanged.
 
-**Limit.** A connection with session state or an open result waits as before, and so does a query that matches two suspended transactions. The deadlock detector does not see the repeated check, so a cycle through it ends by the lock wait timeout.
+**Limit.** A query that matches two suspended transactions waits as before. The deadlock detector does not see the repeated check, so a cycle through it ends by the lock wait timeout.
 
 **Test.** `EarlierReadTest.independentWriteWaitsOnlyForWritersThatAreNotSuspended`

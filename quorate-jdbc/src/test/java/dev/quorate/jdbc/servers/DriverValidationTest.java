@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.quorate.jdbc.QuorateDataSource;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -69,8 +70,11 @@ final class DriverValidationTest {
         PreparedStatement update =
             connection.prepareStatement("UPDATE item SET amount = ? /* ? */ WHERE '?' <> ''")) {
       update.setInt(1, 5);
-      boolean isRejected = catchThrowable(() -> update.setInt(2, 6)) != null;
-      return isRejected + " " + update.executeUpdate() + database.dumpTable("item");
+      Throwable failure = catchThrowable(() -> update.setInt(2, 6));
+      if (failure != null && source instanceof QuorateDataSource) {
+        assertThat(failure).isInstanceOf(SQLException.class);
+      }
+      return (failure != null) + " " + update.executeUpdate() + database.dumpTable("item");
     }
   }
 

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,56 @@ final class EarlierReadTest extends UndecidedWriteTest {
       }
     }
     assertThat(readQuantities()).containsExactly("10", "7", "7");
+  }
+
+  @Test
+  void independentWriteSucceedsIfOtherWriterCommitsAfterAnyCheck() throws Exception {
+    createStock();
+    for (int checkCount = 1; checkCount <= 5; checkCount++) {
+      try (Connection connection = openConnection()) {
+        writeWhileOtherWriterCommits(connection, checkCount);
+      }
+    }
+  }
+
+  @Test
+  void independentWriteWithSessionStateIgnoresSuspendedTransaction() throws Exception {
+    createStock();
+    try (Connection connection = openConnection()) {
+      executeUpdate(connection, "CREATE TEMPORARY TABLE scratch (id INT)");
+      writeWhileOtherWriterCommits(connection, 12);
+    }
+  }
+
+  /** The other writer commits directly after {@code checkCount} checks of the write. */
+  private void writeWhileOtherWriterCommits(Connection connection, int checkCount)
+      throws Exception {
+    GlobalTransaction suspended = beginOtherWriter();
+    long suspendedLockCount = wrapped.readStatus().lockCount();
+    GlobalTransaction other = wrapped.beginTransaction();
+    wrapped.executeAsync(other, SAVE + 2).join();
+    queryString(connection, "SELECT SUM(quantity) FROM stock WHERE id IN (1, 2)");
+    AtomicInteger remainingCheckCount = new AtomicInteger(checkCount);
+    Thread writerThread = Thread.currentThread();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              Object result = invocation.call();
+              if (method.getName().equals("check")
+                  && Thread.currentThread().equals(writerThread)
+                  && remainingCheckCount.decrementAndGet() == 0) {
+                other.commit();
+                WrappedDatabase.createWait()
+                    .until(() -> wrapped.readStatus().lockCount() == suspendedLockCount);
+              }
+              return result;
+            });
+    try (TransactionContext.Scope ignoredBinding = suspended.getContext().bind();
+        TransactionContext.Scope ignoredSuspension = TransactionContext.join(null)) {
+      assertThat(executeUpdate(connection, SAVE + 3)).isOne();
+    }
+    wrapped.rollBack(suspended);
   }
 
   @Test

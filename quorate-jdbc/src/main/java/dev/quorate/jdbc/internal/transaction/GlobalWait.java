@@ -8,7 +8,6 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One step's waits for other global transactions, which share one timeout. */
@@ -49,15 +48,13 @@ final class GlobalWait {
   boolean awaitConditions(LockSet missing) throws SQLException {
     ReadTracker tracker = conditions.getReads();
     List<RecordedRead> reads = tracker.listReads();
-    List<RecordedRead.Request> requests = tracker.createRequests(reads, conditions.getLocks());
-    // A wait at the coordinator would include the suspended transaction, and could only time out.
-    while (!holder.isPinned()
-        && requests.stream().anyMatch(tracker::hasWriterBesidesSuspendedTransaction)) {
+    ReadTracker.RequestBatch batch = tracker.createRequestBatch(reads, conditions.getLocks());
+    while (batch.needsPolling()) {
       checkDeadline();
-      holder.releaseSession();
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-      requests = tracker.createRequests(reads, conditions.getLocks());
+      sleepForPollInterval();
+      batch = tracker.createRequestBatch(reads, conditions.getLocks());
     }
+    List<RecordedRead.Request> requests = batch.requests();
     // Marks may be granted before the wait ends, and readers would then wait for this transaction.
     LockSet awaited = requests.isEmpty() ? missing : missing.withoutMarks();
     boolean isConfirmed =
@@ -78,13 +75,7 @@ final class GlobalWait {
             null);
       }
     }
-    boolean isPinned = holder.isPinned();
-    if (!isPinned) {
-      holder.releaseSession();
-    } else if (!participant.waiterPermits().tryAcquire()) {
-      throw SqlErrors.createSerializationFailure(
-          "too many connections with open results or session settings wait for global locks", null);
-    }
+    boolean hasPermit = prepareWait();
     try {
       long remainingMs = Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
       return conditions.awaitConfirmation(
@@ -95,9 +86,38 @@ final class GlobalWait {
       }
       throw refusal;
     } finally {
-      if (isPinned) {
-        participant.waiterPermits().release();
-      }
+      endWait(hasPermit);
+    }
+  }
+
+  private void sleepForPollInterval() throws SQLException {
+    boolean hasPermit = prepareWait();
+    try {
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw SqlErrors.createSerializationFailure(
+          "its thread was interrupted in a wait for a global transaction", interruption);
+    } finally {
+      endWait(hasPermit);
+    }
+  }
+
+  /** Releases the connection, or takes a permit to keep it. Returns whether it took a permit. */
+  private boolean prepareWait() throws SQLException {
+    if (!holder.isPinned()) {
+      holder.releaseSession();
+      return false;
+    } else if (!participant.waiterPermits().tryAcquire()) {
+      throw SqlErrors.createSerializationFailure(
+          "too many connections with open results or session settings wait for global locks", null);
+    }
+    return true;
+  }
+
+  private void endWait(boolean hasPermit) {
+    if (hasPermit) {
+      participant.waiterPermits().release();
     }
   }
 

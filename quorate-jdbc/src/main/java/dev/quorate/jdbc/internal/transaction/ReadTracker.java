@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
  * ended local transactions of its context. See journal/read-validation-in-the-wrapper.md.
  */
 public final class ReadTracker {
+  /**
+   * With {@code needsPolling}, an earlier query has an undecided writer besides a suspended
+   * transaction. A wait at the coordinator would include the latter, and could only time out.
+   */
+  record RequestBatch(List<RecordedRead.Request> requests, boolean needsPolling) {}
+
   private record ScopeRead(ReadKeys keys, RecordedRead read) {}
 
   private final Participant participant;
@@ -318,22 +324,28 @@ public final class ReadTracker {
 
   List<RecordedRead.Request> createRequests(List<RecordedRead> reads, GlobalLocks locks)
       throws SQLException {
-    List<RecordedRead.Request> requests = new ArrayList<>(reads.size());
-    for (RecordedRead read : reads) {
-      RecordedRead.Request request = read.createRequest(holder, assignedTables, locks::wasHeld);
-      if (request != null && checkAsSuspendedTransactions(request).contains(ReadStatus.VALID)) {
-        read.recordStatus(request, ReadStatus.VALID);
-        unconfirmedReads.add(read);
-      } else if (request != null) {
-        requests.add(request);
-      }
-    }
-    return requests;
+    return createRequestBatch(reads, locks).requests;
   }
 
-  /** Returns whether an earlier query has an undecided writer besides a suspended transaction. */
-  boolean hasWriterBesidesSuspendedTransaction(RecordedRead.Request request) {
-    return checkAsSuspendedTransactions(request).contains(ReadStatus.UNDECIDED);
+  RequestBatch createRequestBatch(List<RecordedRead> reads, GlobalLocks locks) throws SQLException {
+    List<RecordedRead.Request> requests = new ArrayList<>(reads.size());
+    boolean needsPolling = false;
+    for (RecordedRead read : reads) {
+      RecordedRead.Request request = read.createRequest(holder, assignedTables, locks::wasHeld);
+      if (request == null) {
+        continue;
+      }
+      // One answer decides both outcomes, because a writer can commit between two checks.
+      List<ReadStatus> statuses = checkAsSuspendedTransactions(request);
+      if (statuses.contains(ReadStatus.VALID)) {
+        read.recordStatus(request, ReadStatus.VALID);
+        unconfirmedReads.add(read);
+      } else {
+        requests.add(request);
+        needsPolling |= statuses.contains(ReadStatus.UNDECIDED);
+      }
+    }
+    return new RequestBatch(requests, needsPolling);
   }
 
   /** An earlier query of a scope ignores a suspended transaction, for which no write can wait. */
