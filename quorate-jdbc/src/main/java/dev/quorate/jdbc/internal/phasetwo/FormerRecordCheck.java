@@ -1,17 +1,14 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoEncoding;
-import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
-import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.TreeSet;
 
 /**
  * Keeps a database out of use while it has records of {@link FormerSchemas}. Lock keys contain the
@@ -46,28 +43,13 @@ public final class FormerRecordCheck {
     }
   }
 
-  private static boolean hasTable(Session session, String schema, String name) throws SQLException {
-    return session
-        .getDialect()
-        .loadTable(session.getConnection(), new TableName(schema, name))
-        .isPresent();
-  }
-
   /** A sample suffices, because no instance adds a record while former ones exist. */
   private Set<String> readFormerSchemas() throws SQLException {
     try (Session session = sessions.openSession()) {
-      List<UndoRecord> records =
-          FormerSchemas.decodeRecords(undoTable.samplePayloads(session), UnaryOperator.identity());
-      Set<String> schemas = formerSchemas.findFormerSchemas(session, records);
-      // The previous schema may be invisible. Its orders are then parked, and their rows still
-      // undecided.
-      for (TableName table : FormerSchemas.listTables(records)) {
-        String homeSchema = session.getDialect().getHomeSchema();
-        if (!table.schema().equals(homeSchema)
-            && !hasTable(session, table.schema(), table.name())
-            && hasTable(session, homeSchema, table.name())) {
-          schemas.add(table.schema());
-        }
+      Set<String> schemas = new TreeSet<>();
+      for (byte[] payload : undoTable.samplePayloads(session)) {
+        schemas.addAll(formerSchemas.findFormerSchemas(session, payload));
+        schemas.addAll(FormerSchemas.findProbableFormerSchemas(session, payload));
       }
       return schemas;
     } catch (UndoEncoding.UnreadableRecordException parked) {

@@ -109,7 +109,11 @@ public final class RecordRepair implements BranchRepair {
   public void resolveRecords(long transactionId, Resolution resolution) throws SQLException {
     runTransaction(
         session -> {
-          List<UndoRecord> records = claimRecords(session, transactionId);
+          List<byte[]> payloads = claimPayloads(session, transactionId);
+          if (resolution != Resolution.DISCARD) {
+            formerSchemas.checkRecords(session, payloads, /* isConfirmedByOperator= */ true);
+          }
+          List<UndoRecord> records = formerSchemas.decodeRecords(session, payloads);
           OrderApplier applier =
               new OrderApplier(session, loadSchema(session, records), undoTable, true);
           if (resolution == Resolution.COMMIT) {
@@ -131,13 +135,17 @@ public final class RecordRepair implements BranchRepair {
   }
 
   private List<UndoRecord> claimRecords(Session session, long transactionId) throws SQLException {
+    return formerSchemas.decodeRecords(session, claimPayloads(session, transactionId));
+  }
+
+  private List<byte[]> claimPayloads(Session session, long transactionId) throws SQLException {
     List<byte[]> payloads = new ArrayList<>();
     for (StoredBranch<byte[]> branch : undoTable.claimBranches(session, transactionId)) {
       if (branch.record() != null) {
         payloads.add(branch.record());
       }
     }
-    return formerSchemas.decodeRecords(session, payloads);
+    return payloads;
   }
 
   /**

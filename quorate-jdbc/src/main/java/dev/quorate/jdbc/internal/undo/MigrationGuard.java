@@ -347,7 +347,8 @@ public final class MigrationGuard {
   }
 
   private boolean namesTable(byte[] payload) throws SQLException {
-    return UndoEncoding.decodeRecord(payload).listChanges(Change.class).stream()
+    String recordedHomeSchema = UndoEncoding.readHomeSchema(payload);
+    return UndoEncoding.decodeRecord(payload, schema -> schema.equals(recordedHomeSchema) ? dialect.getHomeSchema() : schema).listChanges(Change.class).stream()
         .anyMatch(change -> tables.contains(change.layout().table()));
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The stored form of an undo record. Counts are varints, and texts are length-prefixed UTF-8.
  *
  * <pre>
- * record    = version statementCount statement* [conflictDigest]
+ * record    = version [homeSchema, from version 2 on] statementCount statement* [conflictDigest]
  * statement = changeCount change*
  * change    = kind layoutIndex [layout, at the first use of its index] value*
  * layout    = schema table keyColumnCount columnCount name*
@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * kinds only a key.
  */
 public final class UndoEncoding {
-  private static final int VERSION = 1;
+  private static final int VERSION_WITHOUT_HOME_SCHEMA = 1;
+  private static final int VERSION = 2;
   private static final int BUFFER_BYTES = 256;
 
   private static final int INSERT = 0;
@@ -69,12 +70,23 @@ public final class UndoEncoding {
 
   private UndoEncoding() {}
 
+  /** Encodes {@code record} without a home schema, as releases 0.1 and 0.2 stored it. */
   public static byte[] encodeRecord(UndoRecord record) {
+    return encodeRecord(record, null);
+  }
+
+  /** {@code homeSchema} is the schema of the {@code quorate_undo} that the branch wrote. */
+  public static byte[] encodeRecord(UndoRecord record, @Nullable String homeSchema) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
     CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
     Map<Layout, Integer> layoutIndexes = new HashMap<>();
     try {
-      output.writeUInt32NoTag(VERSION);
+      if (homeSchema == null) {
+        output.writeUInt32NoTag(VERSION_WITHOUT_HOME_SCHEMA);
+      } else {
+        output.writeUInt32NoTag(VERSION);
+        output.writeStringNoTag(homeSchema);
+      }
       output.writeUInt32NoTag(record.statements().size());
       for (List<Change> statement : record.statements()) {
         output.writeUInt32NoTag(statement.size());
@@ -109,10 +121,7 @@ public final class UndoEncoding {
       throws SQLDataException {
     CodedInputStream input = CodedInputStream.newInstance(payload);
     try {
-      int version = input.readUInt32();
-      if (version != VERSION) {
-        throw new IOException("its version is " + version + ", and this client reads " + VERSION);
-      }
+      readHeader(input);
       UndoRecord record = UndoRecord.createEmpty();
       List<Layout> layouts = new ArrayList<>();
       for (int statementCount = input.readUInt32(); statementCount > 0; statementCount--) {
@@ -130,6 +139,24 @@ public final class UndoEncoding {
     } catch (IOException | NumberFormatException failure) {
       throw new UnreadableRecordException(failure);
     }
+  }
+
+  /** Returns the home schema of the branch, or null for a record of release 0.1 or 0.2. */
+  public static @Nullable String readHomeSchema(byte[] payload) throws SQLDataException {
+    try {
+      return readHeader(CodedInputStream.newInstance(payload));
+    } catch (IOException failure) {
+      throw new UnreadableRecordException(failure);
+    }
+  }
+
+  private static @Nullable String readHeader(CodedInputStream input) throws IOException {
+    int version = input.readUInt32();
+    if (version != VERSION && version != VERSION_WITHOUT_HOME_SCHEMA) {
+      throw new IOException(
+          "its version is " + version + ", and this client reads up to " + VERSION);
+    }
+    return version == VERSION ? input.readString() : null;
   }
 
   private static void writeChange(

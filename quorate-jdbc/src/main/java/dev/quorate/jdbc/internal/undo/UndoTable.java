@@ -70,7 +70,7 @@ public final class UndoTable {
   public void insertRecord(
       Session session, long transactionId, long branchId, UndoRecord record, Checks checks)
       throws SQLException {
-    byte[] payload = UndoEncoding.encodeRecord(record);
+    byte[] payload = UndoEncoding.encodeRecord(record, dialect.getHomeSchema());
     if (payload.length > dialect.getMaxUndoPayloadBytes()) {
       throw new SQLDataException(
           "The undo record has "
@@ -105,7 +105,7 @@ public final class UndoTable {
   public Set<Long> insertRecords(Session session, List<Row> rows) throws SQLException {
     byte[][] payloads = new byte[rows.size()][];
     for (int index = 0; index < payloads.length; index++) {
-      payloads[index] = UndoEncoding.encodeRecord(rows.get(index).record);
+      payloads[index] = UndoEncoding.encodeRecord(rows.get(index).record, dialect.getHomeSchema());
     }
     SqlBuilder insert =
         new SqlBuilder(
@@ -205,9 +205,10 @@ public final class UndoTable {
             new SqlBuilder(query).addLong(transactionId),
             row -> {
               row.next();
-              UndoRecord stored = UndoEncoding.decodeRecord(row.getBytes(1));
+              byte[] storedPayload = row.getBytes(1);
+UndoRecord stored = UndoEncoding.decodeRecord(storedPayload);
               byte[] payload =
-                  UndoEncoding.encodeRecord(new UndoRecord(stored.statements(), digest));
+                  UndoEncoding.encodeRecord(new UndoRecord(stored.statements(), digest), UndoEncoding.readHomeSchema(storedPayload));
               return new SqlBuilder(
                       "UPDATE "
                           + sqlName

@@ -57,6 +57,19 @@ final class UndoEncodingTest {
         .isEqualTo("0101010200017301740102016b0176010e0114040178");
   }
 
+  @Example
+  void versionTwoStartsWithTheHomeSchema() throws Exception {
+    RowChange update = new RowChange(createLayout("t"), createTuple(7L, 10L), createTuple(7L, "x"));
+    UndoRecord record = new UndoRecord(List.of(List.of(update)));
+
+    byte[] payload = UndoEncoding.encodeRecord(record, "h");
+
+    assertThat(HexFormat.of().formatHex(payload))
+        .isEqualTo("02016801010200017301740102016b0176010e0114040178");
+    assertThat(UndoEncoding.readHomeSchema(payload)).isEqualTo("h");
+    assertThat(UndoEncoding.decodeRecord(payload)).isEqualTo(record);
+  }
+
   @Provide
   Arbitrary<UndoRecord> createRecords() {
     Arbitrary<Object> values =

@@ -1,0 +1,217 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.servers.AccountService.createAccount;
+import static dev.quorate.jdbc.servers.AccountService.readBalance;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
+import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
+import dev.quorate.jdbc.internal.undo.UndoEncoding;
+import dev.quorate.protocol.wire.UndoOrder;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A database with a pending undo moves to another schema. SQLite has only one schema name. */
+@ParameterizedClass
+@MethodSource("listEngines")
+final class RenamedSchemaTest {
+  private static final String DEBIT_SQL =
+      "UPDATE %s.account SET balance = balance - 10 WHERE id = 1";
+
+  @Parameter Engine engine;
+  private ScratchDatabase previous;
+  private ScratchDatabase copy;
+  private String resourceName;
+
+  static Stream<Engine> listEngines() {
+    return Engine.listProducts().filter(engine -> engine != Engine.SQLITE);
+  }
+
+  @BeforeEach
+  void createDatabases() throws Exception {
+    previous = new ScratchDatabase(engine);
+    copy = new ScratchDatabase(engine);
+    resourceName = previous.getName();
+    createAccount(previous.getUrl());
+    createAccount(copy.getUrl());
+  }
+
+  @AfterEach
+  void dropDatabases() throws Exception {
+    previous.close();
+    copy.close();
+  }
+
+  @Test
+  void undoReachesTheCopyIfAnotherResourceHasThePreviousName() throws Exception {
+    try (AccountService first = startService(previous)) {
+      GlobalTransaction transaction = first.debitAccount();
+      moveDatabase(first);
+      previous.execute("UPDATE quorate_resource SET resource_name = 'other'");
+
+      assertUndoneInCopy(transaction);
+    }
+  }
+
+  @Test
+  void undoReachesTheCopyIfThePreviousSchemaHasNoResourceTable() throws Exception {
+    try (AccountService first = startService(previous)) {
+      GlobalTransaction transaction = first.debitAccount();
+      moveDatabase(first);
+      previous.execute("DROP TABLE quorate_resource");
+
+      assertUndoneInCopy(transaction);
+    }
+  }
+
+  @Test
+  void recordWithoutHomeSchemaIsUndoneInTheCopyOfAVisibleOriginal() throws Exception {
+    try (AccountService first = startService(previous)) {
+      GlobalTransaction transaction = first.debitAccount();
+      removeHomeSchemaFromRecord();
+      moveDatabase(first);
+
+      assertUndoneInCopy(transaction);
+    }
+  }
+
+  @Test
+  void recordWithoutHomeSchemaIsNotUndoneInAnotherResource() throws Exception {
+    try (AccountService first = startService(previous)) {
+      GlobalTransaction transaction = first.debitAccount();
+      removeHomeSchemaFromRecord();
+      moveDatabase(first);
+      previous.execute("UPDATE quorate_resource SET resource_name = 'other'");
+
+      try (AccountService second = startService(copy)) {
+        assertParked(transaction);
+        assertThatThrownBy(second::debitAccount).hasMessageContaining("was named " + resourceName);
+        assertThatThrownBy(() -> repairCopy(transaction))
+            .hasMessageContaining("is not the one that the branch wrote");
+      }
+      assertThat(readBalance(previous.getUrl())).isEqualTo(90);
+    }
+  }
+
+  @Test
+  void recordWithoutHomeSchemaIsNotUndoneInAnOriginalWithoutResourceTable() throws Exception {
+    try (AccountService first = startService(previous)) {
+      GlobalTransaction transaction = first.debitAccount();
+      removeHomeSchemaFromRecord();
+      moveDatabase(first);
+      previous.execute("DROP TABLE quorate_resource");
+
+      try (AccountService ignored = startService(copy)) {
+        assertParked(transaction);
+      }
+      assertThat(readBalance(previous.getUrl())).isEqualTo(90);
+    }
+  }
+
+  @Test
+  void secondSchemaOfAMovedRecordIsUndoneOnlyByTheOperator() throws Exception {
+    try (ScratchDatabase secondSchema = new ScratchDatabase(engine);
+        AccountService first = startService(previous)) {
+      createAccount(secondSchema.getUrl());
+      GlobalTransaction transaction =
+          first.prepareWrite(DEBIT_SQL.formatted(secondSchema.getName()));
+      moveDatabase(first);
+
+      try (AccountService second = startService(copy)) {
+        assertParked(transaction);
+        assertThat(readBalance(secondSchema.getUrl())).isEqualTo(90);
+
+        repairCopy(transaction);
+        TestCluster.resolveConflict(resourceName, transaction.getId(), UndoOrder.Mode.KEEP);
+        TestCluster.waitUntilIdle(resourceName);
+
+        assertThat(readBalance(secondSchema.getUrl())).isEqualTo(100);
+        second.debitAccount().commit();
+      }
+    }
+  }
+
+  @Test
+  void secondSchemaIsNotMistakenForTheNewHomeSchema() throws Exception {
+    try (AccountService first = startService(previous)) {
+      GlobalTransaction transaction = first.prepareWrite(DEBIT_SQL.formatted(copy.getName()));
+      moveDatabase(first);
+
+      try (AccountService ignored = startService(copy)) {
+        assertParked(transaction);
+      }
+      assertThat(readBalance(copy.getUrl())).isEqualTo(100);
+    }
+  }
+
+  /** The undo of a debit adds its amount without a comparison, so it succeeds in any schema. */
+  private AccountService startService(ScratchDatabase database) throws SQLException {
+    return new AccountService(
+        resourceName,
+        database.getUrl(),
+        DataSourceOptions.builder().addReservableColumn("account", "balance", 0));
+  }
+
+  private void moveDatabase(AccountService first) throws Exception {
+    first.dataSource.close();
+    Throwable refusal = catchThrowable(() -> startService(copy));
+    copy.execute(
+        "UPDATE account SET balance = " + readBalance(previous.getUrl()),
+        "INSERT INTO quorate_undo SELECT * FROM " + previous.getName() + ".quorate_undo");
+    TestCluster.rebindResource(resourceName, refusal.getMessage());
+  }
+
+  /** Converts the only record to the format of release 0.2. */
+  private void removeHomeSchemaFromRecord() throws SQLException {
+    byte[] payload =
+        Queries.queryRows(
+                previous.getConnection(),
+                "SELECT payload FROM quorate_undo",
+                row -> row.getBytes(1))
+            .get(0);
+    try (PreparedStatement update =
+        previous.getConnection().prepareStatement("UPDATE quorate_undo SET payload = ?")) {
+      update.setBytes(1, UndoEncoding.encodeRecord(UndoEncoding.decodeRecord(payload)));
+      update.executeUpdate();
+    }
+  }
+
+  private void repairCopy(GlobalTransaction transaction) throws SQLException {
+    try (RecordRepair repair = new RecordRepair(copy.createDataSource(""), resourceName)) {
+      repair.resolveRecords(transaction.getId(), Resolution.ROLLBACK);
+    }
+  }
+
+  private void assertUndoneInCopy(GlobalTransaction transaction) throws Exception {
+    try (AccountService second = startService(copy)) {
+      assertThatThrownBy(second::debitAccount).hasMessageContaining("was named " + resourceName);
+      transaction.rollback();
+      TestCluster.waitUntilIdle(resourceName);
+
+      assertThat(readBalance(copy.getUrl())).isEqualTo(100);
+      assertThat(readBalance(previous.getUrl())).isEqualTo(90);
+      second.debitAccount().commit();
+    }
+  }
+
+  private void assertParked(GlobalTransaction transaction) throws Exception {
+    transaction.rollback();
+    WrappedDatabase.createWait()
+        .until(
+            () -> TestCluster.readStatus(resourceName),
+            status -> status.conflictCount() > 0 || status.lockCount() == 0);
+    assertThat(TestCluster.readStatus(resourceName).conflictCount()).isEqualTo(1);
+  }
+}
