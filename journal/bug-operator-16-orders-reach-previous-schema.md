@@ -17,4 +17,6 @@ the home schema in each record would tell them apart, but instances of 0.2 could
 A model that tested this fix found two gaps (fixes1/01, 02). The data source was not closed if the previous schema was invisible, so a
 rolled-back credit was spent. A name that differed only in case counted as the home schema. Both are fixed.
 
+Records now store their home schema: see [operator5/03](bug-operator5-03-undo-in-schema-of-former-name.md).
+
 **Test.** `DatabaseMoveTest#renamedSchemaIsNotUsedWhileItHasRecordsOfItsPreviousName`, `DatabaseMoveTest#undoIsAppliedToTheReboundCopyOfAnotherName`.
