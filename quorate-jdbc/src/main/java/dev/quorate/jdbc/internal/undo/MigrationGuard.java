@@ -348,7 +348,10 @@ public final class MigrationGuard {
 
   private boolean namesTable(byte[] payload) throws SQLException {
     String recordedHomeSchema = UndoEncoding.readHomeSchema(payload);
-    return UndoEncoding.decodeRecord(payload, schema -> schema.equals(recordedHomeSchema) ? dialect.getHomeSchema() : schema).listChanges(Change.class).stream()
+    return UndoEncoding.decodeRecord(
+            payload, schema -> schema.equals(recordedHomeSchema) ? dialect.getHomeSchema() : schema)
+        .listChanges(Change.class)
+        .stream()
         .anyMatch(change -> tables.contains(change.layout().table()));
   }
 

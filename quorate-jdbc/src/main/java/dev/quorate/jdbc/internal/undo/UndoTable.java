@@ -206,9 +206,11 @@ public final class UndoTable {
             row -> {
               row.next();
               byte[] storedPayload = row.getBytes(1);
-UndoRecord stored = UndoEncoding.decodeRecord(storedPayload);
+              UndoRecord stored = UndoEncoding.decodeRecord(storedPayload);
               byte[] payload =
-                  UndoEncoding.encodeRecord(new UndoRecord(stored.statements(), digest), UndoEncoding.readHomeSchema(storedPayload));
+                  UndoEncoding.encodeRecord(
+                      new UndoRecord(stored.statements(), digest),
+                      UndoEncoding.readHomeSchema(storedPayload));
               return new SqlBuilder(
                       "UPDATE "
                           + sqlName
