@@ -48,12 +48,14 @@ public final class FormerRecordCheck {
     try (Session session = sessions.openSession()) {
       Set<String> schemas = new TreeSet<>();
       for (byte[] payload : undoTable.samplePayloads(session)) {
+        try {
         schemas.addAll(formerSchemas.findFormerSchemas(session, payload));
         schemas.addAll(FormerSchemas.findProbableFormerSchemas(session, payload));
+        } catch (UndoEncoding.UnreadableRecordException parked) {
+          // Its order is parked, and its schemas are unknown.
+        }
       }
       return schemas;
-    } catch (UndoEncoding.UnreadableRecordException parked) {
-      return Set.of();
     }
   }
 }
