@@ -49,8 +49,8 @@ public final class FormerRecordCheck {
       Set<String> schemas = new TreeSet<>();
       for (byte[] payload : undoTable.samplePayloads(session)) {
         try {
-        schemas.addAll(formerSchemas.findFormerSchemas(session, payload));
-        schemas.addAll(FormerSchemas.findProbableFormerSchemas(session, payload));
+          schemas.addAll(formerSchemas.findFormerSchemas(session, payload));
+          schemas.addAll(FormerSchemas.findProbableFormerSchemas(session, payload));
         } catch (UndoEncoding.UnreadableRecordException parked) {
           // Its order is parked, and its schemas are unknown.
         }
