@@ -1,5 +1,6 @@
 package dev.quorate.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.RawConnection.createHello;
 import static java.util.Objects.requireNonNull;
@@ -251,6 +252,25 @@ class RevocationTest {
     cluster.startNode(2);
     cluster.waitUntil(ClusterStatus::isAvailable);
     assertThat(getPage(3, operator, "/api/history")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void requestsThatWaitForRevocationsDoNotFailTheHealthProbe() throws IOException {
+    cluster.killNode(1);
+    cluster.killNode(2);
+    List<RawConnection> scrapes = new ArrayList<>();
+    try {
+      for (int count = 0; count < 40; count++) {
+        scrapes.add(openConnection(3, operator));
+        scrapes.getLast().sendBytes("GET /metrics HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      }
+
+      assertThat(getPage(3, operator, "/health")).startsWith("HTTP/1.1 200");
+    } finally {
+      for (RawConnection scrape : scrapes) {
+        scrape.close();
+      }
+    }
   }
 
   @Test

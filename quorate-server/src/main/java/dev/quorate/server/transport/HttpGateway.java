@@ -60,6 +60,9 @@ final class HttpGateway {
   private final Executor background;
   private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT);
 
+  /** A failed liveness probe restarts the node, so it does not compete with other requests. */
+  private final Semaphore healthPermits = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT);
+
   HttpGateway(HttpRoutes routes, AdminService adminService, Executor background) {
     this.adminService = adminService;
     this.routes = routes;
@@ -100,7 +103,8 @@ final class HttpGateway {
     if (!path.equals(HttpRoutes.HEALTH_PATH) && RevocationFilter.isCheckIncomplete(channel)) {
       return refuseRequest(HTTP_UNAVAILABLE, RevocationSync.REFUSAL);
     }
-    if (!requestPermits.tryAcquire()) {
+    Semaphore permits = path.equals(HttpRoutes.HEALTH_PATH) ? healthPermits : requestPermits;
+    if (!permits.tryAcquire()) {
       return refuseRequest(HTTP_UNAVAILABLE, "Too many requests are in progress");
     }
     boolean isPublic =
@@ -115,7 +119,7 @@ final class HttpGateway {
                     : HttpReply.createText(
                         HTTP_UNAVAILABLE, AdminService.UNVERIFIED_CERTIFICATE_REFUSAL),
             background)
-        .whenComplete((reply, failure) -> requestPermits.release())
+        .whenComplete((reply, failure) -> permits.release())
         .exceptionally(
             failure -> {
               LOGGER.warn("An HTTP request failed", failure);
