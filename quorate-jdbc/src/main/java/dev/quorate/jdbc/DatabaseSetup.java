@@ -110,6 +110,7 @@ record DatabaseSetup(
         for (String sql : QuorateSchema.getStatements(provider.getNames().get(0))) {
           Queries.executeSql(connection, sql);
         }
+        provider.advanceUndoSequence(connection);
       } catch (SQLException failure) {
         creationFailure = ". Creating them failed: " + failure.getMessage();
       }

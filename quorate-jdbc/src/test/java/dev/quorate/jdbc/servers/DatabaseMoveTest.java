@@ -11,6 +11,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import com.zaxxer.hikari.util.DriverDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -129,6 +131,59 @@ final class DatabaseMoveTest {
         }
       }
       database.execute("DROP SCHEMA \"%s\" CASCADE".formatted(newName));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
+  void routinesAndSequenceThatADumpOmitsAreCreatedAgain(Engine engine) throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(engine)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      createAccount(database.getUrl());
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "UPDATE account SET balance = 90");
+      wrapped.execute(transaction, "UPDATE account SET balance = 80");
+      if (engine.isMysql()) {
+        database.execute(
+            "DROP PROCEDURE quorate_insert_undo", "DROP PROCEDURE quorate_begin_branch");
+      } else {
+        database.execute("DROP SEQUENCE quorate_undo_sequence");
+      }
+
+      ServiceInstance restarted = wrapped.startInstance();
+      try (var ignored = transaction.getContext().bind();
+          Connection connection = restarted.getDataSource().getConnection()) {
+        Queries.executeSql(connection, "UPDATE account SET balance = 70");
+      }
+
+      assertThat(database.queryRows("SELECT sequence_number FROM quorate_undo"))
+          .hasSize(3)
+          .doesNotHaveDuplicates();
+      wrapped.rollBack(transaction);
+      assertThat(readBalance(database.getUrl())).isEqualTo(100);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
+  void routineOrSequenceThatTheAccountCannotSeeIsNotMissing(Engine engine) throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(engine)) {
+      String name = database.getName();
+      database.execute(QuorateSchema.getStatements(engine.getDialectName()).toArray(String[]::new));
+      database.execute(
+          "CREATE USER " + name + " IDENTIFIED BY 'secret'",
+          "GRANT SELECT ON quorate_undo TO " + name);
+      String url =
+          database
+              .getUrl()
+              .replaceFirst("user=[^&]+(&password=[^&]+)?", "password=secret&user=" + name);
+
+      try (Connection connection = DriverManager.getConnection(url)) {
+        assertThat(
+                Dialects.findProvider(connection.getMetaData())
+                    .listMissingFunctions(connection, name))
+            .isEmpty();
+      }
     }
   }
 

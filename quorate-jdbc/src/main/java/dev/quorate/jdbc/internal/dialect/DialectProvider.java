@@ -25,11 +25,14 @@ public interface DialectProvider {
    */
   List<String> getSchemaStatements();
 
-  /** Returns the functions of that DDL that every branch needs and {@code schema} lacks. */
+  /** Returns the routines and sequences of that DDL that every branch needs and {@code schema} lacks. */
   default List<String> listMissingFunctions(Connection connection, String schema)
       throws SQLException {
     return List.of();
   }
+
+  /** Runs after that DDL. Makes new sequence numbers exceed those of the existing undo records. */
+  default void advanceUndoSequence(Connection connection) throws SQLException {}
 
   /**
    * Creates the dialect of one data source. It may read versions, settings and the default schema

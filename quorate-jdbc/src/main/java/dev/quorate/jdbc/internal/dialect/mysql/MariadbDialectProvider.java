@@ -1,9 +1,16 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 
 /** Provides the MariaDB dialect. */
 public final class MariadbDialectProvider extends MysqlFamilyProvider {
+  private static final String SEQUENCE_NAME = "quorate_undo_sequence";
+  private static final int MISSING_TABLE_ERROR = 1146;
+  private static final int TABLE_ACCESS_ERROR = 1142;
+
   public MariadbDialectProvider() {
     super(ServerProduct.MARIADB);
   }
@@ -22,5 +29,33 @@ public final class MariadbDialectProvider extends MysqlFamilyProvider {
         ) ENGINE = InnoDB\
         """,
         RESOURCE_TABLE_SQL);
+  }
+
+  /** The catalog would also omit a sequence on which the account has no privilege. */
+  @Override
+  public List<String> listMissingFunctions(Connection connection, String schema)
+      throws SQLException {
+    try {
+      Queries.queryStrings(
+          connection, "SELECT 1 FROM " + MysqlDialect.quoteName(schema) + "." + SEQUENCE_NAME);
+    } catch (SQLException failure) {
+      if (failure.getErrorCode() == MISSING_TABLE_ERROR) {
+        return List.of(SEQUENCE_NAME);
+      }
+      if (failure.getErrorCode() != TABLE_ACCESS_ERROR) {
+        throw failure;
+      }
+    }
+    return List.of();
+  }
+
+  /** {@code SETVAL} accepts only a literal, and ignores one below the current value. */
+  @Override
+  public void advanceUndoSequence(Connection connection) throws SQLException {
+    String maximumSql = "SELECT COALESCE(MAX(sequence_number), 0) FROM quorate_undo";
+    long maximum = Long.parseLong(Queries.queryString(connection, maximumSql));
+    if (maximum > 0) {
+      Queries.executeSql(connection, "DO SETVAL(" + SEQUENCE_NAME + ", " + maximum + ")");
+    }
   }
 }

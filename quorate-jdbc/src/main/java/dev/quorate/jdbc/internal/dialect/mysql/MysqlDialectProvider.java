@@ -1,9 +1,17 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 
 /** Provides the MySQL dialect. */
 public final class MysqlDialectProvider extends MysqlFamilyProvider {
+  private static final String UNDO_PROCEDURE_NAME = "quorate_insert_undo";
+  private static final int MISSING_PROCEDURE_ERROR = 1305;
+  private static final int WRONG_ARGUMENT_COUNT_ERROR = 1318;
+  private static final int PROCEDURE_ACCESS_ERROR = 1370;
+
   public MysqlDialectProvider() {
     super(ServerProduct.MYSQL);
   }
@@ -53,5 +61,32 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
         ) ENGINE = InnoDB\
         """,
         RESOURCE_TABLE_SQL);
+  }
+
+  /**
+   * The catalog hides a procedure from an account without {@code EXECUTE}, which only a global
+   * write needs. A call without arguments runs nothing, and its error tells the two cases apart.
+   */
+  @Override
+  public List<String> listMissingFunctions(Connection connection, String schema)
+      throws SQLException {
+    String listSql =
+        "SELECT routine_name FROM information_schema.routines"
+            + " WHERE routine_schema = ? AND routine_name = ? AND routine_type = 'PROCEDURE'";
+    if (Queries.queryStrings(connection, listSql, schema, UNDO_PROCEDURE_NAME).isEmpty()) {
+      try {
+        Queries.executeSql(
+            connection, "CALL " + MysqlDialect.quoteName(schema) + "." + UNDO_PROCEDURE_NAME + "()");
+      } catch (SQLException failure) {
+        if (failure.getErrorCode() == MISSING_PROCEDURE_ERROR) {
+          return List.of(UNDO_PROCEDURE_NAME);
+        }
+        if (failure.getErrorCode() != WRONG_ARGUMENT_COUNT_ERROR
+            && failure.getErrorCode() != PROCEDURE_ACCESS_ERROR) {
+          throw failure;
+        }
+      }
+    }
+    return List.of();
   }
 }
