@@ -25,7 +25,10 @@ public interface DialectProvider {
    */
   List<String> getSchemaStatements();
 
-  /** Returns the routines and sequences of that DDL that every branch needs and {@code schema} lacks. */
+  /**
+   * Returns the routines and sequences of that DDL that every branch needs and {@code schema}
+   * lacks.
+   */
   default List<String> listMissingFunctions(Connection connection, String schema)
       throws SQLException {
     return List.of();

@@ -76,7 +76,8 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
     if (Queries.queryStrings(connection, listSql, schema, UNDO_PROCEDURE_NAME).isEmpty()) {
       try {
         Queries.executeSql(
-            connection, "CALL " + MysqlDialect.quoteName(schema) + "." + UNDO_PROCEDURE_NAME + "()");
+            connection,
+            "CALL " + MysqlDialect.quoteName(schema) + "." + UNDO_PROCEDURE_NAME + "()");
       } catch (SQLException failure) {
         if (failure.getErrorCode() == MISSING_PROCEDURE_ERROR) {
           return List.of(UNDO_PROCEDURE_NAME);
