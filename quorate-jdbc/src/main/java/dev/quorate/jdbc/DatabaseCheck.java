@@ -128,9 +128,8 @@ final class DatabaseCheck implements CatalogReader {
         addProblem(name, table.getMetadata().missingPrivilege());
       }
     }
-    List<String> denied = table.getDeniedUndoPrivileges();
-    if (!denied.isEmpty() && (!policy.isExcluded() || OWN_OBJECT.matcher(name).matches())) {
-      addProblem(name, "an undo needs GRANT " + String.join(", ", denied) + " ON " + table);
+    if (!policy.isExcluded() || OWN_OBJECT.matcher(name).matches()) {
+      table.listMissingGrants().forEach(grant -> addProblem(name, "an undo needs GRANT " + grant));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -93,6 +94,38 @@ final class FoundRowsTest extends UndecidedWriteTest {
     for (Scope scope : Scope.values()) {
       startReader(scope, action).join();
       startReader(scope, inTransaction(action)).join();
+    }
+  }
+
+  @Test
+  void valueOfProcedureOrViewSurvivesTheVerificationOfItsDefinition() throws Exception {
+    createTables();
+    database.execute(
+        "CREATE VIEW source_view AS SELECT id, abs(id) AS size FROM source",
+        "CREATE PROCEDURE read_page() READS SQL DATA " + COUNTING_QUERY);
+    for (String query : List.of("CALL read_page()", "SELECT id FROM source_view")) {
+      WrappedDatabase.ConnectionAction action =
+          connection -> {
+            Queries.executeSql(connection, query);
+            assertThat(queryString(connection, "SELECT FOUND_ROWS()")).as(query).isEqualTo("5");
+          };
+      for (Scope scope : Scope.values()) {
+        startReader(scope, action).join();
+        startReader(scope, inTransaction(action)).join();
+      }
+    }
+  }
+
+  @Test
+  void queryOfATableReadsOnlyASavedValue() throws Exception {
+    createTables();
+    String sql = "SELECT FOUND_ROWS(), count(*) FROM stock";
+    try (Connection local = wrapped.getInstance().getDataSource().getConnection()) {
+      queryString(local, PLAIN_QUERY);
+      assertThat(catchSqlFailure(() -> queryString(local, sql)).getSQLState())
+          .isEqualTo(REFUSAL_STATE);
+      queryString(local, COUNTING_QUERY);
+      assertThat(queryString(local, sql)).isEqualTo("5");
     }
   }
 

@@ -14,6 +14,7 @@ import dev.quorate.jdbc.tcc.JdbcTccStore;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Savepoint;
 import java.sql.Statement;
 import java.time.Duration;
@@ -296,6 +297,52 @@ final class LeastPrivilegeTest {
   }
 
   @Test
+  void insertIsRefusedUnlessItsUndoCanReadTheCascadingChildren() throws Exception {
+    database.execute(
+        "CREATE TABLE line (id INT PRIMARY KEY, stock_id INT, FOREIGN KEY (stock_id) REFERENCES stock (id) ON DELETE CASCADE)");
+    grantPrivileges(ALL_PRIVILEGES, "stock");
+    wrapped.assertRefused("stock", INSERT, "its undo needs GRANT SELECT ON");
+    wrapped.assertUndone("stock", UPDATE);
+
+    grantPrivileges("SELECT", "line");
+    waitUntilUndone("stock", INSERT);
+  }
+
+  @Test
+  void updateWithoutKeyNeedsInsertAndDelete() throws Exception {
+    String sql = "UPDATE rate SET n = 2";
+    grantPrivileges("SELECT, UPDATE", "rate");
+    wrapped.assertRefused("rate", sql, "its undo needs GRANT INSERT, DELETE");
+
+    grantPrivileges("INSERT, DELETE", "rate");
+    waitUntilUndone("rate", sql);
+  }
+
+  @Test
+  void writeIsRefusedUnlessItsUndoCanUseTheTypesAndFunctionsOfItsTable() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has such types and checks");
+    String schema = database.getName() + "_types";
+    database.execute(
+        "CREATE SCHEMA " + schema,
+        "CREATE TYPE " + schema + ".state AS ENUM ('new', 'paid')",
+        "CREATE TABLE sale (id INT PRIMARY KEY, state " + schema + ".state)",
+        "INSERT INTO sale VALUES (1, 'new')",
+        "CREATE FUNCTION is_valid(INT) RETURNS BOOLEAN IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN true; END'",
+        "REVOKE ALL ON FUNCTION is_valid FROM PUBLIC",
+        "ALTER TABLE stock ADD CHECK (is_valid(quantity))");
+    grantPrivileges(ALL_PRIVILEGES, "sale, stock");
+    String update = "UPDATE sale SET state = 'paid' WHERE id = 1";
+    String delete = "DELETE FROM stock WHERE id = 1";
+    wrapped.assertRefused("sale", update, "GRANT USAGE ON SCHEMA " + schema);
+    wrapped.assertRefused("stock", delete, "GRANT EXECUTE ON FUNCTION is_valid");
+
+    grantPrivileges("USAGE", "SCHEMA " + schema);
+    grantPrivileges("EXECUTE", "FUNCTION is_valid");
+    waitUntilUndone("sale", update);
+    waitUntilUndone("stock", delete);
+  }
+
+  @Test
   void revokedPrivilegeDelaysUndoUntilItIsGrantedAgain() throws Exception {
     grantPrivileges(ALL_PRIVILEGES, "stock");
     GlobalTransaction transaction = wrapped.beginTransaction();
@@ -342,6 +389,13 @@ final class LeastPrivilegeTest {
           .containsExactly("journal", "stock", "clear_journal()");
       assertThat(problems.get(1).reason()).contains("GRANT DELETE");
     }
+  }
+
+  /** Repeats {@code sql} until the wrapper has noticed a new grant. */
+  private void waitUntilUndone(String table, String sql) {
+    WrappedDatabase.createWait()
+        .ignoreExceptionsInstanceOf(SQLFeatureNotSupportedException.class)
+        .untilAsserted(() -> wrapped.assertUndone(table, sql));
   }
 
   private void grantPrivileges(String privileges, String object) throws SQLException {

@@ -192,12 +192,7 @@ final class InsertPlan implements Plan.Write {
               + table
               + ", or a volatile expression, on a database without RETURNING");
     }
-    Map<String, String> currentDefaults = defaults;
-    if (currentDefaults == null) {
-      currentDefaults =
-          session.readDefinitions(connection -> dialect.readDefaults(connection, table.getName()));
-      defaults = currentDefaults;
-    }
+    Map<String, String> currentDefaults = getDefaults(session);
     for (InsertRow row : statement.rows()) {
       for (int columnIndex : table.getKey().streamIndexes().toArray()) {
         String sql = currentDefaults.get(table.getColumn(columnIndex).name());
@@ -331,5 +326,16 @@ final class InsertPlan implements Plan.Write {
                 insertsAllOrNone && statement.conflictAction() == ConflictAction.FAIL);
     checkRowCount(images.size(), result.updateCount());
     return new Outcome(result.selectKeys(keyRequest), images);
+  }
+
+  /** Returns the SQL of each default by its column's name, and reads them on the first call. */
+  Map<String, String> getDefaults(Session session) throws SQLException {
+    Map<String, String> currentDefaults = defaults;
+    if (currentDefaults == null) {
+      currentDefaults =
+          session.readDefinitions(connection -> dialect.readDefaults(connection, table.getName()));
+      defaults = currentDefaults;
+    }
+    return currentDefaults;
   }
 }

@@ -191,19 +191,64 @@ final class ReservationPlan implements Plan.Write {
             .appendText(" >= ?")
             .addBinding(Counters.bindAmount(lowerBound.subtract(amount.value())));
       }
+      BigDecimal limit = findClampLimit(amount);
+      if (limit != null) {
+        String columnSql = table.getImageFormat().getColumnSql(amount.counter().columnIndex());
+        sql.appendText(
+                " AND (%1$s IS NULL OR %1$s %2$s ?)"
+                    .formatted(columnSql, amount.value().signum() > 0 ? "<=" : ">="))
+            .addBinding(Counters.bindAmount(limit.subtract(amount.value())));
+      }
     }
     return sql;
   }
 
-  /** SQLite's integer column can hold a float, which adding an amount back would not restore. */
+  /** Returns null if no server would clamp the sum, or if the lower bound prevents that. */
+  private @Nullable BigDecimal findClampLimit(Amount amount) {
+    int sign = amount.value().signum();
+    BigDecimal lowerBound = amount.counter().lowerBound();
+    BigDecimal limit =
+        sign == 0 ? null : Counters.findClampLimit(table, amount.counter().columnIndex(), sign > 0);
+    return (limit != null && sign < 0 && lowerBound != null && lowerBound.compareTo(limit) >= 0)
+        ? null
+        : limit;
+  }
+
+  /** The negation of an amount would not restore a value whose sum was clamped. */
+  private boolean exceedsClampLimit(Tuple image, List<Amount> amounts) {
+    for (Amount amount : amounts) {
+      BigDecimal limit = findClampLimit(amount);
+      BigDecimal value = Counters.toDecimal(image.getValue(amount.counter().columnIndex()));
+      if (limit != null
+          && value != null
+          && value.add(amount.value()).compareTo(limit) == amount.value().signum()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * SQLite's integer column can hold a float, also after an overflow, which adding an amount back
+   * would not restore.
+   */
   private boolean holdsInexactValue(Capture capture, Parameters parameters, List<Amount> amounts)
       throws SQLException {
-    return capture.getSession().getDialect().getSingleWriter().isPresent()
-        && selector.lockRows(capture, parameters).stream()
-            .flatMap(
-                image ->
-                    amounts.stream().map(amount -> image.getValue(amount.counter().columnIndex())))
-            .anyMatch(value -> value != null && !(value instanceof Long));
+    if (capture.getSession().getDialect().getSingleWriter().isEmpty()) {
+      return false;
+    }
+    for (Tuple image : selector.lockRows(capture, parameters)) {
+      for (Amount amount : amounts) {
+        Object value = image.getValue(amount.counter().columnIndex());
+        if (value != null
+            && !(value instanceof Long number
+                && amount.value().add(BigDecimal.valueOf(number)).toBigInteger().bitLength()
+                    < Long.SIZE)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean isDebit(List<Amount> amounts) {
@@ -340,11 +385,18 @@ final class ReservationPlan implements Plan.Write {
             : WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters)
                 .result();
     if (result.updateCount() == 0) {
-      if (debitedIndex >= 0 && !selector.lockRows(capture, parameters).isEmpty()) {
-        if (namesKey) {
-          // An undo or a credit may have replenished the row before it was locked.
-          return applyDebit(capture, reservation, false, parameters, keyRequest);
-        }
+      boolean hasGuard =
+          debitedIndex >= 0
+              || reservation.amounts.stream().anyMatch(amount -> findClampLimit(amount) != null);
+      List<Tuple> images = hasGuard ? selector.lockRows(capture, parameters) : List.of();
+      if (images.isEmpty()) {
+        return result;
+      } else if (exceedsClampLimit(images.get(0), reservation.amounts)) {
+        return executeExclusively(capture, parameters, keyRequest);
+      } else if (namesKey) {
+        // An undo or a credit may have replenished the row before it was locked.
+        return applyDebit(capture, reservation, false, parameters, keyRequest);
+      } else if (debitedIndex >= 0) {
         throw Capture.createBoundViolation(table, debitedIndex);
       }
       return result;

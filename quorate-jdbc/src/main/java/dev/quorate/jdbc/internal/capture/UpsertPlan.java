@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
@@ -20,6 +21,7 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.sql.Volatility;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -61,7 +63,7 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
   private final boolean returnsImages;
 
   /**
-   * Whether the write precedes the lookup of its conflicts. That lookup locks the gap of an absent
+   * Whether a write without side effects precedes the lookup of its conflicts. That lookup locks the gap of an absent
    * key, so two upserts into one gap deadlock; but a failed write consumes an auto-increment value.
    */
   private volatile boolean hasDeadlocked;
@@ -90,11 +92,16 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
    * buffer overwrites the proposed value. An account may have the privilege only for assigned ones.
    */
   private static @Nullable String findGuardColumn(Insert statement, Table table, Dialect dialect) {
+    List<Integer> assignedIndexes =
+        statement.conflictAssignments().stream()
+            .map(assignment -> table.findColumn(assignment.column().name()))
+            .toList();
+    // Under SIMULTANEOUS_ASSIGNMENT, MariaDB corrupts a row whose column is assigned twice.
+    boolean mayRepeatColumn = dialect.getSyntax().hasFeature(Feature.REPEATED_ASSIGNMENTS);
     return IntStream.concat(
-            statement.conflictAssignments().stream()
-                .mapToInt(assignment -> table.findColumn(assignment.column().name())),
+            assignedIndexes.stream().mapToInt(Integer::intValue),
             table.getStoredColumns().streamIndexes())
-        .filter(index -> index >= 0)
+        .filter(index -> index >= 0 && (mayRepeatColumn || !assignedIndexes.contains(index)))
         .mapToObj(table::getColumn)
         .filter(
             column ->
@@ -145,7 +152,7 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
           .execute(capture, evaluated.parameters(), keyRequest);
     }
     List<Tuple> before =
-        (hasDeadlocked || mustAvoidGapLock(capture)) && !finder.mayMatchOlderRows()
+        (writesFirst(capture) || mustAvoidGapLock(capture)) && !finder.mayMatchOlderRows()
             ? List.of()
             : conflicts.findConflicts(session, rows, dialect.getLockingClause(null));
     Execution execution = new Execution(capture, parameters, keyRequest, rows, finder);
@@ -312,6 +319,10 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     return outcome;
   }
 
+  private boolean writesFirst(Capture capture) throws SQLException {
+    return hasDeadlocked && !hasSideEffects(capture);
+  }
+
   /** Returns whether a deadlock would be final, and an attempt whose guard fails has no effect. */
   private boolean mustAvoidGapLock(Capture capture) throws SQLException {
     return !capture.isReplayable()
@@ -320,25 +331,35 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
         && statement.rows().size() == 1
         && !table.hasTriggers()
         && InsertedRowFinder.findCounterColumn(table) < 0
-        && !hasSourceSideEffects()
-        && capture.locksMissingRows();
+        && capture.locksMissingRows()
+        && !hasSideEffects(capture);
   }
 
-  private boolean hasSourceSideEffects() throws SQLException {
-    return Volatility.classifyText(statement.source().text(), dialect.getSyntax())
-        == Volatility.SIDE_EFFECTS;
+  /** MariaDB evaluates the defaults and the conflict clause even if the guard fails. */
+  private boolean hasSideEffects(Capture capture) throws SQLException {
+    return hasTextSideEffects()
+        || insertPlan.getDefaults(capture.getSession()).values().stream()
+            .anyMatch(sql -> sql.contains("nextval("));
   }
 
-  /** An attempt whose guard fails for a repeated key would consume auto-increment values. */
+  private boolean hasTextSideEffects() throws SQLException {
+    String sql = statement.source().text() + "\n" + statement.conflictClause().text();
+    return Volatility.classifyText(sql, dialect.getSyntax()) == Volatility.SIDE_EFFECTS;
+  }
+
+  /**
+   * An attempt whose guard fails for a repeated key would consume auto-increment values, or have
+   * side effects.
+   */
   private boolean skipsFirstAttempt(Execution execution) throws SQLException {
     return dialect.locksSubqueriesOfWrites()
-        && !hasDeadlocked
         && execution.rows.size() > 1
         && execution.rows.size() <= MAX_EAGER_GUARD_ROW_COUNT
-        && InsertedRowFinder.findCounterColumn(table) >= 0
         && !usesCurrentDate()
         && !mayMissConflicts(execution.rows)
-        && execution.capture.locksMissingRows();
+        && execution.capture.locksMissingRows()
+        && ((!hasDeadlocked && InsertedRowFinder.findCounterColumn(table) >= 0)
+            || hasTextSideEffects());
   }
 
   /** Runs the upsert and records its changes, or returns null if its guard fails. */
@@ -360,7 +381,7 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
       outcome = executeWrite(execution, composeGuardedSql(guard, execution.parameters));
     } catch (SQLException failure) {
       if (dialect.isDeadlock(failure) && dialect.canUpsertRowTwice() && sourceQuery == null) {
-        hasDeadlocked = !hasSourceSideEffects();
+        hasDeadlocked = true;
       }
       if (!dialect.getAssertion().isFailure(failure)) {
         throw failure;

@@ -144,6 +144,7 @@ public final class CallInspector {
     if (calls.isEmpty()) {
       return;
     }
+    session.getDiagnostics().saveFoundRowCount(session.getConnectionForSettings());
     String codeVersion = reader.readCatalog(getStoredCode()::readCodeVersion);
     for (Map.Entry<CheckedStatement, Set<String>> entry : calls.entrySet()) {
       CheckedStatement checked = entry.getKey();

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.catalog;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
@@ -75,6 +76,16 @@ public final class ImageFormat {
   /** Adds a slot for a column as {@code codec} selects it, while the table is being built. */
   int addSelectedSlot(int columnIndex, ValueCodec codec) {
     int slot = addOptionalSlot(columnIndex, codec);
+    requiredSlotCount = slots.size();
+    return slot;
+  }
+
+  /** Like {@link #addSelectedSlot}, for the result of the column's {@code conversion}. */
+  int addConvertedSlot(int columnIndex, SqlTemplate conversion, ValueCodec codec) {
+    int slot =
+        addedSlots.computeIfAbsent(
+            codec.formatSelection(conversion.formatSql(columnSql.get(columnIndex))),
+            sql -> appendSlot(sql, codec));
     requiredSlotCount = slots.size();
     return slot;
   }

@@ -179,6 +179,11 @@ public final class LockKeyFormat {
     Column ownerColumn = owner.columns().get(Table.findCatalogColumn(owner, ownerName));
     boolean isNullLocked = ownerColumn.hasTrait(Trait.NULLS_NOT_DISTINCT);
     ValueCodec lockCodec = ownerColumn.codec().getLockCodec();
+    if (ownerColumn.codec().needsConvertedReference(metadata.columns().get(columnIndex).codec())) {
+      ValueCodec codec = Objects.requireNonNullElse(lockCodec, ownerColumn.codec());
+      int slot = imageFormat.addConvertedSlot(columnIndex, ownerColumn.conversion(), codec);
+      return new Component(columnIndex, slot, codec, isNullLocked);
+    }
     return lockCodec == null
         ? new Component(columnIndex, columnIndex, ownerColumn.codec(), isNullLocked)
         : new Component(

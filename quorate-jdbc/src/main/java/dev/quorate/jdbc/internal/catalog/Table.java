@@ -111,8 +111,18 @@ public final class Table {
     return policy;
   }
 
-  public List<String> getDeniedUndoPrivileges() {
-    return deniedUndoPrivileges;
+  /** Returns the arguments of each GRANT that the undo of some write needs. */
+  public List<String> listMissingGrants() {
+    List<String> grants = new ArrayList<>(deniedUndoPrivileges);
+    List<String> own = grants.stream().filter(privilege -> !namesOtherObject(privilege)).toList();
+    if (grants.removeAll(own)) {
+      grants.add(0, String.join(", ", own) + " ON " + this);
+    }
+    return grants;
+  }
+
+  private static boolean namesOtherObject(String privilege) {
+    return privilege.matches("(?s)\\w+ ON .*");
   }
 
   /** Returns what to grant so that phase two can undo a write of {@code kind}, or null. */
@@ -121,7 +131,7 @@ public final class Table {
     missing.retainAll(
         switch (kind) {
           case INSERT, UPSERT -> List.of("UPDATE", "DELETE");
-          case UPDATE -> List.of("UPDATE");
+          case UPDATE -> hasKey() ? List.of("UPDATE") : List.of("INSERT", "UPDATE", "DELETE");
           case DELETE -> List.of("INSERT", "UPDATE");
         });
     if (kind == WriteKind.UPDATE || kind == WriteKind.UPSERT) {
@@ -129,9 +139,17 @@ public final class Table {
           .filter(privilege -> privilege.startsWith("UPDATE ("))
           .forEach(missing::add);
     }
-    return missing.isEmpty()
-        ? null
-        : "its undo needs GRANT " + String.join(", ", missing) + " ON " + this;
+    if (!missing.isEmpty()) {
+      return "its undo needs GRANT " + String.join(", ", missing) + " ON " + this;
+    }
+    // Before it deletes a row, an undo reads the children that the delete would change.
+    boolean deletesRows = kind == WriteKind.INSERT || kind == WriteKind.UPSERT;
+    return deniedUndoPrivileges.stream()
+        .filter(Table::namesOtherObject)
+        .filter(privilege -> deletesRows || !privilege.startsWith("SELECT"))
+        .findFirst()
+        .map(privilege -> "its undo needs GRANT " + privilege)
+        .orElse(null);
   }
 
   /** Refuses a table that belongs to another resource. */

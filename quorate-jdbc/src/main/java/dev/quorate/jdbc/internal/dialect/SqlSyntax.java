@@ -33,7 +33,9 @@ public record SqlSyntax(Set<Feature> features) {
     /** {@code ||} means OR, so it binds less tightly than AND. */
     PIPES_AS_OR,
     /** An auto-increment column generates a value when it is given 0. */
-    ZERO_GENERATES_KEY
+    ZERO_GENERATES_KEY,
+    /** The conflict clause of an upsert may assign a column twice. */
+    REPEATED_ASSIGNMENTS
   }
 
   public SqlSyntax {

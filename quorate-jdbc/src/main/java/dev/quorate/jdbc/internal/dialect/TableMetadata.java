@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param refusalReason why no write to the table can be undone, such as "it is a view"
  * @param missingPrivilege why the account may not see all effects of a write, and what to grant
  * @param deniedPrivileges those of INSERT, UPDATE and DELETE that the account lacks for an undo,
- *     and {@code UPDATE (column)} for each column that it may not update
+ *     and {@code UPDATE (column)} for each column that it may not update, and {@code privilege ON
+ *     object} for each other object that an undo uses
  * @param writingDefaultFunctions the functions that may write and that a column default calls
  * @param validityCondition null unless one is cheap enough for every write to return
  * @param version null unless the dialect has {@link DefinitionProbes}

@@ -29,6 +29,14 @@ public interface ValueCodec {
     return childSql;
   }
 
+  /**
+   * Returns whether a foreign-key column with {@code childCodec} gives other lock keys than this
+   * column, unless its value is converted to this column's type.
+   */
+  default boolean needsConvertedReference(ValueCodec childCodec) {
+    return false;
+  }
+
   /** Returns the expression, with one parameter, that turns an image value into a column value. */
   default String getPlaceholder() {
     return "?";

@@ -1,9 +1,13 @@
 package dev.quorate.jdbc.internal.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls.FoundRowsEffect;
+import dev.quorate.jdbc.internal.sql.FunctionCalls;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -103,6 +107,14 @@ public final class Diagnostics {
   /** Continues {@code previous}, whose session a wait has released. A replay restores the count. */
   public void copyLaterStatements(Diagnostics previous) {
     laterStatements.addAll(previous.laterStatements);
+  }
+
+  /** Precedes a query of the wrapper after which the application may call {@code FOUND_ROWS()}. */
+  public void saveFoundRowCount(Connection connection) throws SQLException {
+    if (dialect.hasDiagnosticsArea() && hasServerFoundRowCount && foundRowCount == null) {
+      foundRowCount = Long.valueOf(Queries.queryString(connection, "SELECT FOUND_ROWS()"));
+    }
+    recordInternalQuery();
   }
 
   /** Follows a query of the wrapper, which replaces the server's {@code FOUND_ROWS()}. */
@@ -214,12 +226,26 @@ public final class Diagnostics {
     }
     if (count == null
         && (!hasServerFoundRowCount
-            || DiagnosticCalls.mayFollowCaptureQueries(sql, dialect.getSyntax()))) {
+            || DiagnosticCalls.mayFollowCaptureQueries(sql, dialect.getSyntax())
+            || mayFollowCatalogQueries(sql))) {
       throw SqlErrors.createRefusal(
           "FOUND_ROWS(), whose value its own queries have replaced; call it directly after a query"
               + " with SQL_CALC_FOUND_ROWS on the same connection");
     }
     return substituteValue(sql, DiagnosticCalls.FOUND_ROWS, count);
+  }
+
+  /** The wrapper looks up the tables and stored functions of a statement before it runs. */
+  private boolean mayFollowCatalogQueries(String sql) throws SQLException {
+    FunctionCalls names = FunctionCalls.findCalls(sql, dialect.getSyntax());
+    StoredCode storedCode = requireNonNull(dialect.getStoredCode());
+    return !names.relations().isEmpty()
+        || names.calls().stream()
+            .anyMatch(
+                call ->
+                    !call.isPlain()
+                        || !storedCode.isBuiltInFunction(
+                            dialect.foldIdentifier(call.name()), call.hasArguments()));
   }
 
   private String substituteValue(String sql, String name, @Nullable Long value)

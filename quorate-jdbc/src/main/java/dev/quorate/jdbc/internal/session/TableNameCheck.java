@@ -26,10 +26,13 @@ public record TableNameCheck(
       return;
     }
     List<TableName> unlocked = names.stream().filter(name -> !isLocked(name)).toList();
-    if (unlocked.isEmpty()
-        || (storedCode != null
-            && storedCode.lockTables(
-                session, unlocked.stream().map(TableNameCheck::convertName).toList()))) {
+    if (unlocked.isEmpty()) {
+      return;
+    }
+    session.getDiagnostics().saveFoundRowCount(session.getConnectionForSettings());
+    if (storedCode != null
+        && storedCode.lockTables(
+            session, unlocked.stream().map(TableNameCheck::convertName).toList())) {
       return;
     }
     for (TableName name : unlocked) {

@@ -27,7 +27,10 @@ public final class ConflictGuard {
       if (tokens.isKeyword(index - 1, "KEY")) {
         // The clause has no WHERE, so the guard goes into an assignment that changes nothing.
         if (columnSql == null) {
-          throw SqlErrors.createRefusal("an upsert into a table with only text or binary objects");
+          throw SqlErrors.createRefusal(
+              syntax.hasFeature(SqlSyntax.Feature.REPEATED_ASSIGNMENTS)
+                  ? "an upsert into a table with only text or binary objects"
+                  : "an upsert under sql_mode SIMULTANEOUS_ASSIGNMENT that assigns every column other than text or binary objects");
         }
         String column = statement.table().labelSql() + "." + columnSql;
         parts.add(

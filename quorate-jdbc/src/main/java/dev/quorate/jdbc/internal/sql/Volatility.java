@@ -36,6 +36,10 @@ public enum Volatility {
   /** Classifies {@code sql} itself, without the stored functions and views that it names. */
   public static Volatility classifyText(String sql, SqlSyntax syntax) throws SQLException {
     Tokens tokens = Lexer.tokenize(sql, syntax);
+    if (callsLastInsertId(tokens, /* hasArgument= */ true)
+        && callsLastInsertId(tokens, /* hasArgument= */ false)) {
+      return SIDE_EFFECTS; // A second evaluation reads what the first has set.
+    }
     return IntStream.range(0, tokens.size())
         .mapToObj(index -> classifyToken(tokens, index))
         .reduce(STABLE, Volatility::combineWith);
@@ -47,6 +51,14 @@ public enum Volatility {
 
   public boolean isAtLeast(Volatility other) {
     return compareTo(other) >= 0;
+  }
+
+  private static boolean callsLastInsertId(Tokens tokens, boolean hasArgument) {
+    return tokens.containsMatch(
+        index ->
+            tokens.isKeyword(index, "LAST_INSERT_ID")
+                && tokens.isSymbol(index + 1, "(")
+                && tokens.isSymbol(index + 2, ")") != hasArgument);
   }
 
   private static Volatility classifyToken(Tokens tokens, int index) {

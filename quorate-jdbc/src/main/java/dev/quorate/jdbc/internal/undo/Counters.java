@@ -3,6 +3,9 @@ package dev.quorate.jdbc.internal.undo;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.ValueCodec;
+import dev.quorate.jdbc.internal.dialect.support.DecimalCodec;
+import dev.quorate.jdbc.internal.dialect.support.IntegerCodec;
 import dev.quorate.jdbc.internal.session.Binding;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
@@ -49,6 +52,29 @@ public final class Counters {
             || !table.getColumn(columnIndex).hasTrait(Trait.EXACT_NUMERIC)
         ? Parameters.UNKNOWN_VALUE
         : table.convertValue(columnIndex, narrowDecimal(number.add(amount)));
+  }
+
+  /**
+   * Returns the highest or lowest value of a column that a statement may clamp to it instead of
+   * failing, as on MariaDB and MySQL, and otherwise null.
+   */
+  public static @Nullable BigDecimal findClampLimit(Table table, int columnIndex, boolean isMax) {
+    ValueCodec codec = table.getColumn(columnIndex).codec();
+    if (table.getMetadata().version() == null) {
+      return null;
+    } else if (codec instanceof IntegerCodec integer) {
+      return BigDecimal.valueOf(isMax ? integer.maxValue() : integer.minValue());
+    }
+    DecimalCodec.Limits limits = codec instanceof DecimalCodec decimal ? decimal.limits() : null;
+    if (limits == null) {
+      return null;
+    }
+    BigDecimal max =
+        BigDecimal.TEN
+            .pow(limits.precision())
+            .subtract(BigDecimal.ONE)
+            .movePointLeft(limits.scale());
+    return isMax ? max : limits.isUnsigned() ? BigDecimal.ZERO : max.negate();
   }
 
   /** Binds an integer as an integer, because SQLite would convert a decimal to a float. */

@@ -118,18 +118,16 @@ final class Grants {
   }
 
   /** Returns the {@linkplain TableMetadata#deniedPrivileges privileges} that no grant can give. */
-  List<String> listDeniedWritePrivileges(TableName table, List<String> columnNames) {
-    String schema = table.schema().toLowerCase(Locale.ROOT);
-    List<Grant> matching =
-        grants.stream()
-            .filter(
-                grant ->
-                    !grant.isRevoked
-                        && (grant.schema == null
-                            || matchesPattern(grant.schema.toLowerCase(Locale.ROOT), schema))
-                        && (grant.table == null || grant.table.equalsIgnoreCase(table.name())))
-            .toList();
+  List<String> listDeniedWritePrivileges(
+      TableName table, List<String> columnNames, List<TableName> readTables) {
+    List<Grant> matching = listMatchingGrants(table);
     Set<String> denied = new LinkedHashSet<>();
+    for (TableName readTable : readTables) {
+      if (listMatchingGrants(readTable).stream()
+          .noneMatch(grant -> grant.includesPrivilege("SELECT"))) {
+        denied.add("SELECT ON " + readTable);
+      }
+    }
     for (String column : columnNames) {
       if (matching.stream().noneMatch(grant -> grant.includesColumnPrivilege("INSERT", column))) {
         denied.add("INSERT");
@@ -142,6 +140,18 @@ final class Grants {
       denied.add("DELETE");
     }
     return List.copyOf(denied);
+  }
+
+  private List<Grant> listMatchingGrants(TableName table) {
+    String schema = table.schema().toLowerCase(Locale.ROOT);
+    return grants.stream()
+        .filter(
+            grant ->
+                !grant.isRevoked
+                    && (grant.schema == null
+                        || matchesPattern(grant.schema.toLowerCase(Locale.ROOT), schema))
+                    && (grant.table == null || grant.table.equalsIgnoreCase(table.name())))
+        .toList();
   }
 
   private static boolean matchesPattern(String pattern, String schema) {

@@ -207,6 +207,11 @@ final class MysqlCatalog {
                 columns.values().stream()
                     .filter(column -> !column.hasTrait(Trait.GENERATED))
                     .map(Column::name)
+                    .toList(),
+                foreignKeys.stream()
+                    .filter(key -> settings.isSameTable(key.parentTable(), name))
+                    .filter(key -> key.deleteAction() != ForeignKey.Action.RESTRICT)
+                    .map(ForeignKey::childTable)
                     .toList()),
             List.of(),
             null,

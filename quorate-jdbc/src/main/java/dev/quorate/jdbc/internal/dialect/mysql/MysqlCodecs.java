@@ -142,6 +142,10 @@ final class MysqlCodecs {
     if (type.name().equals("enum")) {
       return "IF({} + 0 = 0, NULL, " + bytes + ")"; // Index 0 is the error value.
     }
+    if (type.name().equals("set") && type.definition().contains("''")) {
+      // The text omits an empty member that is the first of its value.
+      return "IF(FIND_IN_SET('', {}) > 0 AND FIND_IN_SET('', CONCAT({})) = 0, NULL, " + bytes + ")";
+    }
     if (isUtf8(type) || type.name().equals("set")) {
       return bytes;
     }

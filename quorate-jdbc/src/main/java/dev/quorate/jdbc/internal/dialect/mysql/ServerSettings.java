@@ -41,7 +41,8 @@ record ServerSettings(
           "NO_BACKSLASH_ESCAPES", Feature.BACKSLASH_ESCAPES,
           "ANSI_QUOTES", Feature.DOUBLE_QUOTED_STRINGS,
           "PIPES_AS_CONCAT", Feature.PIPES_AS_OR,
-          "NO_AUTO_VALUE_ON_ZERO", Feature.ZERO_GENERATES_KEY);
+          "NO_AUTO_VALUE_ON_ZERO", Feature.ZERO_GENERATES_KEY,
+          "SIMULTANEOUS_ASSIGNMENT", Feature.REPEATED_ASSIGNMENTS);
 
   static ServerSettings readSettings(ServerProduct product, Connection connection)
       throws SQLException {

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads table definitions from {@code pg_catalog}. */
@@ -202,6 +203,43 @@ final class PostgresqlCatalog {
       WHERE attrelid = CAST(? AS oid) AND attnum > 0 AND NOT has_column_privilege(attrelid, attnum, 'UPDATE')
       """;
 
+  /**
+   * An undo names the type of each column, calls the functions of checks, indexes and generated
+   * columns, and reads the children that a delete would change.
+   */
+  private static final String DENIED_OBJECTS_SQL =
+      """
+      WITH RECURSIVE target AS (SELECT CAST(? AS oid) AS id),
+      column_type AS (
+        SELECT atttypid AS id FROM pg_attribute, target
+        WHERE attrelid = target.id AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+        UNION SELECT typbasetype FROM column_type JOIN pg_type ON oid = id AND typtype = 'd'),
+      child AS (
+        SELECT c.oid, relnamespace FROM target, pg_constraint JOIN pg_class c ON c.oid = conrelid
+        WHERE contype = 'f' AND conparentid = 0 AND confrelid = target.id AND confdeltype NOT IN ('a', 'r')),
+      expression (class_id, id) AS (
+        SELECT k.tableoid, k.oid FROM pg_constraint k, target WHERE contype = 'c' AND conrelid = target.id
+        UNION ALL SELECT k.tableoid, k.oid FROM pg_constraint k JOIN column_type ON contypid = id
+        UNION ALL SELECT CAST(CAST('pg_class' AS regclass) AS oid), indexrelid FROM pg_index, target WHERE indrelid = target.id
+        UNION ALL SELECT d.tableoid, d.oid FROM target, pg_attrdef d
+          JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+          WHERE adrelid = target.id AND attgenerated <> '')
+      SELECT 'USAGE ON SCHEMA ' || CAST(CAST(id AS regnamespace) AS text)
+      FROM (SELECT typnamespace FROM column_type JOIN pg_type ON oid = id AND typtype <> 'd') AS used (id)
+      WHERE NOT has_schema_privilege(id, 'USAGE')
+      UNION
+      SELECT 'EXECUTE ON FUNCTION ' || CAST(CAST(refobjid AS regproc) AS text)
+      FROM expression JOIN pg_depend ON classid = class_id AND objid = id
+      WHERE CASE WHEN refclassid = CAST('pg_proc' AS regclass) THEN NOT has_function_privilege(refobjid, 'EXECUTE') END
+      UNION
+      SELECT 'SELECT ON ' || CAST(CAST(oid AS regclass) AS text)
+        || CASE WHEN has_schema_privilege(relnamespace, 'USAGE') THEN '' ELSE ', and USAGE on its schema' END
+      FROM child
+      WHERE NOT has_schema_privilege(relnamespace, 'USAGE') OR EXISTS (SELECT FROM pg_attribute
+        WHERE attrelid = child.oid AND attnum > 0 AND NOT has_column_privilege(attrelid, attnum, 'SELECT'))
+      ORDER BY 1
+      """;
+
   private static final ValueCodec PREDICATE_CODEC =
       IntegerCodec.createSigned(SqlTemplate.IDENTITY, Integer.SIZE);
 
@@ -309,7 +347,10 @@ final class PostgresqlCatalog {
             Queries.queryStrings(connection, TRIGGERS_SQL, oid, oid),
             relations.get(0).refusalReason(),
             null,
-            Queries.queryStrings(connection, DENIED_PRIVILEGES_SQL, oid, oid),
+            Stream.concat(
+                    Queries.queryStrings(connection, DENIED_PRIVILEGES_SQL, oid, oid).stream(),
+                    Queries.queryStrings(connection, DENIED_OBJECTS_SQL, oid).stream())
+                .toList(),
             validity.writingDefaultFunctions(),
             validity,
             null,

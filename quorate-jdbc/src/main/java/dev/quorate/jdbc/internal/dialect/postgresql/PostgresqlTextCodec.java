@@ -39,6 +39,14 @@ record PostgresqlTextCodec(
     return collation == null || equals(childCodec) ? childSql : childSql + " COLLATE " + collation;
   }
 
+  /** A date may reference a timestamp. The character types share their text. */
+  @Override
+  public boolean needsConvertedReference(ValueCodec childCodec) {
+    return !(childCodec instanceof PostgresqlTextCodec child
+        && (placeholder.equals(child.placeholder)
+            || (selection.equals(SqlTemplate.IDENTITY) && selection.equals(child.selection))));
+  }
+
   @Override
   public String formatSelection(String columnSql) {
     return selection.formatSql(columnSql);
