@@ -17,4 +17,5 @@ by that rollback, so the log ends if the server's count of written rows has chan
 SQLite has one lock, which stops phase two as well as new branches, so its backfill fails while writers overlap without a pause (0 of 9 runs). Both fail before any change is committed.
 
 **Test.** `MigrationTest#ddlOfMigrationDoesNotBlockTheUndoThatItsBackfillAwaits`, which was expected to fail, and `MigrationOverlapTest#backfillSucceedsIfEarlierDdlBlocksTheWriterOfAnotherTable`.
+`BlockedBackfillTest` runs Flyway and Liquibase.
 Expected to fail: `MigrationOverlapTest#backfillSucceedsIfEarlierBackfillBlocksTheWriterOfItsTable`, `MigrationTest#sqliteBackfillExcludesNewWriters`.

@@ -18,4 +18,4 @@ is too early hides a committed change. So the later time stays.
 ## Test
 
 `UndoKnownIssueTest#undoOfDebitRestoresModificationTime`, expected to fail. A time that a trigger always assigns cannot be restored
-either, because the trigger overrides every value that the undo writes.
+either, because the trigger overrides every value that the undo writes, and MariaDB and MySQL cannot disable one (`#undoRestoresModificationTimeThatTriggerAssigns`).

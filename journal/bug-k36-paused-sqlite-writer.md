@@ -6,4 +6,4 @@ other processes. A large undo delays the others for the same reason, and splitti
 
 On the servers, a paused session of an account that phase two may not end is the same case: only the server can release its locks.
 
-Test: `UndoKnownIssueTest#undoIsAppliedWhileAnotherWriterIsPaused`, expected to fail.
+Test: `UndoKnownIssueTest#undoIsAppliedWhileAnotherWriterIsPaused` and `#undoIsAppliedWhileSessionOfAnotherAccountHoldsItsRow`, expected to fail.

@@ -26,5 +26,6 @@ retains no connection, these sessions skip the check, since they could exhaust t
 
 **Still open.** A dump restores one table at a time. Until it reaches `quorate_checkpoint`, a restored table is the same, in every stored
 byte, as one that a legitimate migration has rebuilt. No check can refuse one and accept the other.
+A copy of the checkpoint in a table whose name sorts first would cover a `mysqldump`, which is in alphabetical order, but no parallel or partial restore. It was not built.
 
 **Test.** `InPlaceRestoreTest`. Expected to fail: `UndoKnownIssueTest#tableThatIsRestoredBeforeTheCheckpointTakesNoWrite`.

@@ -44,7 +44,9 @@ final class SkippedDefinitionTest extends EngineTest {
       createWait().until(() -> !database.queryRows(waiterSql).isEmpty());
 
       try {
-        assertThatThrownBy(() -> dialect.loadTable(reader, stock))
+        // The locked table could have a foreign key to this one.
+        TableName note = new TableName(database.getName(), "note");
+        assertThatThrownBy(() -> dialect.loadTable(reader, note))
             .isInstanceOfSatisfying(
                 SQLException.class,
                 failure ->
@@ -53,9 +55,8 @@ final class SkippedDefinitionTest extends EngineTest {
 
         FutureTask<Optional<TableMetadata>> load =
             new FutureTask<>(() -> dialect.loadTable(reader, stock));
-        Thread loader = new Thread(load);
-        loader.start();
-        createWait().until(() -> load.isDone() || loader.getState() == Thread.State.TIMED_WAITING);
+        new Thread(load).start();
+        createWait().until(() -> load.isDone() || database.queryRows(waiterSql).size() == 2);
         blocker.commit();
         assertThat(load.get().orElseThrow().primaryKey()).containsExactly("id");
       } finally {

@@ -8,10 +8,13 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.DataSourceOptions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,6 +45,21 @@ final class UndoKnownIssueTest extends EngineTest {
 
     wrapped.assertUndone(
         "wallet", "UPDATE wallet SET cents = cents - 1, updated_at = '2021-01-01' WHERE id = 1");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoRestoresModificationTimeThatTriggerAssigns() throws Exception {
+    try (WrappedDatabase mariadb = new WrappedDatabase(Engine.MARIADB)) {
+      mariadb
+          .getDatabase()
+          .execute(
+              "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, updated_at DATETIME)",
+              "INSERT INTO stock VALUES (1, 10, '2020-01-01')",
+              "CREATE TRIGGER touch BEFORE UPDATE ON stock FOR EACH ROW SET NEW.updated_at = now()");
+
+      mariadb.assertUndone("stock", UPDATE_SQL);
+    }
   }
 
   @Test
@@ -196,6 +214,37 @@ final class UndoKnownIssueTest extends EngineTest {
 
       assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1"))
           .containsExactly("10");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = ConditionTimeoutException.class)
+  void undoIsAppliedWhileSessionOfAnotherAccountHoldsItsRow() throws Exception {
+    ScratchDatabase server = new ScratchDatabase(Engine.POSTGRESQL);
+    String account = server.getName();
+    server.execute(
+        "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
+        "INSERT INTO stock VALUES (1, 10)",
+        "CREATE USER " + account + " PASSWORD 'secret'",
+        "GRANT ALL ON SCHEMA %1$s TO %1$s".formatted(account),
+        "GRANT ALL ON stock TO " + account);
+    String url =
+        server.getUrl().replaceFirst("user=[^&]+(&password=[^&]+)?", "password=secret&user=" + account);
+    DataSourceOptions.Builder options =
+        DataSourceOptions.builder().setIdleTransactionTimeout(Duration.ofSeconds(1));
+    try (WrappedDatabase postgresql =
+            new WrappedDatabase(server, pool -> pool.setJdbcUrl(url), options);
+        Connection pausedSession = DriverManager.getConnection(server.getUrl())) {
+      GlobalTransaction transaction = postgresql.beginTransaction();
+      postgresql.execute(transaction, UPDATE_SQL);
+      pausedSession.setAutoCommit(false);
+      executeSql(pausedSession, "SELECT * FROM stock FOR UPDATE");
+
+      transaction.rollback();
+
+      WrappedDatabase.createWait()
+          .atMost(Duration.ofSeconds(4))
+          .untilAsserted(() -> assertThat(server.queryRows("SELECT * FROM stock")).contains("1,10"));
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.dialect.support.Queries.RowMapper;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -35,6 +38,25 @@ final class InformationSchema {
   static <T> List<T> queryRows(
       Connection connection, String sql, RowMapper<T> mapper, String... parameters)
       throws SQLException {
+    return repeatQuery(connection, sql, mapper, null, parameters);
+  }
+
+  /**
+   * Like {@link #queryRows}, for a query whose parameters are the schema and name of {@code table}.
+   * It waits in the server, which detects a deadlock with the DDL.
+   */
+  static <T> List<T> queryTable(
+      Connection connection, String sql, RowMapper<T> mapper, TableName table) throws SQLException {
+    return repeatQuery(connection, sql, mapper, table, table.schema(), table.name());
+  }
+
+  private static <T> List<T> repeatQuery(
+      Connection connection,
+      String sql,
+      RowMapper<T> mapper,
+      @Nullable TableName table,
+      String... parameters)
+      throws SQLException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
@@ -54,7 +76,9 @@ final class InformationSchema {
           throw new SQLTransientException(
               warning.getMessage(), "HY000", MysqlErrors.LOCK_WAIT_TIMEOUT, warning);
         }
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        if (table == null || !tryLockTable(connection, table)) {
+          LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
       }
     }
   }
@@ -62,6 +86,22 @@ final class InformationSchema {
   static List<String> queryStrings(Connection connection, String sql, String... parameters)
       throws SQLException {
     return queryRows(connection, sql, row -> row.getString(1), parameters);
+  }
+
+  /** Returns false if the table is missing, or the account may not read it. */
+  private static boolean tryLockTable(Connection connection, TableName table) throws SQLException {
+    try {
+      Queries.executeSql(
+          connection,
+          "DO (SELECT 1 FROM %s WHERE FALSE)".formatted(MysqlDialect.quoteTableName(table)));
+      return true;
+    } catch (SQLException failure) {
+      FailureKind kind = MysqlErrors.classifyFailure(failure);
+      if (kind == FailureKind.SCHEMA || "42000".equals(failure.getSQLState())) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   private static @Nullable SQLWarning findSkippedTable(@Nullable SQLWarning firstWarning) {

@@ -540,7 +540,7 @@ final class MysqlCatalog {
             settings.isSameTable(readTableName(row, 1), table)
                 ? Optional.of(mapper.mapRow(row))
                 : Optional.empty();
-    return InformationSchema.queryRows(connection, sql, filter, table.schema(), table.name())
+    return InformationSchema.queryTable(connection, sql, filter, table)
         .stream()
         .flatMap(Optional::stream)
         .collect(Collectors.toCollection(ArrayList::new));
