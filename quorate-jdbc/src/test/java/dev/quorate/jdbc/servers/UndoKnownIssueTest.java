@@ -229,7 +229,9 @@ final class UndoKnownIssueTest extends EngineTest {
         "GRANT ALL ON SCHEMA %1$s TO %1$s".formatted(account),
         "GRANT ALL ON stock TO " + account);
     String url =
-        server.getUrl().replaceFirst("user=[^&]+(&password=[^&]+)?", "password=secret&user=" + account);
+        server
+            .getUrl()
+            .replaceFirst("user=[^&]+(&password=[^&]+)?", "password=secret&user=" + account);
     DataSourceOptions.Builder options =
         DataSourceOptions.builder().setIdleTransactionTimeout(Duration.ofSeconds(1));
     try (WrappedDatabase postgresql =
@@ -244,7 +246,8 @@ final class UndoKnownIssueTest extends EngineTest {
 
       WrappedDatabase.createWait()
           .atMost(Duration.ofSeconds(4))
-          .untilAsserted(() -> assertThat(server.queryRows("SELECT * FROM stock")).contains("1,10"));
+          .untilAsserted(
+              () -> assertThat(server.queryRows("SELECT * FROM stock")).contains("1,10"));
     }
   }
 

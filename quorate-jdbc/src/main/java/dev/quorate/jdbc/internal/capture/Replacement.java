@@ -97,7 +97,8 @@ final class Replacement {
     int firstChangeIndex = capture.getChanges().size();
     List<Tuple> reinserted = selectReinsertedRows(written);
     deletion.recordChanges(table, reinserted);
-    // The server has deleted each row, also one that is recorded as updated. That would have reached
+    // The server has deleted each row, also one that is recorded as updated. That would have
+    // reached
     // a child whose deletion is undecided.
     for (Tuple image : table.getChildKeys().isEmpty() ? List.<Tuple>of() : before) {
       table.getLockKeyFormat().addLocks(image, null, capture.getLocks());

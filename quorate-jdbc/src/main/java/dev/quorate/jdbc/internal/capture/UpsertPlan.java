@@ -21,7 +21,6 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.sql.Volatility;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -63,8 +62,9 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
   private final boolean returnsImages;
 
   /**
-   * Whether a write without side effects precedes the lookup of its conflicts. That lookup locks the gap of an absent
-   * key, so two upserts into one gap deadlock; but a failed write consumes an auto-increment value.
+   * Whether a write without side effects precedes the lookup of its conflicts. That lookup locks
+   * the gap of an absent key, so two upserts into one gap deadlock; but a failed write consumes an
+   * auto-increment value.
    */
   private volatile boolean hasDeadlocked;
 

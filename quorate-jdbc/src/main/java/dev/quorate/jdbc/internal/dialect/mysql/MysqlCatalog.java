@@ -540,8 +540,7 @@ final class MysqlCatalog {
             settings.isSameTable(readTableName(row, 1), table)
                 ? Optional.of(mapper.mapRow(row))
                 : Optional.empty();
-    return InformationSchema.queryTable(connection, sql, filter, table)
-        .stream()
+    return InformationSchema.queryTable(connection, sql, filter, table).stream()
         .flatMap(Optional::stream)
         .collect(Collectors.toCollection(ArrayList::new));
   }
