@@ -10,7 +10,7 @@ It sets a private field; without that field, or after `setRequestFactory`, the c
 Inside a transaction, `UploadRequest` runs the starter's interceptors, which never read the body, around a streaming request. A body of over 1 MiB waits in a temporary file;
 passing its source to the transport was wrong (`bug-fixes12-02-03-upload-source-runs-in-transport.md`).
 
-**Still open.** `setRequestFactory` clears the cached factory without a callback, and a subclass may override the methods that supply it. Both buffer.
+**Still open.** `setRequestFactory` clears the cached factory without a callback, and a subclass may override `getInterceptors`. Both buffer; other subclasses stream.
 
 **Test.** `CallFaultTest.largeUploadIsNotHeldInTheHeap`. Two assertions of `UploadStreamingTest` that required the buffering
-are inverted; its two tests of the open cases are expected to fail.
+are inverted; `templateStreamsAfterItsRequestFactoryIsReplaced` is expected to fail.

@@ -7,6 +7,9 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.http.TransactionRequestInterceptor;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import org.springframework.http.client.InterceptingClientHttpRequestFactory;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.http.HttpMethod;
@@ -67,12 +70,29 @@ class UploadStreamingTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void templateSubclassStreams() throws IOException {
     RestTemplate template = new RestTemplate() {};
     TransactionRequestInterceptor.addTo(template);
 
     assertThat(isStreaming(template)).isTrue();
+  }
+
+  @Test
+  void templateThatOverridesItsInterceptorsKeepsItsFactory() {
+    RestTemplate template =
+        new RestTemplate() {
+          @Override
+          public List<ClientHttpRequestInterceptor> getInterceptors() {
+            List<ClientHttpRequestInterceptor> interceptors =
+                new ArrayList<>(super.getInterceptors());
+            interceptors.add(APPLICATION_INTERCEPTOR);
+            return interceptors;
+          }
+        };
+    TransactionRequestInterceptor.addTo(template);
+
+    assertThat(template.getRequestFactory())
+        .isExactlyInstanceOf(InterceptingClientHttpRequestFactory.class);
   }
 
   private static boolean isStreaming(RestTemplate template) throws IOException {

@@ -13,6 +13,7 @@ import org.springframework.http.client.ClientHttpRequest;
 import org.springframework.http.client.ClientHttpRequestFactory;
 import org.springframework.http.client.ClientHttpRequestInterceptor;
 import org.springframework.http.client.InterceptingClientHttpRequestFactory;
+import org.springframework.util.ClassUtils;
 import org.springframework.web.client.ResourceAccessException;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
@@ -46,7 +47,10 @@ final class StreamingRequestFactory extends InterceptingClientHttpRequestFactory
   }
 
   static void installInTemplate(RestTemplate template) {
-    if (template.getClass() == RestTemplate.class) {
+    // Spring's factory gets the result of this method, which may differ from the field.
+    if (ClassUtils.getMethod(template.getClass(), "getInterceptors")
+        .getDeclaringClass()
+        .isAssignableFrom(RestTemplate.class)) {
       installFactory(template, "requestFactory");
     }
   }
