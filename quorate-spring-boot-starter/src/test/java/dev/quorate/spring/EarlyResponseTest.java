@@ -60,6 +60,8 @@ import org.springframework.context.annotation.Import;
 import org.springframework.grpc.client.GrpcChannelFactory;
 import org.springframework.grpc.server.lifecycle.GrpcServerLifecycle;
 import org.springframework.http.HttpStatus;
+import org.springframework.http.ProblemDetail;
+import org.springframework.web.ErrorResponse;
 import org.springframework.http.ResponseEntity;
 import org.springframework.util.function.ThrowingConsumer;
 import org.springframework.web.bind.annotation.PathVariable;
@@ -308,7 +310,12 @@ class EarlyResponseTest {
             if (timing.equals("late")) {
               waitForHandler.run();
             }
-            if (kind.startsWith("error")) {
+            if (kind.equals("problem")) {
+              job.result.setErrorResult(ProblemDetail.forStatus(409));
+            } else if (kind.equals("error-response")) {
+              job.result.setErrorResult(
+                  ErrorResponse.create(new IllegalStateException(), HttpStatus.CONFLICT, BODY));
+            } else if (kind.startsWith("error")) {
               job.result.setErrorResult(ResponseEntity.status(409).body(BODY));
               job.future.completeExceptionally(new ResponseStatusException(HttpStatus.CONFLICT));
             }
@@ -614,7 +621,7 @@ class EarlyResponseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"error", "error-future"})
+  @ValueSource(strings = {"error", "error-future", "error-response", "problem"})
   void errorResultIsSentAfterAnyOutcome(String kind) throws Exception {
     for (String timing : List.of("undecided", "decided", "late")) {
       assertThat(fetchJobResponse(kind, timing, false).statusCode()).as(timing).isEqualTo(409);

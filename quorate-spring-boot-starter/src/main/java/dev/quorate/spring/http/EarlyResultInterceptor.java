@@ -9,6 +9,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import static jakarta.servlet.http.HttpServletResponse.SC_BAD_REQUEST;
+import org.springframework.http.ProblemDetail;
+import org.springframework.web.ErrorResponse;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.context.request.NativeWebRequest;
 import org.springframework.web.context.request.async.DeferredResult;
@@ -68,6 +71,8 @@ final class EarlyResultInterceptor implements DeferredResultProcessingIntercepto
 
   private static boolean isErrorResult(@Nullable Object value) {
     return value instanceof Throwable
+        || (value instanceof ProblemDetail problem && problem.getStatus() >= SC_BAD_REQUEST)
+        || (value instanceof ErrorResponse error && error.getStatusCode().isError())
         || (value instanceof ResponseEntity<?> entity && entity.getStatusCode().isError());
   }
 
