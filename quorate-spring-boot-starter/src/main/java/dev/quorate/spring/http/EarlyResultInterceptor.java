@@ -1,5 +1,7 @@
 package dev.quorate.spring.http;
 
+import static jakarta.servlet.http.HttpServletResponse.SC_BAD_REQUEST;
+
 import dev.quorate.spring.internal.context.DecisionListeners;
 import dev.quorate.spring.internal.context.EarlyResults;
 import dev.quorate.spring.internal.context.RequestTransactions;
@@ -9,10 +11,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import static jakarta.servlet.http.HttpServletResponse.SC_BAD_REQUEST;
 import org.springframework.http.ProblemDetail;
-import org.springframework.web.ErrorResponse;
 import org.springframework.http.ResponseEntity;
+import org.springframework.web.ErrorResponse;
 import org.springframework.web.context.request.NativeWebRequest;
 import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.context.request.async.DeferredResultProcessingInterceptor;
