@@ -6,6 +6,7 @@ import dev.quorate.coordinator.GroupInspector.TransactionView;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog.Category;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.DiagnosisAdmin;
 import dev.quorate.server.admin.TransactionAdmin;
 import dev.quorate.server.admin.TransactionDiagnosis;
@@ -100,10 +101,21 @@ final class DiagnosisCommands {
     public final Integer call() throws IOException {
       int maxCount = limit.getMaxCount();
       AdminClient client = cluster.createAdminClient();
-      List<TransactionDiagnosis> diagnoses =
-          new DiagnosisAdmin(client, client.getClusterStatus()).listDiagnoses(category, maxCount);
-      printResult(diagnoses, () -> printDiagnoses(diagnoses));
-      return ExitCode.OK;
+      ClusterStatus status = client.getClusterStatus();
+      DiagnosisAdmin admin = new DiagnosisAdmin(client, status);
+      List<TransactionDiagnosis> diagnoses = admin.listDiagnoses(category, maxCount);
+      int answerCount = admin.getMinAnswerCount();
+      int nodeCount = status.nodes().size();
+      if (answerCount > 0) {
+        printResult(diagnoses, () -> printDiagnoses(diagnoses));
+      }
+      if (answerCount < nodeCount) {
+        getErrorOutput()
+            .printf(
+                "Only %d of %d nodes answered, so transactions may be missing; see 'quorate status'.%n",
+                answerCount, nodeCount);
+      }
+      return 2 * answerCount > nodeCount ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     private void printDiagnoses(List<TransactionDiagnosis> diagnoses) {

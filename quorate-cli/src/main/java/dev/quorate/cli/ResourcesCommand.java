@@ -1,13 +1,10 @@
 package dev.quorate.cli;
 
 import dev.quorate.protocol.ResourceName;
-import dev.quorate.server.admin.AdminClient;
-import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.ResourceAdmin;
 import dev.quorate.server.admin.ResourceStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -33,8 +30,8 @@ final class ResourcesCommand {
 
     @Override
     public Integer call() throws IOException {
-      ClusterStatus status = cluster.createAdminClient().getClusterStatus();
-      List<ResourceStatus> resources = listResources(status);
+      List<ResourceStatus> resources =
+          new ResourceAdmin(cluster.createAdminClient(), LEADER_TIMEOUT).listResources();
       printResult(
           resources,
           () ->
@@ -43,7 +40,7 @@ final class ResourcesCommand {
                   each ->
                       List.of(
                           each.name(),
-                          StatusCommand.describeInstanceCount(status, each),
+                          each.instanceCount(),
                           each.backlogCount(),
                           each.conflictCount()),
                   "RESOURCE",
@@ -100,22 +97,14 @@ final class ResourcesCommand {
     @Override
     public Integer call() throws IOException {
       ResourceName name = new ResourceName(resourceName);
-      AdminClient client = cluster.createAdminClient();
-      if (listResources(client.getClusterStatus()).stream()
-          .noneMatch(each -> each.name().equals(resourceName))) {
+      ResourceAdmin admin = new ResourceAdmin(cluster.createAdminClient(), LEADER_TIMEOUT);
+      if (admin.findResource(name).isEmpty()) {
         throw new IOException(
             "the cluster has no resource " + name + "; see 'quorate resources list'");
       }
-      new ResourceAdmin(client, LEADER_TIMEOUT).retireResource(name, discardsOrders);
+      admin.retireResource(name, discardsOrders);
       getOutput().println(name + " is retired.");
       return ExitCode.OK;
     }
-  }
-
-  private static List<ResourceStatus> listResources(ClusterStatus status) {
-    return status.groups().stream()
-        .flatMap(group -> group.resources().stream())
-        .sorted(Comparator.comparing(ResourceStatus::name))
-        .toList();
   }
 }

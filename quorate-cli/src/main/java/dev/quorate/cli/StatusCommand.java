@@ -117,7 +117,7 @@ final class StatusCommand extends Subcommand {
   }
 
   /** Only the leader of a resource's group knows its instances. */
-  static String describeInstanceCount(ClusterStatus status, ResourceStatus resource) {
+  private static String describeInstanceCount(ClusterStatus status, ResourceStatus resource) {
     int groupId = new ResourceName(resource.name()).computeGroupId(status.groups().size());
     return status.groups().get(groupId).hasLeader()
         ? String.valueOf(resource.instanceCount())

@@ -17,6 +17,10 @@ public abstract class Subcommand implements Callable<Integer> {
     return requireNonNull(spec).commandLine().getOut();
   }
 
+  final PrintWriter getErrorOutput() {
+    return requireNonNull(spec).commandLine().getErr();
+  }
+
   /** Returns whether an exception of this command needs no message. */
   protected boolean isFailureExpected() {
     return false;

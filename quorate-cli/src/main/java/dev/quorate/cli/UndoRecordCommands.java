@@ -11,7 +11,7 @@ import dev.quorate.jdbc.internal.phasetwo.BranchRepair;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
-import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.ResourceAdmin;
 import dev.quorate.server.admin.ResourceStatus;
 import dev.quorate.server.admin.TransactionAdmin;
 import dev.quorate.server.admin.TransactionReport;
@@ -47,7 +47,7 @@ final class UndoRecordCommands {
   }
 
   abstract static class DatabaseSubcommand extends ReportingSubcommand {
-    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+    static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
 
     @Mixin final ClusterOptions cluster = new ClusterOptions();
 
@@ -145,8 +145,10 @@ final class UndoRecordCommands {
               .filter(name -> !name.equals(resourceName))
               .toList();
       long backlogCount =
-          sumBacklog(
-              cluster.createAdminClient().getClusterStatus(), new ResourceName(resourceName));
+          new ResourceAdmin(cluster.createAdminClient(), LEADER_TIMEOUT)
+              .findResource(new ResourceName(resourceName))
+              .map(ResourceStatus::backlogCount)
+              .orElse(0L);
       printResult(
           Map.of(
               "records",
@@ -164,14 +166,6 @@ final class UndoRecordCommands {
                             "The database also has the actions of " + name + "; list them too."));
           });
       return ExitCode.OK;
-    }
-
-    private static long sumBacklog(ClusterStatus status, ResourceName resource) {
-      return status.groups().stream()
-          .flatMap(group -> group.resources().stream())
-          .filter(each -> each.name().equals(resource.value()))
-          .mapToLong(ResourceStatus::backlogCount)
-          .sum();
     }
 
     private void printOrphans(List<OrphanedRecord> orphans) {

@@ -43,6 +43,8 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -160,6 +162,32 @@ class OperatorCommandsTest {
 
     await().atMost(TIMEOUT).untilAsserted(() -> runOnCluster(0, "resources", "retire", name));
     assertThat(readJson("resources", "list")).isEmpty();
+  }
+
+  @Test
+  void listsFailWithoutAMajority() throws IOException {
+    try (QuorateClient client = connectClient(ClientConfig.load(files.getClientFile()).tls())) {
+      client.claimDatabase(
+          new ResourceName("stock-1"),
+          new DatabaseIdentity("original", "first", 0, DatabaseIdentity.Role.PRIMARY));
+    }
+    nodes.remove(3).abort();
+    ClusterFiles.createAdminClient(files.getOperatorFile(), TIMEOUT)
+        .waitUntil(ClusterStatus::isAvailable, TIMEOUT);
+    assertThat(runOnCluster(0, "resources", "list")).contains("stock-1");
+    assertThat(runOnCluster(0, "transactions", "rollbacks")).contains("Only 2 of 3 nodes");
+
+    nodes.remove(2).abort();
+
+    // The commands wait for a leader until their timeout, so they run concurrently.
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var list = executor.submit(() -> runOnCluster(1, "resources", "list", "--json"));
+      var retire = executor.submit(() -> runOnCluster(1, "resources", "retire", "stock-1"));
+      assertThat(runOnCluster(1, "transactions", "rollbacks")).contains("of 3 nodes answered");
+      assertThat(runOnCluster(1, "transactions", "slow")).contains("of 3 nodes answered");
+      assertThat(list).succeedsWithin(TIMEOUT).asString().contains("Timed out");
+      assertThat(retire).succeedsWithin(TIMEOUT).asString().contains("Timed out");
+    }
   }
 
   @Test

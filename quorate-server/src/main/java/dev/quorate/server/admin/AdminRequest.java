@@ -31,6 +31,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.ListConflicts.class, name = "list_conflicts"),
   @JsonSubTypes.Type(value = AdminRequest.ListResolutions.class, name = "list_resolutions"),
   @JsonSubTypes.Type(value = AdminRequest.ResolveConflict.class, name = "resolve_conflict"),
+  @JsonSubTypes.Type(value = AdminRequest.ListResources.class, name = "list_resources"),
   @JsonSubTypes.Type(value = AdminRequest.RebindResource.class, name = "rebind_resource"),
   @JsonSubTypes.Type(value = AdminRequest.RetireResource.class, name = "retire_resource"),
 })
@@ -156,6 +157,9 @@ public sealed interface AdminRequest {
       }
     }
   }
+
+  /** Answered with an array of {@link ResourceStatus}. */
+  record ListResources(int groupId) implements ToLeader {}
 
   /** Answered with a {@code ResourceChange}. Its repetitions have the same {@code commandId}. */
   record RebindResource(int groupId, String resourceName, long serverId, long commandId)

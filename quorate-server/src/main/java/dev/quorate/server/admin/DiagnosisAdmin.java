@@ -15,22 +15,29 @@ import java.util.stream.Stream;
 
 /**
  * Explains recent transactions. Any node may have led one of their groups, so it asks all that were
- * reachable in {@code status}, and needs no leader.
+ * reachable in {@code status}, and needs no leader. It is not thread-safe.
  */
 public final class DiagnosisAdmin {
   private final AdminClient client;
   private final ClusterStatus status;
+  private int minAnswerCount;
 
   public DiagnosisAdmin(AdminClient client, ClusterStatus status) {
     this.client = client;
     this.status = status;
+    minAnswerCount = status.nodes().size();
+  }
+
+  /** Returns the smallest number of nodes that have answered a request of this object. */
+  public int getMinAnswerCount() {
+    return minAnswerCount;
   }
 
   /** Returns up to {@code maxCount} diagnoses, the latest decision first. */
   public List<TransactionDiagnosis> listDiagnoses(Category category, int maxCount) {
     var request = new AdminRequest.ListDecisions(category, maxCount);
     List<Long> transactionIds =
-        client.callReachableNodes(status, request, Decision[].class).stream()
+        callNodes(request, Decision[].class).stream()
             .flatMap(Stream::of)
             .sorted(comparingLong(Decision::timeMs).reversed())
             .limit(maxCount)
@@ -39,11 +46,16 @@ public final class DiagnosisAdmin {
     return transactionIds.isEmpty() ? List.of() : findDiagnoses(transactionIds);
   }
 
+  private <R> List<R> callNodes(AdminRequest request, Class<R> resultType) {
+    List<R> answers = client.callReachableNodes(status, request, resultType);
+    minAnswerCount = Math.min(minAnswerCount, answers.size());
+    return answers;
+  }
+
   /** Omits the transactions whose decision no node remembers. */
   List<TransactionDiagnosis> findDiagnoses(List<Long> transactionIds) {
     var request = new AdminRequest.FindDiagnosticRecords(transactionIds);
-    List<DiagnosticRecords> answers =
-        client.callReachableNodes(status, request, DiagnosticRecords.class);
+    List<DiagnosticRecords> answers = callNodes(request, DiagnosticRecords.class);
     Map<Long, List<DiagnosticRecord>> recordsByTransaction =
         answers.stream()
             .flatMap(DiagnosticRecords::streamRecords)

@@ -51,6 +51,13 @@ final class LeaderRequests {
       case AdminRequest.ListConflicts page ->
           readState(
               group, state -> state.listConflicts(page.afterTransactionId(), page.maxCount()));
+      case AdminRequest.ListResources _ ->
+          readState(
+              group,
+              _ ->
+                  group.getCoordinator().getStatistics().resources().stream()
+                      .map(ResourceStatus::describeResource)
+                      .toList());
       case AdminRequest.RebindResource rebind ->
           readState(
               group,

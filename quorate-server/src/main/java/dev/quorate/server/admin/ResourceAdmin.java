@@ -4,15 +4,36 @@ import dev.quorate.coordinator.GroupInspector.ResourceChange;
 import dev.quorate.protocol.ResourceName;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Rebinds and retires resources. Each method returns once the change is logged. */
+/** Lists, rebinds and retires resources. A method that changes one returns once that is logged. */
 public final class ResourceAdmin {
   private final LeaderCaller leaders;
 
   /** {@code timeout} limits the wait for the resource's group. */
   public ResourceAdmin(AdminClient client, Duration timeout) {
     leaders = new LeaderCaller(client, timeout);
+  }
+
+  /** Returns all resources by name. Unlike a status, it fails unless every leader answers. */
+  public List<ResourceStatus> listResources() throws IOException {
+    List<ResourceStatus> resources = new ArrayList<>();
+    for (int groupId = 0; groupId < leaders.getGroupCount(); groupId++) {
+      resources.addAll(listResources(groupId));
+    }
+    resources.sort(Comparator.comparing(ResourceStatus::name));
+    return resources;
+  }
+
+  /** Asks the leader of the resource's group. */
+  public Optional<ResourceStatus> findResource(ResourceName name) throws IOException {
+    return listResources(findGroupId(name)).stream()
+        .filter(resource -> resource.name().equals(name.value()))
+        .findFirst();
   }
 
   /** Makes the server with {@code serverId} the resource's only database. */
@@ -25,6 +46,11 @@ public final class ResourceAdmin {
   /** Removes a resource and its binding. It does nothing if the cluster has no such resource. */
   public void retireResource(ResourceName name, boolean discardsOrders) throws IOException {
     applyChange(new AdminRequest.RetireResource(findGroupId(name), name.value(), discardsOrders));
+  }
+
+  private List<ResourceStatus> listResources(int groupId) throws IOException {
+    return List.of(
+        leaders.callLeader(new AdminRequest.ListResources(groupId), ResourceStatus[].class));
   }
 
   private int findGroupId(ResourceName name) throws IOException {
