@@ -217,6 +217,23 @@ class DatabaseBindingTest {
   }
 
   @Test
+  void resourceIsNotRetiredBeforeADisconnectedClientCanReconnect() {
+    bindDatabase();
+    cluster.runFor(3_000);
+    stock.group.coordinator.handleConnectionClosed(other);
+    cluster.runFor(2_000);
+    stock.group.coordinator.handleConnectionClosed(stock);
+    cluster.runFor(2_000);
+
+    retireResource(false);
+    assertThat(retireResource(false).isDone()).isFalse();
+
+    cluster.connectInstance(1);
+    cluster.runFor(2_000);
+    assertThat(retireResource(false).refusal()).contains("1 connected clients");
+  }
+
+  @Test
   void requestInProgressDoesNotOutliveItsRetiredResource() {
     cluster.runFor(3_000);
     long transactionId = cluster.begin();
@@ -225,6 +242,7 @@ class DatabaseBindingTest {
     stock.lock(transactionId + 1, 1);
     stock.group.coordinator.handleConnectionClosed(stock);
     stock.group.coordinator.handleConnectionClosed(other);
+    cluster.runFor(3_000);
 
     retireResource(false);
     stock.group.isQuorumLost = false;

@@ -26,7 +26,11 @@ public final class AttachedResource {
   public final Long2ObjectMap<List<PendingAcquire>> waitsByTransaction =
       new Long2ObjectLinkedOpenHashMap<>();
 
+  /** When a connection of the resource last closed, which an election does to all of them. */
+  long lastDisconnectMs;
+
   AttachedResource(LeaderContext context, Resource state) {
+    this.lastDisconnectMs = context.nowMs;
     this.state = state;
     this.id = state.getId();
     this.dependencies = new DependencyWaits(state, context.memory);

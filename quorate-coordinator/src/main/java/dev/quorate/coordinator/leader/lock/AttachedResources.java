@@ -17,17 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class AttachedResources {
   private static final int MAX_RESOURCE_COUNT = 4_096;
 
-  /** A running service has connected to a new leader by then. */
+  /** A running service has connected to a new leader, or after a lost connection, by then. */
   private static final long RECONNECT_TIMEOUT_MS = 3_000;
 
   private final LeaderContext context;
-  private final long startMs;
   private final Long2ObjectMap<AttachedResource> resourcesById = new Long2ObjectOpenHashMap<>();
   private final List<AttachedResource> resources = new ArrayList<>();
 
   public AttachedResources(LeaderContext context) {
     this.context = context;
-    startMs = context.nowMs;
     context.state.getResources().forEach(this::addResource);
   }
 
@@ -47,6 +45,7 @@ public final class AttachedResources {
   public void handleSessionClosed(ClientSession session) {
     for (long resourceId : session.resourceIds.toLongArray()) {
       if (find(resourceId) instanceof AttachedResource resource) {
+        resource.lastDisconnectMs = context.nowMs;
         resource.dispatcher.handleSessionClosed(session);
       }
     }
@@ -72,7 +71,7 @@ public final class AttachedResources {
       return "%s has %d pending orders, of which %d are undos or confirms; let an instance apply them, or pass --discard-orders"
           .formatted(state.getName(), state.getBacklogCount(), state.getPendingCount());
     }
-    if (context.nowMs - startMs < RECONNECT_TIMEOUT_MS) {
+    if (context.nowMs - resource.lastDisconnectMs < RECONNECT_TIMEOUT_MS) {
       return null; // The caller repeats the request.
     }
     context.proposals.add().addRetiredResourceIds(resource.id);
