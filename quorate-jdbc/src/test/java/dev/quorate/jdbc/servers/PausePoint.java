@@ -53,6 +53,10 @@ final class PausePoint {
     countsOnlyCommits = true;
   }
 
+  boolean isPaused() {
+    return paused.isDone();
+  }
+
   /** Returns false if {@code work} ended before it reached the pause. */
   boolean waitUntilPaused(CompletableFuture<?> work) throws Exception {
     CompletableFuture.anyOf(paused, work).get(TIMEOUT_S, TimeUnit.SECONDS);

@@ -107,8 +107,7 @@ class RoundTripTest {
             .isEqualTo(
                 BORROW_COUNT
                     + CHECKPOINT_COUNT
-                    + 5
-                    + (engine.usesConnectorJ() ? 1 : 0)
+                    + 9 // The marker takes two, and the commit and the pool's mode one each.
                     + (engine.isMysql() ? 1 : 0));
       }
     }

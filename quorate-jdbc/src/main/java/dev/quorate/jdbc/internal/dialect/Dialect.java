@@ -277,6 +277,11 @@ public interface Dialect {
     return false;
   }
 
+  /** Returns a session variable for the wrapper, or null if the driver keeps its session. */
+  default @Nullable String getTransactionMarkerVariable() {
+    return null;
+  }
+
   /** Returns whether the undo insert can also commit, and that saves a round trip. */
   default boolean canCommitWithUndo() {
     return false;

@@ -43,6 +43,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private final Connection connection;
   private final Dialect dialect;
   private final @Nullable SingleWriter singleWriter;
+  private final @Nullable TransactionMarker marker;
   private final StatementSender sender;
   private final IdleTimeout idleTimeout;
   private final Diagnostics diagnostics;
@@ -79,6 +80,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
     this.dialect = dialect;
     this.singleWriter = dialect.getSingleWriter().orElse(null);
     this.phaseTwoIdleTimeout = phaseTwoIdleTimeout;
+    String markerVariable = dialect.getTransactionMarkerVariable();
+    marker = markerVariable == null ? null : new TransactionMarker(connection, markerVariable);
     idleTimeout = new IdleTimeout(this, dialect);
     diagnostics = new Diagnostics(dialect);
     sender = new StatementSender(connection, statementCache, idleTimeout, diagnostics);
@@ -86,7 +89,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
     definitionLocks = new DefinitionLocks(this, sender, dialect.getDefinitionProbes());
     isPoolAutoCommit = connection.getAutoCommit();
     isAutoCommit = isPoolAutoCommit;
-    commitsByAutoCommit = isPoolAutoCommit;
+    // Connector/J can reconnect silently in setAutoCommit(true), and then commits nothing.
+    commitsByAutoCommit = isPoolAutoCommit && marker == null;
   }
 
   public Dialect getDialect() {
@@ -228,6 +232,9 @@ public final class Session implements SqlExecutor, AutoCloseable {
       if (singleWriter == null) {
         suspendIgnoredReadOnlyFlag();
         setAutoCommit(!beginStatements.isEmpty());
+        if (marker != null) {
+          marker.setNewValue();
+        }
         beginStatements.forEach(
             sql -> addLeadingStatement(new LeadingStatements.Entry(new SqlBuilder(sql), null)));
       } else {
@@ -257,7 +264,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
 
   /** Returns how the undo insert can commit, after which {@link #commit} sends nothing. */
   public UndoCommit getUndoCommit() {
-    if (!dialect.canCommitWithUndo() && !hasBegunWithSql) {
+    if (marker != null || (!dialect.canCommitWithUndo() && !hasBegunWithSql)) {
       return UndoCommit.NONE;
     }
     return commitsByAutoCommit() ? UndoCommit.ENABLE_AUTOCOMMIT : UndoCommit.COMMIT;
@@ -289,6 +296,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     } else if (sender.hasLeadingStatements()) {
       executeSql(dialect.canCommitWithUndo() ? "COMMIT" : "SELECT 1");
     }
+    verifyMarker();
     if (singleWriter != null) {
       executeUpdate(new SqlBuilder("COMMIT"));
     } else if (hasBegunWithSql) {
@@ -312,6 +320,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
       if (singleWriter != null) {
         SingleWriterTransactions.rollBackTransaction(this);
       } else {
+        // The rollback would miss a session that the driver has left open, as for a replica.
+        verifyMarker();
         // A failed commit leaves the driver's mode undefined.
         isAutoCommit = connection.getAutoCommit();
         setAutoCommit(false);
@@ -323,6 +333,13 @@ public final class Session implements SqlExecutor, AutoCloseable {
       throw failure;
     } finally {
       endTransaction();
+    }
+  }
+
+  private void verifyMarker() throws SQLException {
+    if (marker != null && state == State.WRITING) {
+      diagnostics.recordInternalQuery();
+      marker.verifyValue();
     }
   }
 

@@ -11,6 +11,9 @@ final class Drivers {
   private static final Pattern SINGLE_HOST_URL =
       Pattern.compile("jdbc:(mysql|mariadb)://[^,/?]*([/?].*)?");
 
+  private static final Pattern REPLAY_URL =
+      Pattern.compile("jdbc:mariadb:[^/]+//.*[?&]transactionReplay=true");
+
   private static final List<String> RECONNECT_PROPERTIES =
       List.of("autoReconnect", "autoReconnectForPools", "dnsSrv");
 
@@ -31,6 +34,11 @@ final class Drivers {
           !mayEnableAny(driverConnection, RECONNECT_PROPERTIES);
       default -> false;
     };
+  }
+
+  /** MariaDB's driver builds its URL from all properties, and replays only in a failover scheme. */
+  static boolean replaysTransactions(Connection connection) throws SQLException {
+    return REPLAY_URL.matcher(String.valueOf(connection.getMetaData().getURL())).lookingAt();
   }
 
   /** Returns whether the driver has received {@code connectionId} in its handshake. */

@@ -128,6 +128,10 @@ final class MysqlDialect implements Dialect {
 
   @Override
   public void prepareNewConnection(Connection connection) throws SQLException {
+    if (Drivers.replaysTransactions(connection)) {
+      throw SqlErrors.createRefusal(
+          "a connection with transactionReplay=true, whose replay can write other rows than the undo record describes");
+    }
     // Connector/J implements maxRows with this variable, and an explicit LIMIT overrides it.
     String limit = Queries.queryString(connection, "SELECT @@sql_select_limit LIMIT 1");
     try (Statement statement = connection.createStatement()) {
@@ -354,6 +358,11 @@ final class MysqlDialect implements Dialect {
               case ENABLE_AUTOCOMMIT -> "; SET autocommit = 1; END";
             })
         .toString();
+  }
+
+  @Override
+  public @Nullable String getTransactionMarkerVariable() {
+    return settings.keepsServerSession() ? null : "@quorate_transaction";
   }
 
   /** Connector/J commits again if it has begun the transaction, which is harmless. */

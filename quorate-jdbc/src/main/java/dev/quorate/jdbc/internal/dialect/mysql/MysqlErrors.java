@@ -27,6 +27,9 @@ final class MysqlErrors {
   private static final int CHECK_CONSTRAINT_VIOLATED = 3819;
   private static final int CLIENT_INTERACTION_TIMEOUT = 4031;
 
+  /** MariaDB's driver has replaced a lost session. */
+  private static final String RECONNECTED_STATE = "25S03";
+
   /** A cancellation, and the statement timeouts of MariaDB and MySQL. */
   private static final Set<Integer> INTERRUPTIONS = Set.of(1317, 1969, 3024);
 
@@ -38,6 +41,9 @@ final class MysqlErrors {
   }
 
   static FailureKind classifyFailure(SQLException failure) {
+    if (RECONNECTED_STATE.equals(failure.getSQLState())) {
+      return FailureKind.CONNECTION;
+    }
     return switch (failure.getErrorCode()) {
       case CONNECTION_KILLED, CLIENT_INTERACTION_TIMEOUT, ERROR_DURING_COMMIT ->
           FailureKind.CONNECTION;

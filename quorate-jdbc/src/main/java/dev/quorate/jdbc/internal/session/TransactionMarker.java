@@ -1,0 +1,36 @@
+package dev.quorate.jdbc.internal.session;
+
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * A random value in a session variable. It proves that a transaction ends in the server session in
+ * which it began, although its driver can replace that session without an error.
+ */
+final class TransactionMarker {
+  private final Connection connection;
+  private final String variableName;
+  private String expectedValue = "";
+
+  TransactionMarker(Connection connection, String variableName) {
+    this.connection = connection;
+    this.variableName = variableName;
+  }
+
+  /** Precedes the first statement of a transaction. */
+  void setNewValue() throws SQLException {
+    expectedValue = Long.toString(ThreadLocalRandom.current().nextLong());
+    Queries.executeSql(connection, "SET " + variableName + " = " + expectedValue);
+  }
+
+  void verifyValue() throws SQLException {
+    String query = "SELECT COALESCE(" + variableName + " = " + expectedValue + ", 0) LIMIT 1";
+    if (!Queries.queryString(connection, query).equals("1")) {
+      throw SqlErrors.createSerializationFailure(
+          "the driver has replaced the server session in which it began", null);
+    }
+  }
+}

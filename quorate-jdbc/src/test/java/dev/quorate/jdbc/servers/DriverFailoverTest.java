@@ -1,0 +1,212 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A driver that replaces its server session never lets a part of a transaction commit. */
+final class DriverFailoverTest {
+  private static final String DEBIT = "UPDATE wallet SET balance = balance - 30 WHERE id = 1";
+  private static final String INSERT = "INSERT INTO wallet VALUES (2, 0)";
+
+  /** Calls whose failure an application may ignore. */
+  private static final List<ConnectionAction> OPTIONAL_CALLS =
+      List.of(
+          connection -> queryString(connection, "SELECT COUNT(*) FROM wallet"),
+          connection -> connection.getMetaData().getTables(null, null, "wallet", null).close(),
+          connection -> connection.isValid(10));
+
+  /** Lists the engine, the replacement of {@code //HOST} in its URL, and further URL options. */
+  static Stream<Arguments> listModes() {
+    return Engine.listProducts()
+        .filter(Engine::isMysqlFamily)
+        .flatMap(
+            engine ->
+                engine.usesConnectorJ()
+                    ? Stream.of(
+                        Arguments.of(engine, "//$1", "&autoReconnect=true"),
+                        Arguments.of(engine, "//$1", "&autoReconnectForPools=true"),
+                        Arguments.of(engine, "//$1,$1", "&failOverReadOnly=false"),
+                        Arguments.of(engine, "loadbalance://$1,$1", ""),
+                        Arguments.of(engine, "replication://$1,$1", ""))
+                    : Stream.of(
+                        Arguments.of(engine, "sequential://$1", ""),
+                        Arguments.of(engine, "loadbalance://$1,$1", ""),
+                        Arguments.of(engine, "replication://$1,$1", "")));
+  }
+
+  static Stream<Engine> listProducts() {
+    return Engine.listProducts().filter(Engine::isMysqlFamily);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listModes")
+  void lostTransactionDoesNotCommit(Engine engine, String hosts, String urlOptions)
+      throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase(engine, hosts, urlOptions)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      for (ConnectionAction optionalCall : OPTIONAL_CALLS) {
+        ConnectionAction work =
+            UndecidedWriteTest.inTransaction(
+                connection -> {
+                  executeSql(connection, DEBIT);
+                  String connectionId = queryString(connection, "SELECT CONNECTION_ID()");
+                  causeStatementError(connection);
+                  killSession(database, connectionId);
+                  Throwable ignored = catchThrowable(() -> optionalCall.runAction(connection));
+                });
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        assertThatThrownBy(() -> wrapped.runInTransaction(transaction, work))
+            .isInstanceOf(SQLException.class)
+            .hasMessageNotContaining("unreachable");
+        wrapped.rollBack(transaction);
+        assertThat(database.queryRows("SELECT * FROM wallet")).containsExactly("1,100");
+        waitUntilWritable(wrapped);
+
+        try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+          assertThatThrownBy(() -> work.runAction(connection)).isInstanceOf(SQLException.class);
+        }
+        waitUntilWritable(wrapped);
+      }
+      wrapped.assertUndone("wallet", DEBIT, INSERT);
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, DEBIT);
+      transaction.commit();
+      wrapped.waitUntilSettled();
+      assertThat(database.queryRows("SELECT * FROM wallet")).containsExactly("1,70");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listModes")
+  void sessionLossBeforeTheDriversCommitIsReported(Engine engine, String hosts, String urlOptions)
+      throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase(engine, hosts, urlOptions)) {
+      PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+      CompletableFuture<String> connectionId = new CompletableFuture<>();
+      CompletableFuture<Void> work =
+          CompletableFuture.runAsync(
+              () -> {
+                try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+                  connection.setAutoCommit(false);
+                  executeSql(connection, DEBIT);
+                  connectionId.complete(queryString(connection, "SELECT CONNECTION_ID()"));
+                  causeStatementError(connection);
+                  pausePoint.pauseBeforeCommit();
+                  connection.commit();
+                } catch (SQLException failure) {
+                  throw new CompletionException(failure);
+                }
+              },
+              task -> new Thread(task).start());
+      WrappedDatabase.createWait().until(() -> work.isDone() || pausePoint.isPaused());
+      killSession(wrapped.getDatabase(), connectionId.getNow("0"));
+      pausePoint.resume();
+      assertThatThrownBy(work::join).hasCauseInstanceOf(SQLException.class);
+      assertThat(wrapped.getDatabase().queryRows("SELECT * FROM wallet")).containsExactly("1,100");
+    }
+  }
+
+  /** The driver keeps the primary's session, and commits it when it restores autocommit mode. */
+  @ParameterizedTest
+  @MethodSource("listProducts")
+  void switchToReplicaLeavesNoOpenWrite(Engine engine) throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase(engine, "replication://$1,$1", "")) {
+      for (ConnectionAction end :
+          List.<ConnectionAction>of(Connection::rollback, Connection::commit)) {
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        Throwable failure =
+            catchThrowable(
+                () ->
+                    wrapped.runInTransaction(
+                        transaction,
+                        connection -> {
+                          connection.setAutoCommit(false);
+                          executeSql(connection, INSERT);
+                          connection.setReadOnly(true);
+                          end.runAction(connection);
+                        }));
+        wrapped.rollBack(transaction);
+        waitUntilWritable(wrapped);
+        assertThat(wrapped.getDatabase().queryRows("SELECT * FROM wallet"))
+            .containsExactly("1,100");
+        assertThat(failure).isInstanceOf(SQLException.class);
+      }
+    }
+  }
+
+  @Test
+  void transactionReplayIsRefused() throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(Engine.MARIADB)) {
+      assertThatThrownBy(
+              () ->
+                  new ServiceInstance(
+                          database,
+                          pool -> {
+                            pool.setJdbcUrl(pool.getJdbcUrl().replace("//", "sequential://"));
+                            pool.addDataSourceProperty("transactionReplay", "true");
+                          },
+                          DataSourceOptions.DEFAULTS)
+                      .close())
+          .isInstanceOf(SQLFeatureNotSupportedException.class)
+          .hasMessageContaining("transactionReplay");
+    }
+  }
+
+  private static WrappedDatabase wrapDatabase(Engine engine, String hosts, String urlOptions)
+      throws Exception {
+    ScratchDatabase database = new ScratchDatabase(engine);
+    database.execute(
+        "CREATE TABLE wallet (id INT PRIMARY KEY, balance INT)",
+        "INSERT INTO wallet VALUES (1, 100)");
+    return new WrappedDatabase(
+        database,
+        pool -> pool.setJdbcUrl(pool.getJdbcUrl().replaceFirst("//([^/]+)", hosts) + urlOptions),
+        DataSourceOptions.builder());
+  }
+
+  /** After any error, Connector/J may reconnect silently. */
+  private static void causeStatementError(Connection connection) {
+    assertThatThrownBy(() -> executeSql(connection, "SELECT (SELECT 1 UNION SELECT 2)"))
+        .hasMessageContaining("more than 1 row");
+  }
+
+  private static void killSession(ScratchDatabase database, String connectionId)
+      throws SQLException {
+    database.execute("KILL " + connectionId);
+    String query = "SELECT id FROM information_schema.processlist WHERE id = " + connectionId;
+    WrappedDatabase.createWait().until(() -> database.queryRows(query).isEmpty());
+  }
+
+  /** The pool may still lend the failed connection, and the wrapper then probes the database. */
+  private static void waitUntilWritable(WrappedDatabase wrapped) {
+    WrappedDatabase.createWait()
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .untilAsserted(
+            () -> {
+              GlobalTransaction transaction = wrapped.beginTransaction();
+              try {
+                wrapped.execute(transaction, "UPDATE wallet SET balance = balance WHERE id = 1");
+              } finally {
+                wrapped.rollBack(transaction);
+              }
+            });
+  }
+}
