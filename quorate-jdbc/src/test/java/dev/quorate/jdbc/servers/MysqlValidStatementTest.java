@@ -1,8 +1,12 @@
 package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Clob;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -21,6 +25,54 @@ final class MysqlValidStatementTest extends EngineTest {
         "stock",
         "SELECT id INTO @id FROM stock WHERE depot = 2 ORDER BY id LIMIT 1 FOR UPDATE",
         "UPDATE stock SET quantity = 0 WHERE id = @id");
+  }
+
+  @Test
+  void lockingReadWithASubqueryMayBeTheFirstStatement() throws Exception {
+    createStock();
+    database.execute("CREATE VIEW supply AS SELECT * FROM stock");
+    for (String query :
+        List.of(
+            "SELECT quantity FROM (SELECT id, quantity FROM stock) s WHERE id = 1 FOR UPDATE",
+            "select quantity from (select * from stock union all select * from stock where id = 2) s where id = 1 for update",
+            "select quantity from stock where id in (select min(id) from stock) for update")) {
+      WrappedDatabase.ConnectionAction action =
+          UndecidedWriteTest.inTransaction(
+              connection -> {
+                assertThat(queryString(connection, query)).isEqualTo("10");
+                assertThat(queryString(connection, query)).isEqualTo("10");
+                assertThat(queryString(connection, "SELECT COUNT(*) FROM supply")).isEqualTo("3");
+                executeSql(connection, "UPDATE stock SET depot = depot + 1 WHERE id = 1");
+              });
+      wrapped.assertUndone(List.of("stock"), action);
+      try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+        action.runAction(connection);
+      }
+    }
+  }
+
+  @Test
+  void foundRowsNeedsAllRowsOfAJoinWhoseResultGivesItsKeys() throws Exception {
+    createStock();
+    database.execute(
+        "CREATE INDEX stock_depot ON stock (depot)",
+        "CREATE TABLE lot (id INT PRIMARY KEY, stock_id INT, KEY (stock_id))",
+        "INSERT INTO lot VALUES (1, 3), (2, 3)");
+    String join = " s.id FROM stock s LEFT JOIN lot l ON l.stock_id = s.id WHERE s.depot = 2";
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          assertThat(Queries.queryStrings(connection, "SELECT" + join)).hasSize(3);
+          assertThat(queryString(connection, "SELECT FOUND_ROWS()")).isEqualTo("3");
+          executeSql(connection, "SELECT SQL_CALC_FOUND_ROWS" + join);
+          assertThat(queryString(connection, "SELECT FOUND_ROWS()")).isEqualTo("3");
+          executeSql(connection, "SELECT" + join);
+          assertThatThrownBy(() -> queryString(connection, "SELECT FOUND_ROWS()"))
+              .hasMessageContaining("not read to its end");
+        });
+    wrapped.rollBack(transaction);
   }
 
   @Test

@@ -11,10 +11,13 @@ import dev.quorate.jdbc.DataSourceOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -108,6 +111,52 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
       resumption.countDown();
       assertThat(queryString(connection, READ + 1)).isEqualTo("10");
       assertThat(queryString(connection, READ + 2)).isEqualTo("20");
+    }
+  }
+
+  @Test
+  void backlogOfUndosTakesABoundedNumberOfPolls() throws Exception {
+    createStock();
+    List<GlobalTransaction> writers = new ArrayList<>();
+    for (int id = 10; id < 50; id++) {
+      writers.add(beginWriter("INSERT INTO stock VALUES (" + id + ", 0, 0)"));
+    }
+    List<Object> polledIds = new CopyOnWriteArrayList<>();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (method.getName().equals("hasLocksAsync")) {
+                polledIds.add(arguments[0]);
+              }
+              return invocation.call();
+            });
+    CountDownLatch resumption = pausePhaseTwo();
+    for (GlobalTransaction writer : writers.subList(0, 10)) {
+      Thread initiator = new Thread(writer::rollback);
+      initiator.start();
+      initiator.join();
+    }
+    writers.subList(10, 40).forEach(GlobalTransaction::rollback);
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      assertThat(queryString(connection, READ + 3)).isEqualTo("30");
+      statement.setQueryTimeout(1);
+      assertSerializationFailure(() -> statement.executeQuery(READ + 49));
+      // The first 16 of this thread are polled separately, and the others as one.
+      WrappedDatabase.createWait()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(
+              () -> {
+                List<Object> ids = List.copyOf(polledIds);
+                assertThat(Set.copyOf(ids.subList(Math.max(0, ids.size() - 40), ids.size())))
+                    .hasSize(17);
+              });
+      resumption.countDown();
+      assertThat(queryString(connection, "SELECT COUNT(*) FROM stock WHERE id IN (20, 36, 49)"))
+          .isEqualTo("0");
+    } finally {
+      resumption.countDown();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.jdbc.internal.catalog.Declarations;
 import dev.quorate.jdbc.internal.catalog.LockSet;
@@ -146,6 +147,65 @@ class ReadKeyTest {
       assertThat(observation.rows()).as("%s", call).containsExactly("1,1");
       assertThat(listDependencies(observation.keys())).as("%s", call).contains("line 2");
     }
+  }
+
+  @Test
+  void resultDoesNotLimitAJoinWhoseAliasRemovesOrMovesRows() throws SQLException {
+    String from = " from purchase p left join line l on l.purchase_id = p.id ";
+    String where = "where p.customer_id in (1, 2)";
+    List<String> queries = new ArrayList<>();
+    if (engine != Engine.POSTGRESQL) {
+      queries.add("select p.id, l.id as 'state'" + from + where + " order by state limit 1");
+    }
+    if (engine == Engine.SQLITE) {
+      queries.add("select p.id, l.id as total" + from + where + " and total < 2");
+      queries.add("select p.id, l.id 'total'" + from + where + " and total < 2");
+      queries.add("select p.id, l.id total" + from + "join gift g on g.id = 1 and total < 2 " + where);
+      queries.add(
+          "select p.id, (select max(id) from line l where l.purchase_id = p.id) total from purchase p "
+              + where
+              + " and total < 2");
+    }
+    for (String sql : queries) {
+      KeyMatcher.Observation observation = observeCall(sql);
+      assertThat(observation.rows()).as(sql).containsExactly("1,1");
+      assertThat(listDependencies(observation.keys())).as(sql).contains("line 2");
+    }
+  }
+
+  /** PostgreSQL and MySQL reject the column beside the aggregate. */
+  @Test
+  void resultDoesNotLimitAJoinThatASubqueryAggregates() throws SQLException {
+    assumeTrue(engine == Engine.SQLITE || engine == Engine.MARIADB);
+    for (String subquery :
+        List.of(
+            "select sum(l.id)",
+            "select sum(l.id) from gift g where g.id = 1",
+            "select sum(product_id) from gift where id = 1",
+            "select (select 0 + sum(l.id))")) {
+      String sql =
+          "select p.id, (%s) from purchase p left join line l on l.purchase_id = p.id where p.customer_id in (1, 2)"
+              .formatted(subquery);
+      KeyMatcher.Observation observation = observeCall(sql);
+      assertThat(observation.rows()).as(sql).hasSize(1);
+      assertThat(listDependencies(observation.keys())).as(sql).contains("line 1", "line 2");
+    }
+  }
+
+  @Test
+  void stringIsANameWhereSqliteExpectsOne() throws SQLException {
+    assumeTrue(engine == Engine.SQLITE);
+    assertSelective("gift", "select amount from 'gift' where id = 1");
+    assertSelective("gift", "select 'g'.'amount', 'line' from 'main'.'gift' as 'g' where g.id = 1");
+    assertSelective("gift purchase", "select 1 from (gift 'g', 'purchase') where g.id = 1 and state = 'new'");
+    assertSelective(
+        "gift purchase",
+        "select 1 from gift g join 'purchase' p on p.state in ('new', 'line') where g.id = 1");
+    assertSelective("purchase", "select 1 from purchase where state is not distinct from 'line' and id = 1");
+    database.execute("CREATE TABLE bonus (id INT PRIMARY KEY)");
+    SqlCall insert = SqlCall.of("insert into 'bonus' values (1)");
+    LockSet writer = matcher.observeCall(insert, List.of("bonus"), false).locks();
+    assertThat(observeCall("select 1 in 'bonus'").dependsOn(writer)).isTrue();
   }
 
   @Test

@@ -34,6 +34,18 @@ final class SqliteTest {
   }
 
   @Test
+  void tableMayBeNamedByAString() throws Exception {
+    database.execute(
+        "CREATE TABLE 'note' (id INTEGER PRIMARY KEY, 'body' TEXT DEFAULT 'a')",
+        "INSERT INTO note VALUES (1, 'b'), (2, 'c')");
+    wrapped.assertUndone(
+        "note",
+        "INSERT INTO 'note' VALUES (3, 'd')",
+        "UPDATE 'note' SET body = 'e' WHERE 'note'.'id' = 1",
+        "DELETE FROM 'note' WHERE body = 'c'");
+  }
+
+  @Test
   void everyStorageClassIsRestoredInEveryAffinity() throws Exception {
     database.execute(
         "CREATE TABLE cell (id INTEGER PRIMARY KEY, a INT, b REAL, c TEXT, d NUMERIC, e)");

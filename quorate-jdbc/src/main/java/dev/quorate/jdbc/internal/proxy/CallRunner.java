@@ -126,6 +126,8 @@ record CallRunner(StatementRouter router) {
       }
     } else {
       diagnostics.clearLaterStatements();
+      DirectStep query = execution.directStep();
+      router.connection().recordQuery(query == null ? null : query.getResults().getRead());
     }
     diagnostics.recordRowCount(execution.returnedRows() == null ? lastCount : -1);
     return new Result(execution, diagnostics.takeWarnings());
@@ -150,6 +152,7 @@ record CallRunner(StatementRouter router) {
   private Result runStatement(Command command) throws SQLException {
     SessionHolder holder = router.connection().getHolder();
     if (callsFoundRows(command)) {
+      router.connection().checkFoundRowCount();
       holder.getSession(); // The diagnostics of a newly borrowed session refuse the call.
     }
     Diagnostics diagnostics = findDiagnostics().orElse(null);

@@ -231,7 +231,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     if (request.isBatch || request.keyRequest.isRequested() || request.options.isCallable()) {
       session.getConnection(); // Sends the leading statements, which the driver would misread.
     }
-    LeadingStatements leading = session.takeLeadingStatements();
+    LeadingStatements leading = session.takeLeadingStatements(request.sql);
     String text =
         locksReadRows ? Subqueries.addLocks(request.sql, session.getDialect()) : request.sql;
     String sql = leading.prependTo(new SqlBuilder(text)).getText();

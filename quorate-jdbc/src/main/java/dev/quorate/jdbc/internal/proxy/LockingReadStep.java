@@ -83,6 +83,7 @@ final class LockingReadStep implements Step {
     Parameters parameters = command.parameters();
     Set<LockKey> previousKeys = lockedKeys;
     lockedKeys = null;
+    query.avoidEarlySnapshot(); // The lookups take the snapshot only if the query itself would.
     SkipLockedQuery confined = plan.needsConfinement(parameters) ? skipLockedQuery : null;
     SqlFragment replacement =
         confined == null

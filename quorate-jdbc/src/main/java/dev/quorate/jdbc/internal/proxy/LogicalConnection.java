@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.DeclarationStep;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.Participant;
+import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.SavepointStep;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
@@ -55,6 +56,9 @@ public final class LogicalConnection extends JdbcProxy {
 
   /** The last statement's row count, if it has left no session to hold it. */
   private @Nullable Long detachedRowCount;
+
+  /** That of the last query, whose number of rows {@code FOUND_ROWS()} returns. */
+  private @Nullable RecordedRead lastQueryRead;
 
   private volatile boolean isClosed;
 
@@ -118,6 +122,19 @@ public final class LogicalConnection extends JdbcProxy {
     detachedRowCount = session == null ? rowCount : null;
     if (session != null) {
       session.getDiagnostics().recordRowCount(rowCount);
+    }
+  }
+
+  void recordQuery(@Nullable RecordedRead read) {
+    lastQueryRead = read;
+  }
+
+  /** Precedes a call of {@code FOUND_ROWS()}, whose value the last query's keys must cover. */
+  void checkFoundRowCount() throws SQLException {
+    if (lastQueryRead != null && lastQueryRead.omitsUnreadRows()) {
+      throw recordRefusal(
+          SqlErrors.createRefusal(
+              "FOUND_ROWS() after a join whose result was not read to its end; read all of it, or use SQL_CALC_FOUND_ROWS"));
     }
   }
 

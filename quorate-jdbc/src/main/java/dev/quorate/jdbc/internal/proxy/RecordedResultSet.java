@@ -51,6 +51,10 @@ final class RecordedResultSet extends JdbcProxy {
     this.read = read;
   }
 
+  @Nullable RecordedRead getRead() {
+    return read;
+  }
+
   /** Returns whether the application can receive no further row. */
   boolean isFinished() {
     return !isReadable() || isExhausted;

@@ -160,20 +160,21 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
   }
 
   /** A snapshot that the wrapper has taken would hide the commits that precede this query. */
-  private void avoidEarlySnapshot() throws SQLException {
+  void avoidEarlySnapshot() throws SQLException {
     Session session = holder.getSession();
     if (getAccess() == Access.WRITE || holder.hasStatementSnapshots()) {
       return;
     }
     statement.setLocksReadRows(session.hasEarlySnapshot() && getAccess() == Access.READ);
     String sql = statement.getRequest().sql();
+    // A locking clause does not cover subqueries and derived tables, which read the snapshot.
+    boolean hasSnapshotSubquery =
+        getAccess() == Access.LOCK && !Subqueries.addLocks(sql, session.getDialect()).equals(sql);
     if (!session.hasEarlySnapshot()) {
-      if (getAccess() == Access.READ && !plan.isEmpty()) {
+      if ((getAccess() == Access.READ || hasSnapshotSubquery) && !plan.isEmpty()) {
         session.recordApplicationSnapshot();
       }
-    } else if (plan.readsThroughStoredCode()
-        || (getAccess() == Access.LOCK
-            && !Subqueries.addLocks(sql, session.getDialect()).equals(sql))) {
+    } else if (plan.readsThroughStoredCode() || hasSnapshotSubquery) {
       throw SqlErrors.createRefusal(
           "a read through a view, a routine or a locking read's subquery after a write whose capture has taken the snapshot; read before that write, or use READ COMMITTED");
     }

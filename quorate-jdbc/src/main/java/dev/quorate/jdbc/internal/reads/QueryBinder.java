@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.Scope.BoundColumn;
 import dev.quorate.jdbc.internal.sql.Condition;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.internal.sql.Operand.ColumnReference;
 import dev.quorate.jdbc.internal.sql.QueryBlock;
 import dev.quorate.jdbc.internal.sql.QueryBlock.Join;
 import dev.quorate.jdbc.internal.sql.QueryBlock.JoinType;
@@ -77,11 +78,7 @@ final class QueryBinder {
   private void bindBlock(
       QueryBlock block, @Nullable Scope outer, boolean isOutermost, boolean isInSelectList)
       throws SQLException {
-    List<@Nullable Table> tables = new ArrayList<>();
-    for (QueryBlock.Source source : block.sources()) {
-      RelationName name = source.name();
-      tables.add(name == null ? null : bindSource(name));
-    }
+    List<@Nullable Table> tables = bindSources(block);
     Scope scope = new Scope(resolver, block, tables, outer);
     flow.addConditions(scope, block.where().conditions(), 0, tables.size());
     List<Join> joins = block.joins().stream().map(join -> simplifyJoin(scope, join)).toList();
@@ -95,7 +92,7 @@ final class QueryBinder {
       }
     }
     if (isOutermost && returnsRows) {
-      resultBinder = new ResultBinder(scope, joins, flow);
+      resultBinder = new ResultBinder(scope, joins, flow, hasNestedAggregate(block, scope));
     }
     for (int index = 0; index < tables.size(); index++) {
       Table table = tables.get(index);
@@ -122,6 +119,36 @@ final class QueryBinder {
           false,
           isInSelectList || (isOutermost && subquery.placement() == Placement.SELECT_LIST));
     }
+  }
+
+  /** An aggregate in a subquery belongs to {@code outermost} if it has only columns of that. */
+  private boolean hasNestedAggregate(QueryBlock block, Scope outermost) throws SQLException {
+    for (QueryBlock.Subquery subquery : block.subqueries()) {
+      QueryBlock nested = subquery.block();
+      if (subquery.placement() != Placement.SELECT_LIST && block.equals(outermost.getBlock())) {
+        continue;
+      }
+      Scope own = new Scope(resolver, nested, bindSources(nested), null);
+      for (List<ColumnReference> operands : nested.callOperands()) {
+        if (operands.stream().allMatch(operand -> own.resolveColumn(operand) == null)
+            && operands.stream().anyMatch(outermost::mayHaveColumn)) {
+          return true;
+        }
+      }
+      if (hasNestedAggregate(nested, outermost)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<@Nullable Table> bindSources(QueryBlock block) throws SQLException {
+    List<@Nullable Table> tables = new ArrayList<>();
+    for (QueryBlock.Source source : block.sources()) {
+      RelationName name = source.name();
+      tables.add(name == null ? null : bindSource(name));
+    }
+    return tables;
   }
 
   /** Returns null unless {@code name} certainly means a plain table. */

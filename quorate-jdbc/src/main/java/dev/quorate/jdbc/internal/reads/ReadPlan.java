@@ -59,10 +59,7 @@ public final class ReadPlan {
             .distinct()
             .toList();
     resultColumns =
-        Stream.concat(Stream.ofNullable(reads.target), reads.others.getReads().stream())
-            .flatMap(read -> read.alternatives().stream())
-            .flatMap(List::stream)
-            .flatMap(lookup -> lookup.values().stream())
+        streamValueSources()
             .flatMap(ReadPlan::streamResultColumns)
             .distinct()
             .toList();
@@ -138,6 +135,20 @@ public final class ReadPlan {
 
   public boolean readsThroughStoredCode() {
     return reads.others.hasIndirectRead();
+  }
+
+  /** Returns whether the keys may omit the rows of a result that the application has not read. */
+  boolean mayOmitUnreadRows() {
+    return streamValueSources()
+        .anyMatch(
+            source -> source instanceof ValueSource.ResultValues values && !values.needsAllRows());
+  }
+
+  private Stream<ValueSource> streamValueSources() {
+    return Stream.concat(Stream.ofNullable(reads.target), reads.others.getReads().stream())
+        .flatMap(read -> read.alternatives().stream())
+        .flatMap(List::stream)
+        .flatMap(lookup -> lookup.values().stream());
   }
 
   /** Starts an execution, without computing anything. */

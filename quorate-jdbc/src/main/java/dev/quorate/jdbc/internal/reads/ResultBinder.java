@@ -50,7 +50,8 @@ final class ResultBinder {
   private final boolean needsAllRows;
   private final boolean showsSoughtValues;
 
-  ResultBinder(Scope scope, List<Join> joins, ValueFlow flow) {
+  /** With {@code hasNestedAggregate}, a subquery may aggregate the rows of {@code scope}. */
+  ResultBinder(Scope scope, List<Join> joins, ValueFlow flow, boolean hasNestedAggregate) {
     this.scope = scope;
     this.joins = joins;
     this.flow = flow;
@@ -61,6 +62,9 @@ final class ResultBinder {
     needsAllRows = !output.orderItems().stream().allMatch(this::isFilteringColumn);
     showsSoughtValues =
         output.returnsEveryRow()
+            && !hasNestedAggregate
+            && !scope.mayUseAlias(scope.getBlock().where())
+            && joins.stream().map(Join::on).noneMatch(scope::mayUseAlias)
             && !(needsAllRows && output.hasLimit())
             && !(output.hasOffset() && !joins.stream().allMatch(this::keepsRowPositions));
   }

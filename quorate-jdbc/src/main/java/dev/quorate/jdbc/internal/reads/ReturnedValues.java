@@ -40,6 +40,11 @@ final class ReturnedValues {
     isFinished = true;
   }
 
+  /** Returns whether some values are known, and further rows may add to them. */
+  boolean isPartial() {
+    return !isFinished && !valuesByColumn.isEmpty();
+  }
+
   void discardValues() {
     valuesByColumn.clear();
   }

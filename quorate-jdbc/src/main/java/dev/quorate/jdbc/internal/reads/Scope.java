@@ -7,8 +7,10 @@ import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.sql.Operand.ColumnReference;
 import dev.quorate.jdbc.internal.sql.QueryBlock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +110,21 @@ final class Scope {
             index ->
                 label == null || resolver.isSameName(label, block.sources().get(index).label()))
         .toArray();
+  }
+
+  /** Returns whether a source of this block may have the column {@code reference}. */
+  boolean mayHaveColumn(ColumnReference reference) {
+    return Arrays.stream(findSources(reference.qualifier()))
+        .mapToObj(tables::get)
+        .anyMatch(table -> table == null || table.findColumn(reference.name()) >= 0);
+  }
+
+  /** Returns whether {@code filter} may name an item of the select list, as SQLite permits. */
+  boolean mayUseAlias(QueryBlock.Filter filter) {
+    return filter.names().stream()
+        .filter(name -> block.output().aliases().contains(name.text().toLowerCase(Locale.ROOT)))
+        .anyMatch(
+            name -> tables.stream().noneMatch(table -> table != null && table.findColumn(name) >= 0));
   }
 
   /** Returns the indexes of the sources that {@code filter} may use. */

@@ -24,6 +24,11 @@ public final class StatementRead {
     return returnedValues != null;
   }
 
+  /** Returns whether the number of the result's rows can depend on a writer that no key matches. */
+  public boolean omitsUnreadRows() {
+    return returnedValues != null && returnedValues.isPartial() && plan.mayOmitUnreadRows();
+  }
+
   /** Reports the row to which {@code next} has moved the driver's result set. */
   public void addRow(ResultSet row) {
     if (returnedValues != null) {

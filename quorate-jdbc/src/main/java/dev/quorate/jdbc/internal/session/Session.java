@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
 /** One borrowed connection and its database transaction. One thread at a time uses it. */
 public final class Session implements SqlExecutor, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+  private static final Pattern SAVEPOINT_COMMAND =
+      Pattern.compile("(?i)\\s*(?:SAVEPOINT|RELEASE|ROLLBACK)\\b");
 
   private enum State {
     IDLE,
@@ -122,8 +125,9 @@ public final class Session implements SqlExecutor, AutoCloseable {
     sender.addLeadingStatement(entry);
   }
 
-  /** Returns statements without parameters that the caller must send ahead of its own. */
-  public LeadingStatements takeLeadingStatements() throws SQLException {
+  /** Returns statements without parameters that the caller must send ahead of {@code sql}. */
+  public LeadingStatements takeLeadingStatements(String sql) throws SQLException {
+    separateSavepointCommand(sql);
     return sender.takeLeadingStatements(/* bindsParameters= */ false);
   }
 
@@ -444,11 +448,19 @@ public final class Session implements SqlExecutor, AutoCloseable {
       SqlBuilder sql, StatementSender.Kind kind, StatementReader<T> reader) throws SQLException {
     definitionLocks.runScheduledCheck();
     restoreIdleMode();
+    separateSavepointCommand(sql.getText());
     T result = sender.executeStatement(sql, kind, reader);
     if (sql.hasApplicationWrite()) {
       writeCounter.recordCommand();
     }
     return result;
+  }
+
+  /** With autosave, pgJDBC wraps a script in its own savepoint unless it starts with such a command. */
+  private void separateSavepointCommand(String sql) throws SQLException {
+    if (!dialect.canCommitWithUndo() && SAVEPOINT_COMMAND.matcher(sql).lookingAt()) {
+      sender.sendLeadingStatements();
+    }
   }
 
   /** Gives the transaction of an autocommit statement the access mode of the bare driver's. */

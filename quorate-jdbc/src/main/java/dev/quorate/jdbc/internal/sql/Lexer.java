@@ -33,7 +33,12 @@ final class Lexer {
         lexer.readToken();
       }
     }
-    return Tokens.create(sql, lexer.tokens);
+    Tokens tokens = Tokens.create(sql, lexer.tokens);
+    // Only SQLite, the dialect with brackets, also accepts a string as a name.
+    if (syntax.hasFeature(Feature.BRACKET_IDENTIFIERS) && sql.indexOf('\'') >= 0) {
+      StringIdentifiers.convertTokens(tokens, lexer.tokens);
+    }
+    return tokens;
   }
 
   private boolean skipWhitespaceOrComment() throws SQLException {

@@ -36,7 +36,7 @@ final class OutputParser {
           return Output.NONE; // The positions of the other items are unknown.
         }
         items.add(new StarItem(last == 0 ? null : item.getIdentifier(0)));
-      } else if (item.isIdentifier(last) && last > 0 && !item.isSymbol(last - 1, ".")) {
+      } else if ((item.isIdentifier(last) || item.hasType(last, Token.Type.STRING)) && last > 0 && !item.isSymbol(last - 1, ".")) {
         aliases.add(item.getToken(last).text().toLowerCase(Locale.ROOT));
         // Two words can also be an operator and its operand.
         items.add(last == 1 ? new ExpressionItem() : parseItem(item.slice(0, aliasIndex)));
@@ -65,7 +65,40 @@ final class OutputParser {
             && !list.containsMatch(
                 index -> list.isKeyword(index, "SQL_CALC_FOUND_ROWS", "DISTINCTROW"))
             && tail.findKeyword(0, "GROUP", "HAVING") == tail.size();
-    return new Output(items, returnsEveryRow, orderItems, limitIndex < tail.size(), hasOffset);
+    return new Output(items, returnsEveryRow, orderItems, limitIndex < tail.size(), hasOffset, aliases);
+  }
+
+  /** Returns the names in the arguments of each possible aggregate outside of subqueries. */
+  static List<List<ColumnReference>> listCallOperands(Tokens tokens) throws SQLException {
+    List<List<ColumnReference>> calls = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index = tokens.skipToken(index)) {
+      if (tokens.isSymbol(index, "([{") && !tokens.isKeyword(index + 1, "SELECT", "WITH")) {
+        Tokens group = tokens.getGroup(index);
+        if (followsAggregateName(tokens, index)
+            && !tokens.isKeyword(index - 1, "SELECT", "WHERE", "ON", "BY", "HAVING")) {
+          calls.add(listNames(group));
+        }
+        calls.addAll(listCallOperands(group));
+      }
+    }
+    return calls;
+  }
+
+  private static List<ColumnReference> listNames(Tokens tokens) throws SQLException {
+    List<ColumnReference> names = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (tokens.isIdentifier(index) && !tokens.isSymbol(index + 1, ".(")) {
+        boolean isQualified = tokens.isSymbol(index - 1, ".") && tokens.isIdentifier(index - 2);
+        names.add(
+            new ColumnReference(
+                isQualified ? tokens.getIdentifier(index - 2) : null, tokens.getIdentifier(index)));
+      }
+    }
+    return names;
+  }
+
+  private static boolean followsAggregateName(Tokens tokens, int index) {
+    return tokens.isIdentifier(index - 1) && !tokens.isKeyword(index - 1, SCALAR_WORDS);
   }
 
   private static Item parseItem(Tokens expression) throws SQLException {
@@ -78,8 +111,7 @@ final class OutputParser {
             0,
             index ->
                 expression.isSymbol(index, "([{")
-                    && ((expression.isIdentifier(index - 1)
-                            && !expression.isKeyword(index - 1, SCALAR_WORDS))
+                    && (followsAggregateName(expression, index)
                         || (!expression.isKeyword(index + 1, "SELECT")
                             && mayAggregate(expression.getGroup(index)))))
         < expression.size();

@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.Operand.ColumnReference;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param assignedColumns the columns in SET
  * @param skipsLockedRows whether it has the clause SKIP LOCKED, with a lock that excludes updates
  * @param lockedLabels the names after the OF of its locking clause, in lower case; empty without OF
+ * @param callOperands the names in the arguments of each call that may be an aggregate
  * @param subqueries the blocks inside it
  */
 public record QueryBlock(
@@ -23,6 +25,7 @@ public record QueryBlock(
     boolean skipsLockedRows,
     List<String> lockedLabels,
     Output output,
+    List<List<ColumnReference>> callOperands,
     List<Subquery> subqueries) {
 
   /**
@@ -76,14 +79,16 @@ public record QueryBlock(
    *     predicates, the limit and an equal row
    * @param orderItems an item is a column only if no alias of the select list can be meant
    * @param hasOffset whether the limit may skip leading rows
+   * @param aliases those of the select list, in lower case
    */
   public record Output(
       List<Item> items,
       boolean returnsEveryRow,
       List<Item> orderItems,
       boolean hasLimit,
-      boolean hasOffset) {
-    static final Output NONE = new Output(List.of(), false, List.of(), false, false);
+      boolean hasOffset,
+      Set<String> aliases) {
+    static final Output NONE = new Output(List.of(), false, List.of(), false, false, Set.of());
   }
 
   /** Which names of the enclosing blocks a subquery can use. */

@@ -98,6 +98,7 @@ final class QueryParser {
         isSelect && block.findKeyword(0, "INTO") == block.size()
             ? OutputParser.parseOutput(list, tail)
             : Output.NONE,
+        OutputParser.listCallOperands(block),
         subqueries);
   }
 
@@ -148,6 +149,7 @@ final class QueryParser {
         false,
         List.of(),
         Output.NONE,
+        List.of(),
         subqueries);
   }
 

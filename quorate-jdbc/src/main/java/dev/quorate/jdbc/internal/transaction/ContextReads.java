@@ -6,7 +6,6 @@ import dev.quorate.client.ReadValidator;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.reads.ReadKeys;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +49,8 @@ public final class ContextReads implements ReadValidator {
     if (writtenLocks.isEmpty()) {
       return;
     } else if (undo == null) {
-      undo = new PendingUndo(participant.resource(), this);
+      undo = new PendingUndo(participant.resource(), context);
+      undo.addLocks(writtenLocks);
       participant.pendingUndos().startTracking(undo);
     }
     participant.pendingUndos().addInitiator(undo, initiator);
@@ -59,13 +59,12 @@ public final class ContextReads implements ReadValidator {
   /** Follows the local commit of a branch with {@code locks}, even if its result is unknown. */
   synchronized void recordWrites(LockSet locks) {
     writtenLocks.addAll(locks);
+    if (undo != null) {
+      undo.addLocks(locks);
+    }
     if (rollbackInitiator != null) {
       recordRollback(rollbackInitiator);
     }
-  }
-
-  synchronized boolean hasWrittenRowsOf(ReadKeys keys) {
-    return keys.matchesWriter(writtenLocks);
   }
 
   TransactionContext getContext() {

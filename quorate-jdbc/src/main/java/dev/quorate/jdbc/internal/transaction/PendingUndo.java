@@ -1,30 +1,118 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
+import java.lang.ref.WeakReference;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
-/** The undo of one rolled-back transaction in one database, polled until it is applied. */
+/**
+ * The undo of a rolled-back transaction in one database, or of several that were merged. It is
+ * polled until it is applied, or until no thread can wait for it. Thread-safe.
+ */
 final class PendingUndo {
   private static final long MAX_POLL_DELAY_MS = 1_000;
 
-  private final Resource resource;
-  private final ContextReads branches;
-  private final long rollbackNanos = System.nanoTime();
+  /** Merged undos with more locks and marks than this match every read. */
+  private static final int MAX_MERGED_KEY_COUNT = 1_000;
 
-  /** Completes with the time at which the transaction was found to hold no lock. */
+  private final Resource resource;
+  private final String description;
+  private final long rollbackNanos;
+
+  /** Completes with the time at which the last transaction was found to hold no lock. */
   private final CompletableFuture<Long> completionNanos = new CompletableFuture<>();
 
-  PendingUndo(Resource resource, ContextReads branches) {
+  private final List<WeakReference<Thread>> initiators = new ArrayList<>(1);
+
+  /** Null if they are too many. */
+  private @Nullable LockSet writtenLocks = new LockSet();
+
+  /** Those from {@link #pollIndex} to {@link #idCount} may still hold locks. */
+  private long[] transactionIds;
+
+  private int pollIndex;
+  private int idCount = 1;
+  private boolean isPolling;
+
+  PendingUndo(Resource resource, TransactionContext context) {
+    this(resource, context.getTransactionId(), context.toString(), System.nanoTime());
+  }
+
+  private PendingUndo(
+      Resource resource, long transactionId, String description, long rollbackNanos) {
     this.resource = resource;
-    this.branches = branches;
+    this.description = description;
+    this.rollbackNanos = rollbackNanos;
+    transactionIds = new long[] {transactionId};
+  }
+
+  synchronized void addLocks(LockSet locks) {
+    if (writtenLocks != null) {
+      writtenLocks.addAll(locks);
+    }
+  }
+
+  /** Keeps the undo polled for as long as {@code initiator} is alive. */
+  synchronized void addInitiator(Thread initiator) {
+    if (initiators.stream().noneMatch(known -> known.refersTo(initiator))) {
+      initiators.add(new WeakReference<>(initiator));
+    }
+    startPolling();
+  }
+
+  /**
+   * Adds this undo of one transaction to {@code merged}, and returns that. If it is null or
+   * applied, returns a new one.
+   */
+  synchronized PendingUndo mergeInto(@Nullable PendingUndo merged) {
+    long transactionId = transactionIds[0];
+    LockSet locks = requireNonNull(writtenLocks);
+    if (merged != null && merged.tryAddTransaction(transactionId, locks)) {
+      return merged;
+    }
+    PendingUndo created =
+        new PendingUndo(resource, transactionId, description + " or a later one", rollbackNanos);
+    created.addMergedLocks(locks);
+    return created;
+  }
+
+  private synchronized boolean tryAddTransaction(long transactionId, LockSet locks) {
+    if (pollIndex == idCount) {
+      return false;
+    } else if (idCount == transactionIds.length) {
+      idCount -= pollIndex;
+      transactionIds = Arrays.copyOfRange(transactionIds, pollIndex, pollIndex + 2 * idCount);
+      pollIndex = 0;
+    }
+    transactionIds[idCount++] = transactionId;
+    addMergedLocks(locks);
+    return true;
+  }
+
+  private synchronized void addMergedLocks(LockSet locks) {
+    addLocks(locks);
+    if (writtenLocks != null
+        && writtenLocks.getWriteKeys().size()
+                + writtenLocks.getReservationKeys().size()
+                + writtenLocks.getMarks().size()
+            > MAX_MERGED_KEY_COUNT) {
+      writtenLocks = null;
+    }
   }
 
   CompletableFuture<Long> getCompletionNanos() {
@@ -45,27 +133,59 @@ final class PendingUndo {
         && !(isApplied() && completionNanos.join() - snapshot.timeNanos() <= 0);
   }
 
-  boolean affectsRead(ReadKeys keys) {
-    return branches.hasWrittenRowsOf(keys);
+  synchronized boolean affectsRead(ReadKeys keys) {
+    return writtenLocks == null || keys.matchesWriter(writtenLocks);
   }
 
-  void pollLocks() {
+  synchronized void startPolling() {
+    if (!isPolling) {
+      isPolling = true;
+      schedulePoll(0);
+    }
+  }
+
+  private void schedulePoll(long delayMs) {
+    CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(this::pollLocks);
+  }
+
+  private void pollLocks() {
     var unused =
         resource
-            .hasLocksAsync(branches.getContext().getTransactionId())
+            .hasLocksAsync(getPolledId())
             .whenComplete(
                 (hasLocks, failure) -> {
                   if (failure == null && !hasLocks) {
-                    completionNanos.complete(System.nanoTime());
+                    if (advancePollIndex()) {
+                      schedulePoll(0);
+                    } else {
+                      completionNanos.complete(System.nanoTime());
+                    }
                   } else if (failure instanceof QuorateException refusal
                       && refusal.getCode() == ErrorCode.CLOSED) {
                     completionNanos.completeExceptionally(refusal);
-                  } else {
-                    long delayMs = Math.min(MAX_POLL_DELAY_MS, 1 + getAge().toMillis() / 4);
-                    CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run)
-                        .execute(this::pollLocks);
+                  } else if (!stopPollingIfUnused()) {
+                    schedulePoll(Math.min(MAX_POLL_DELAY_MS, 1 + getAge().toMillis() / 4));
                   }
                 });
+  }
+
+  private synchronized long getPolledId() {
+    return transactionIds[pollIndex];
+  }
+
+  /** Returns whether a transaction remains. */
+  private synchronized boolean advancePollIndex() {
+    return ++pollIndex < idCount;
+  }
+
+  private synchronized boolean stopPollingIfUnused() {
+    isPolling =
+        getAge().compareTo(PendingUndos.OPTIONAL_WAIT) < 0
+            || initiators.stream()
+                .map(WeakReference::get)
+                .anyMatch(thread -> thread != null && thread.isAlive());
+    return !isPolling;
   }
 
   /** Returns whether the undo is applied. It waits without a connection if that is possible. */
@@ -89,6 +209,6 @@ final class PendingUndo {
 
   @Override
   public String toString() {
-    return "the undo of global transaction " + branches.getContext();
+    return "the undo of global transaction " + description;
   }
 }

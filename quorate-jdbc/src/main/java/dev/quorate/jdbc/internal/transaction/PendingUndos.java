@@ -9,10 +9,12 @@ import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rollbacks of this process whose undo one database may not have applied. Without a wait, code
@@ -21,10 +23,37 @@ import java.util.concurrent.TimeUnit;
  */
 public final class PendingUndos {
   /** For how long after a rollback a statement waits that need not fail without the undo. */
-  private static final Duration OPTIONAL_WAIT = Duration.ofSeconds(1);
+  static final Duration OPTIONAL_WAIT = Duration.ofSeconds(1);
+
+  /** A thread's further undos are merged, so that a backlog takes 8 bytes each and one poll. */
+  private static final int MAX_SEPARATE_UNDO_COUNT = 16;
+
+  /** The pending undos that one thread has initiated. */
+  private static final class OwnUndos {
+    private final Set<PendingUndo> undos = new HashSet<>();
+    private @Nullable PendingUndo merged;
+
+    synchronized void addUndo(PendingUndo undo, Thread initiator) {
+      undos.removeIf(PendingUndo::isApplied);
+      PendingUndo added = undo;
+      if (undos.size() >= MAX_SEPARATE_UNDO_COUNT && !undos.contains(undo)) {
+        merged = undo.mergeInto(merged);
+        added = merged;
+      }
+      undos.add(added);
+      added.addInitiator(initiator);
+    }
+
+    synchronized List<PendingUndo> listUndos(boolean includesApplied) {
+      if (!includesApplied) {
+        undos.removeIf(PendingUndo::isApplied);
+      }
+      return List.copyOf(undos);
+    }
+  }
 
   private final Set<PendingUndo> recentUndos = ConcurrentHashMap.newKeySet();
-  private final Cache<Thread, Set<PendingUndo>> undosByInitiator =
+  private final Cache<Thread, OwnUndos> undosByInitiator =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
   void startTracking(PendingUndo undo) {
@@ -34,14 +63,11 @@ public final class PendingUndos {
             .copy()
             .orTimeout(OPTIONAL_WAIT.toMillis(), TimeUnit.MILLISECONDS)
             .whenComplete((timeNanos, failure) -> recentUndos.remove(undo));
-    undo.pollLocks();
+    undo.startPolling();
   }
 
   void addInitiator(PendingUndo undo, Thread initiator) {
-    Set<PendingUndo> undos =
-        undosByInitiator.get(initiator, absent -> ConcurrentHashMap.newKeySet());
-    undos.removeIf(PendingUndo::isApplied);
-    undos.add(undo);
+    undosByInitiator.get(initiator, absent -> new OwnUndos()).addUndo(undo, initiator);
   }
 
   /**
@@ -92,12 +118,7 @@ public final class PendingUndos {
   }
 
   private List<PendingUndo> listOwnUndos(SessionHolder holder) {
-    Set<PendingUndo> undos = undosByInitiator.getIfPresent(Thread.currentThread());
-    if (undos == null) {
-      return List.of();
-    } else if (!holder.isInTransaction()) {
-      undos.removeIf(PendingUndo::isApplied);
-    }
-    return List.copyOf(undos);
+    OwnUndos undos = undosByInitiator.getIfPresent(Thread.currentThread());
+    return undos == null ? List.of() : undos.listUndos(holder.isInTransaction());
   }
 }

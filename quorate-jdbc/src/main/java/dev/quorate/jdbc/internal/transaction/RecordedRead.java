@@ -199,6 +199,11 @@ public final class RecordedRead {
     }
   }
 
+  /** See {@link StatementRead#omitsUnreadRows}. */
+  public synchronized boolean omitsUnreadRows() {
+    return executions.stream().anyMatch(execution -> execution.read.omitsUnreadRows());
+  }
+
   public synchronized void closeRows() {
     mayLoseValidation = false;
     openResult = null;
