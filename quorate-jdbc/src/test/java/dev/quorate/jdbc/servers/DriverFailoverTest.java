@@ -104,7 +104,8 @@ final class DriverFailoverTest {
       CompletableFuture<Void> work =
           CompletableFuture.runAsync(
               () -> {
-                try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+                try (Connection connection =
+                    wrapped.getInstance().getDataSource().getConnection()) {
                   connection.setAutoCommit(false);
                   executeSql(connection, DEBIT);
                   connectionId.complete(queryString(connection, "SELECT CONNECTION_ID()"));

@@ -160,7 +160,8 @@ class ReadKeyTest {
     if (engine == Engine.SQLITE) {
       queries.add("select p.id, l.id as total" + from + where + " and total < 2");
       queries.add("select p.id, l.id 'total'" + from + where + " and total < 2");
-      queries.add("select p.id, l.id total" + from + "join gift g on g.id = 1 and total < 2 " + where);
+      queries.add(
+          "select p.id, l.id total" + from + "join gift g on g.id = 1 and total < 2 " + where);
       queries.add(
           "select p.id, (select max(id) from line l where l.purchase_id = p.id) total from purchase p "
               + where
@@ -197,11 +198,13 @@ class ReadKeyTest {
     assumeTrue(engine == Engine.SQLITE);
     assertSelective("gift", "select amount from 'gift' where id = 1");
     assertSelective("gift", "select 'g'.'amount', 'line' from 'main'.'gift' as 'g' where g.id = 1");
-    assertSelective("gift purchase", "select 1 from (gift 'g', 'purchase') where g.id = 1 and state = 'new'");
+    assertSelective(
+        "gift purchase", "select 1 from (gift 'g', 'purchase') where g.id = 1 and state = 'new'");
     assertSelective(
         "gift purchase",
         "select 1 from gift g join 'purchase' p on p.state in ('new', 'line') where g.id = 1");
-    assertSelective("purchase", "select 1 from purchase where state is not distinct from 'line' and id = 1");
+    assertSelective(
+        "purchase", "select 1 from purchase where state is not distinct from 'line' and id = 1");
     database.execute("CREATE TABLE bonus (id INT PRIMARY KEY)");
     SqlCall insert = SqlCall.of("insert into 'bonus' values (1)");
     LockSet writer = matcher.observeCall(insert, List.of("bonus"), false).locks();

@@ -58,11 +58,7 @@ public final class ReadPlan {
             .map(Table::getName)
             .distinct()
             .toList();
-    resultColumns =
-        streamValueSources()
-            .flatMap(ReadPlan::streamResultColumns)
-            .distinct()
-            .toList();
+    resultColumns = streamValueSources().flatMap(ReadPlan::streamResultColumns).distinct().toList();
   }
 
   /** Returns whether a successful execution has no read keys. */

@@ -124,7 +124,8 @@ final class Scope {
     return filter.names().stream()
         .filter(name -> block.output().aliases().contains(name.text().toLowerCase(Locale.ROOT)))
         .anyMatch(
-            name -> tables.stream().noneMatch(table -> table != null && table.findColumn(name) >= 0));
+            name ->
+                tables.stream().noneMatch(table -> table != null && table.findColumn(name) >= 0));
   }
 
   /** Returns the indexes of the sources that {@code filter} may use. */

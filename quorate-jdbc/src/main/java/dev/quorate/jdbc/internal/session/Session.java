@@ -456,7 +456,9 @@ public final class Session implements SqlExecutor, AutoCloseable {
     return result;
   }
 
-  /** With autosave, pgJDBC wraps a script in its own savepoint unless it starts with such a command. */
+  /**
+   * With autosave, pgJDBC wraps a script in its own savepoint unless it starts with such a command.
+   */
   private void separateSavepointCommand(String sql) throws SQLException {
     if (!dialect.canCommitWithUndo() && SAVEPOINT_COMMAND.matcher(sql).lookingAt()) {
       sender.sendLeadingStatements();

@@ -36,7 +36,9 @@ final class OutputParser {
           return Output.NONE; // The positions of the other items are unknown.
         }
         items.add(new StarItem(last == 0 ? null : item.getIdentifier(0)));
-      } else if ((item.isIdentifier(last) || item.hasType(last, Token.Type.STRING)) && last > 0 && !item.isSymbol(last - 1, ".")) {
+      } else if ((item.isIdentifier(last) || item.hasType(last, Token.Type.STRING))
+          && last > 0
+          && !item.isSymbol(last - 1, ".")) {
         aliases.add(item.getToken(last).text().toLowerCase(Locale.ROOT));
         // Two words can also be an operator and its operand.
         items.add(last == 1 ? new ExpressionItem() : parseItem(item.slice(0, aliasIndex)));
@@ -65,7 +67,8 @@ final class OutputParser {
             && !list.containsMatch(
                 index -> list.isKeyword(index, "SQL_CALC_FOUND_ROWS", "DISTINCTROW"))
             && tail.findKeyword(0, "GROUP", "HAVING") == tail.size();
-    return new Output(items, returnsEveryRow, orderItems, limitIndex < tail.size(), hasOffset, aliases);
+    return new Output(
+        items, returnsEveryRow, orderItems, limitIndex < tail.size(), hasOffset, aliases);
   }
 
   /** Returns the names in the arguments of each possible aggregate outside of subqueries. */
