@@ -23,6 +23,11 @@ public interface ServerInspector {
     return false;
   }
 
+  /** Returns a query for phase two's settings, if the driver can reconnect and lose them. */
+  default Optional<String> findSettingsQuery(Connection connection) throws SQLException {
+    return Optional.empty();
+  }
+
   /** Returns the source of the undo records' sequence numbers, if a dump does not preserve it. */
   default Optional<String> findSequenceSourceSql() {
     return Optional.empty();

@@ -42,6 +42,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     void runAction() throws SQLException;
   }
 
+  private final PhaseTwoSession owner;
   private final SessionSource sessions;
   private final DatabaseGuard guard;
   private final Session session;
@@ -61,7 +62,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   private @Nullable OrderApplier applier;
 
   JdbcBranchStore(
-      SessionSource sessions,
+      PhaseTwoSession owner,
       DatabaseGuard guard,
       Session session,
       Catalog catalog,
@@ -71,7 +72,8 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
       @Nullable BackgroundUndo backgroundUndo) {
     this.stalledBlockers = stalledBlockers;
     this.backgroundUndo = backgroundUndo;
-    this.sessions = sessions;
+    this.owner = owner;
+    sessions = owner.getSessions();
     this.guard = guard;
     this.session = session;
     this.catalog = catalog;
@@ -91,7 +93,9 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
       catalog.invalidateSchema();
     }
     try {
-      return lockTerm(term);
+      long storedTerm = lockTerm(term);
+      owner.verifySettings();
+      return storedTerm;
     } catch (SQLException failure) {
       sessions.recordFailure(failure);
       throw new BranchStoreException(

@@ -1,13 +1,17 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
+import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
@@ -30,7 +34,11 @@ public final class PhaseTwoSession implements AutoCloseable {
 
   private static final int MIN_NETWORK_TIMEOUT_MS = 5_000;
 
-  private record RetainedSession(Session session, SessionReset reset, int poolNetworkTimeoutMs) {}
+  private record Settings(String query, String value) {}
+
+  /** {@code settings} is null unless the driver can replace its server session. */
+  private record RetainedSession(
+      Session session, SessionReset reset, int poolNetworkTimeoutMs, @Nullable Settings settings) {}
 
   @FunctionalInterface
   interface SessionAction<T> {
@@ -113,6 +121,18 @@ public final class PhaseTwoSession implements AutoCloseable {
     releaseSession(/* closesConnection= */ sessions.getDialect().getSingleWriter().isEmpty());
   }
 
+  /** Fails in an open transaction of the current action if a reconnect has lost the settings. */
+  void verifySettings() throws SQLException {
+    RetainedSession current = requireNonNull(retained);
+    Settings settings = current.settings;
+    if (settings != null
+        && !settings.value.equals(
+            Queries.queryString(current.session.getConnection(), settings.query))) {
+      throw new SQLTransientConnectionException(
+          "The driver has replaced the server session of phase two", "08006");
+    }
+  }
+
   private <T> T useSession(SessionAction<T> action) throws SQLException {
     if (isClosed) {
       throw new SQLException("The data source is closed", "08003");
@@ -185,10 +205,16 @@ public final class PhaseTwoSession implements AutoCloseable {
     try {
       int poolNetworkTimeoutMs = session.getConnectionForSettings().getNetworkTimeout();
       session.getConnectionForSettings().setNetworkTimeout(Runnable::run, networkTimeoutMs);
-      return new RetainedSession(
-          session,
-          session.getDialect().configurePhaseTwoSession(session.getConnection(), LOCK_TIMEOUT),
-          poolNetworkTimeoutMs);
+      Connection connection = session.getConnection();
+      String query =
+          Dialects.findProvider(connection.getMetaData())
+              .getServerInspector()
+              .findSettingsQuery(connection)
+              .orElse(null);
+      SessionReset reset = session.getDialect().configurePhaseTwoSession(connection, LOCK_TIMEOUT);
+      Settings settings =
+          query == null ? null : new Settings(query, Queries.queryString(connection, query));
+      return new RetainedSession(session, reset, poolNetworkTimeoutMs, settings);
     } catch (SQLException | RuntimeException failure) {
       try (session) {
         throw failure;

@@ -92,7 +92,6 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
 
   private PhaseTwoReport applyInSession(PhaseTwoSession owner, Session session, PhaseTwoBatch batch)
       throws SQLException {
-    SessionSource sessions = owner.getSessions();
     boolean hasFailed = true;
     try {
       if (guard.isOnFormerServer(session.getConnectionForSettings())) {
@@ -109,7 +108,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
       PhaseTwoReport report =
           BatchExecution.applyBatch(
               new JdbcBranchStore(
-                  sessions,
+                  owner,
                   guard,
                   session,
                   catalog,

@@ -44,6 +44,13 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
   }
 
   @Override
+  public Optional<String> findSettingsQuery(Connection connection) throws SQLException {
+    return Drivers.keepsServerSession(connection)
+        ? Optional.empty()
+        : Optional.of("SELECT CONCAT_WS(' ', @@sql_mode, @@time_zone, @@lock_wait_timeout)");
+  }
+
+  @Override
   public String getTimeSql() {
     return "UNIX_TIMESTAMP() + MICROSECOND(NOW(6)) / 1e6";
   }
