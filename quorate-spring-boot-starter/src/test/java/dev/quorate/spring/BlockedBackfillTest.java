@@ -68,7 +68,8 @@ class BlockedBackfillTest {
       blocker.createStatement().execute("LOCK TABLE setting IN ACCESS SHARE MODE");
       FutureTask<Boolean> migration =
           new FutureTask<>(
-              () -> Applications.startApplication(Service.class, migrationProperties).close(), true);
+              () -> Applications.startApplication(Service.class, migrationProperties).close(),
+              true);
       new Thread(migration).start();
       waitForLockRequest(owner, "setting");
 
