@@ -1,8 +1,11 @@
 package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -47,6 +50,21 @@ final class DriverValidationTest {
       database.execute(CREATE_TABLE);
       assertThat(runReadOnlyWrites(database, wrapped.getInstance().getDataSource()))
           .isEqualTo(runReadOnlyWrites(database, database.createDataSource(urlOptions)));
+    }
+  }
+
+  @Test
+  void paddingOfCharactersIsRefusedOnMysql() throws Exception {
+    assumeTrue(Engine.listAll().anyMatch(Engine::isMysql), "MySQL is not installed");
+    try (ScratchDatabase database = new ScratchDatabase(Engine.MYSQL)) {
+      assertThatThrownBy(
+              () ->
+                  new ServiceInstance(
+                          database,
+                          pool -> pool.addDataSourceProperty("padCharsWithSpace", "true"),
+                          DataSourceOptions.DEFAULTS)
+                      .close())
+          .hasMessageContaining("padCharsWithSpace");
     }
   }
 

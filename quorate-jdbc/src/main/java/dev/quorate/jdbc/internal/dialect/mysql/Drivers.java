@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Inspects the configuration of the two drivers. */
 final class Drivers {
@@ -41,6 +42,12 @@ final class Drivers {
     return REPLAY_URL.matcher(String.valueOf(connection.getMetaData().getURL())).lookingAt();
   }
 
+  /** Returns whether Connector/J is known to pad the values of CHAR columns. */
+  static boolean padsCharacters(Connection connection) throws SQLException {
+    Properties properties = findProperties(connection.unwrap(Connection.class));
+    return properties != null && isEnabled(properties, "padCharsWithSpace");
+  }
+
   /** Returns whether the driver has received {@code connectionId} in its handshake. */
   static boolean hasHandshakeId(Connection connection, String connectionId) throws SQLException {
     Connection driverConnection = connection.unwrap(Connection.class);
@@ -62,16 +69,24 @@ final class Drivers {
         : !mayEnableAny(driverConnection, List.of("useAffectedRows"));
   }
 
-  /** JDBC does not expose the properties that were passed beside the URL. */
   private static boolean mayEnableAny(Connection driverConnection, List<String> names) {
+    Properties properties = findProperties(driverConnection);
+    return properties == null || names.stream().anyMatch(name -> isEnabled(properties, name));
+  }
+
+  private static boolean isEnabled(Properties properties, String name) {
+    String value = properties.getProperty(name, "false");
+    return !value.equalsIgnoreCase("false") && !value.equalsIgnoreCase("no");
+  }
+
+  /** JDBC does not expose the properties that were passed beside the URL. */
+  private static @Nullable Properties findProperties(Connection driverConnection) {
     try {
       Object result =
           driverConnection.getClass().getMethod("getProperties").invoke(driverConnection);
-      return !(result instanceof Properties properties)
-          || names.stream()
-              .anyMatch(name -> !properties.getProperty(name, "false").equalsIgnoreCase("false"));
+      return result instanceof Properties properties ? properties : null;
     } catch (ReflectiveOperationException unknownVersion) {
-      return true;
+      return null;
     }
   }
 }

@@ -132,6 +132,10 @@ final class MysqlDialect implements Dialect {
       throw SqlErrors.createRefusal(
           "a connection with transactionReplay=true, whose replay can write other rows than the undo record describes");
     }
+    if (!settings.isMariadb() && Drivers.padsCharacters(connection)) {
+      throw SqlErrors.createRefusal(
+          "a connection with padCharsWithSpace=true, which changes the values of MySQL's catalog");
+    }
     // Connector/J implements maxRows with this variable, and an explicit LIMIT overrides it.
     String limit = Queries.queryString(connection, "SELECT @@sql_select_limit LIMIT 1");
     try (Statement statement = connection.createStatement()) {
