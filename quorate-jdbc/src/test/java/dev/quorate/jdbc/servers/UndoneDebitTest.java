@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.LockRequest;
+import dev.quorate.client.Mark;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.protocol.LockKey;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -144,6 +147,34 @@ final class UndoneDebitTest extends UndecidedWriteTest {
           SALE,
           Scope.GLOBAL,
           connection -> assertThat(executeUpdate(connection, sql)).as(sql).isZero());
+    }
+  }
+
+  @Test
+  void debitOfReleaseWithoutAdditionMarksIsAwaited() throws Exception {
+    for (String namespace : List.of("debit of ", "incomplete debit of ")) {
+      for (String sql :
+          List.of(DEBIT + " AND depot >= 5", "UPDATE wallet SET cents = 0 WHERE 57 = (SELECT sum(quantity) FROM stock)")) {
+        String schema = engine == Engine.SQLITE ? "main" : database.getName();
+        Mark releasedMark = Mark.ofCounter(LockKey.inNamespace(namespace + schema + ".stock").build());
+        ServiceInstance instance = wrapped.getInstance();
+        instance.setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (arguments != null && arguments[0] instanceof LockRequest request) {
+                arguments[0] =
+                    new LockRequest(
+                        request.writeKeys(), request.reservationKeys(), List.of(releasedMark), request.reads());
+              }
+              return invocation.call();
+            });
+        runAfterUndo(
+            SALE,
+            Scope.GLOBAL,
+            connection -> {
+              instance.setCoordinatorInterceptor((method, arguments, invocation) -> invocation.call());
+              assertThat(executeUpdate(connection, sql)).as(sql).isZero();
+            });
+      }
     }
   }
 

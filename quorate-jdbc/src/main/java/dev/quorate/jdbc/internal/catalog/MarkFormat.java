@@ -44,8 +44,9 @@ public final class MarkFormat {
   private final Mark incompleteDebitMark;
   private final ReadKey tableKey;
   private final ReadKey incompleteTableKey;
-  private final ReadKey debitKey;
-  private final ReadKey incompleteDebitKey;
+  private final List<ReadKey> debitKeys;
+  private final List<ReadKey> incompleteDebitKeys;
+  private final List<ReadKey> legacyDebitKeys;
 
   /** Adds the slots for key values to the image format of {@code table}. */
   MarkFormat(Table table) {
@@ -71,12 +72,16 @@ public final class MarkFormat {
     incompleteTableMark = Mark.ofTable(name, Long.MAX_VALUE);
     tableKey = ReadKey.ofTable(name);
     incompleteTableKey = ReadKey.ofOtherIndexLists(name, indexListHash);
-    LockKey debit = LockKey.inNamespace("debit of " + table).build();
-    LockKey incompleteDebit = LockKey.inNamespace("incomplete debit of " + table).build();
+    LockKey debit = LockKey.inNamespace("reservation in " + table).build();
+    LockKey incompleteDebit = LockKey.inNamespace("incomplete reservation in " + table).build();
     debitMark = Mark.ofCounter(debit);
     incompleteDebitMark = Mark.ofCounter(incompleteDebit);
-    debitKey = ReadKey.ofCounter(debit);
-    incompleteDebitKey = ReadKey.ofCounter(incompleteDebit);
+    ReadKey incompleteDebitKey = ReadKey.ofCounter(incompleteDebit);
+    ReadKey legacyKey = ReadKey.ofCounter(LockKey.inNamespace("debit of " + table).build());
+    ReadKey incompleteLegacyKey = ReadKey.ofCounter(LockKey.inNamespace("incomplete debit of " + table).build());
+    debitKeys = List.of(ReadKey.ofCounter(debit), incompleteDebitKey, legacyKey, incompleteLegacyKey);
+    incompleteDebitKeys = List.of(incompleteDebitKey, incompleteLegacyKey);
+    legacyDebitKeys = List.of(legacyKey, incompleteLegacyKey);
   }
 
   /** Returns the indexes from the most selective one. */
@@ -101,12 +106,17 @@ public final class MarkFormat {
 
   /** Returns the keys that match every debit of the table. */
   public List<ReadKey> getDebitKeys() {
-    return List.of(debitKey, incompleteDebitKey);
+    return debitKeys;
   }
 
   /** Like {@link #getIncompleteTableKey}, for debits. */
-  public ReadKey getIncompleteDebitKey() {
-    return incompleteDebitKey;
+  public List<ReadKey> getIncompleteDebitKeys() {
+    return incompleteDebitKeys;
+  }
+
+  /** Matches only the debits of release 0.2, which lack the marks of {@link #createAdditionValue}. */
+  public List<ReadKey> getLegacyDebitKeys() {
+    return legacyDebitKeys;
   }
 
   /** Adds the marks that partly known images determine, where null is an absent row. */

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.reads;
 
+import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -20,6 +21,7 @@ final class Dependencies {
   private SessionEffects sessionEffects = SessionEffects.NONE;
   private boolean hasIndirectRead;
   private final Set<LockKey> additionKeys = new HashSet<>();
+  private final Set<ReadKey> legacyDebitKeys = new HashSet<>();
   private final Set<TableName> counterTables = new HashSet<>();
 
   /** Returns the tables whose reservable columns may be read. */
@@ -29,6 +31,11 @@ final class Dependencies {
 
   Set<LockKey> getAdditionKeys() {
     return additionKeys;
+  }
+
+  /** Returns the keys of the debits that may have made those additions without marking them. */
+  Set<ReadKey> getLegacyDebitKeys() {
+    return legacyDebitKeys;
   }
 
   void addCounterRead(Table table) {

@@ -55,6 +55,7 @@ final class KeyComputation {
     for (TableRead read : dependencies.getReads()) {
       addRead(read);
     }
+    dependencies.getLegacyDebitKeys().forEach(keys::addKey);
   }
 
   void addRead(TableRead read) throws SQLException {
@@ -150,7 +151,7 @@ final class KeyComputation {
     if (!table.getPolicy().lowerBounds().isEmpty()) {
       keys.addDebitKey(table.getName(), index.createDebitReadKey(tuple));
       if (usesMarks) {
-        keys.addDebitKey(table.getName(), table.getMarkFormat().getIncompleteDebitKey());
+        table.getMarkFormat().getIncompleteDebitKeys().forEach(key -> keys.addDebitKey(table.getName(), key));
       } else {
         keys.addKey(index.createAdditionReadKey(tuple));
       }

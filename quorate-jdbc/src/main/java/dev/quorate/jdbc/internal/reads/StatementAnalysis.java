@@ -253,6 +253,7 @@ final class StatementAnalysis {
           && table.getMarkFormat().getIndexes().stream()
               .noneMatch(marked -> marked.getColumns().contains(columnIndex))) {
         others.getAdditionKeys().add(MarkFormat.createAdditionValue(table, index));
+        others.getLegacyDebitKeys().addAll(table.getMarkFormat().getLegacyDebitKeys());
       }
     }
   }
