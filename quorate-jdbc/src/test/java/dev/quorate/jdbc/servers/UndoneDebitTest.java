@@ -154,16 +154,22 @@ final class UndoneDebitTest extends UndecidedWriteTest {
   void debitOfReleaseWithoutAdditionMarksIsAwaited() throws Exception {
     for (String namespace : List.of("debit of ", "incomplete debit of ")) {
       for (String sql :
-          List.of(DEBIT + " AND depot >= 5", "UPDATE wallet SET cents = 0 WHERE 57 = (SELECT sum(quantity) FROM stock)")) {
+          List.of(
+              DEBIT + " AND depot >= 5",
+              "UPDATE wallet SET cents = 0 WHERE 57 = (SELECT sum(quantity) FROM stock)")) {
         String schema = engine == Engine.SQLITE ? "main" : database.getName();
-        Mark releasedMark = Mark.ofCounter(LockKey.inNamespace(namespace + schema + ".stock").build());
+        Mark releasedMark =
+            Mark.ofCounter(LockKey.inNamespace(namespace + schema + ".stock").build());
         ServiceInstance instance = wrapped.getInstance();
         instance.setCoordinatorInterceptor(
             (method, arguments, invocation) -> {
               if (arguments != null && arguments[0] instanceof LockRequest request) {
                 arguments[0] =
                     new LockRequest(
-                        request.writeKeys(), request.reservationKeys(), List.of(releasedMark), request.reads());
+                        request.writeKeys(),
+                        request.reservationKeys(),
+                        List.of(releasedMark),
+                        request.reads());
               }
               return invocation.call();
             });
@@ -171,7 +177,8 @@ final class UndoneDebitTest extends UndecidedWriteTest {
             SALE,
             Scope.GLOBAL,
             connection -> {
-              instance.setCoordinatorInterceptor((method, arguments, invocation) -> invocation.call());
+              instance.setCoordinatorInterceptor(
+                  (method, arguments, invocation) -> invocation.call());
               assertThat(executeUpdate(connection, sql)).as(sql).isZero();
             });
       }

@@ -78,8 +78,10 @@ public final class MarkFormat {
     incompleteDebitMark = Mark.ofCounter(incompleteDebit);
     ReadKey incompleteDebitKey = ReadKey.ofCounter(incompleteDebit);
     ReadKey legacyKey = ReadKey.ofCounter(LockKey.inNamespace("debit of " + table).build());
-    ReadKey incompleteLegacyKey = ReadKey.ofCounter(LockKey.inNamespace("incomplete debit of " + table).build());
-    debitKeys = List.of(ReadKey.ofCounter(debit), incompleteDebitKey, legacyKey, incompleteLegacyKey);
+    ReadKey incompleteLegacyKey =
+        ReadKey.ofCounter(LockKey.inNamespace("incomplete debit of " + table).build());
+    debitKeys =
+        List.of(ReadKey.ofCounter(debit), incompleteDebitKey, legacyKey, incompleteLegacyKey);
     incompleteDebitKeys = List.of(incompleteDebitKey, incompleteLegacyKey);
     legacyDebitKeys = List.of(legacyKey, incompleteLegacyKey);
   }
@@ -114,7 +116,9 @@ public final class MarkFormat {
     return incompleteDebitKeys;
   }
 
-  /** Matches only the debits of release 0.2, which lack the marks of {@link #createAdditionValue}. */
+  /**
+   * Matches only the debits of release 0.2, which lack the marks of {@link #createAdditionValue}.
+   */
   public List<ReadKey> getLegacyDebitKeys() {
     return legacyDebitKeys;
   }

@@ -151,7 +151,10 @@ final class KeyComputation {
     if (!table.getPolicy().lowerBounds().isEmpty()) {
       keys.addDebitKey(table.getName(), index.createDebitReadKey(tuple));
       if (usesMarks) {
-        table.getMarkFormat().getIncompleteDebitKeys().forEach(key -> keys.addDebitKey(table.getName(), key));
+        table
+            .getMarkFormat()
+            .getIncompleteDebitKeys()
+            .forEach(key -> keys.addDebitKey(table.getName(), key));
       } else {
         keys.addKey(index.createAdditionReadKey(tuple));
       }
