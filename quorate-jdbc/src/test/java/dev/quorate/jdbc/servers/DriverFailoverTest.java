@@ -86,6 +86,7 @@ final class DriverFailoverTest {
         waitUntilWritable(wrapped);
       }
       wrapped.assertUndone("wallet", DEBIT, INSERT);
+      wrapped.assertUndone("wallet", "SET @unused = 1", DEBIT);
       GlobalTransaction transaction = wrapped.beginTransaction();
       wrapped.execute(transaction, DEBIT);
       transaction.commit();
@@ -150,6 +151,34 @@ final class DriverFailoverTest {
             .containsExactly("1,100");
         assertThat(failure).isInstanceOf(SQLException.class);
       }
+    }
+  }
+
+  /** The new session has the URL's database, not the one that SQL has selected. */
+  @Test
+  void writeAfterLossOfTheDefaultDatabaseFails() throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase(Engine.MARIADB, "sequential://$1", "");
+        ScratchDatabase other = new ScratchDatabase(Engine.MARIADB)) {
+      other.execute(
+          "CREATE TABLE wallet (id INT PRIMARY KEY, balance INT)",
+          "INSERT INTO wallet VALUES (1, 500)");
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      Throwable failure =
+          catchThrowable(
+              () ->
+                  wrapped.runInTransaction(
+                      transaction,
+                      connection -> {
+                        executeSql(connection, "USE " + other.getName());
+                        executeSql(connection, DEBIT);
+                        killSession(other, queryString(connection, "SELECT CONNECTION_ID()"));
+                        assertThat(connection.isValid(10)).isTrue();
+                        executeSql(connection, "UPDATE wallet SET balance = 0 WHERE id = 1");
+                      }));
+      assertThat(wrapped.getDatabase().queryRows("SELECT * FROM wallet")).containsExactly("1,100");
+      assertThat(failure).isInstanceOf(SQLException.class);
+      wrapped.rollBack(transaction);
+      assertThat(other.queryRows("SELECT * FROM wallet")).containsExactly("1,500");
     }
   }
 

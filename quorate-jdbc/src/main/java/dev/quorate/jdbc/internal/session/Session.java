@@ -237,7 +237,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
         suspendIgnoredReadOnlyFlag();
         setAutoCommit(!beginStatements.isEmpty());
         if (marker != null) {
-          marker.setNewValue();
+          marker.setNewValue(owner.findSelectedNamespace());
         }
         beginStatements.forEach(
             sql -> addLeadingStatement(new LeadingStatements.Entry(new SqlBuilder(sql), null)));

@@ -23,6 +23,11 @@ public interface SessionSupplier {
     return false;
   }
 
+  /** Returns the namespace of the session if the application may have changed it, or else null. */
+  default @Nullable String findSelectedNamespace() {
+    return null;
+  }
+
   /** Returns whether the application depends on the session, so that no other may replace it. */
   default boolean isPinned() {
     return false;

@@ -3,8 +3,10 @@ package dev.quorate.jdbc.internal.session;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A random value in a session variable. It proves that a transaction ends in the server session in
@@ -20,17 +22,29 @@ final class TransactionMarker {
     this.variableName = variableName;
   }
 
-  /** Precedes the first statement of a transaction. */
-  void setNewValue() throws SQLException {
+  /**
+   * Precedes the first statement of a transaction. Its verification fails if a reconnect has lost
+   * {@code expectedNamespace}, for which the wrapper plans its statements.
+   */
+  void setNewValue(@Nullable String expectedNamespace) throws SQLException {
     expectedValue = Long.toString(ThreadLocalRandom.current().nextLong());
-    Queries.executeSql(connection, "SET " + variableName + " = " + expectedValue);
+    if (expectedNamespace == null) {
+      Queries.executeSql(connection, "SET " + variableName + " = " + expectedValue);
+      return;
+    }
+    String sql =
+        "SET %s = IF(COALESCE(DATABASE(), '') = ?, %s, NULL)".formatted(variableName, expectedValue);
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setString(1, expectedNamespace);
+      statement.execute();
+    }
   }
 
   void verifyValue() throws SQLException {
     String query = "SELECT COALESCE(" + variableName + " = " + expectedValue + ", 0) LIMIT 1";
     if (!Queries.queryString(connection, query).equals("1")) {
       throw SqlErrors.createSerializationFailure(
-          "the driver has replaced the server session in which it began", null);
+          "the driver has replaced its server session", null);
     }
   }
 }

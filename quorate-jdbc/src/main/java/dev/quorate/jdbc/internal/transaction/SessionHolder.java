@@ -188,6 +188,11 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return namespace;
   }
 
+  @Override
+  public @Nullable String findSelectedNamespace() {
+    return isSessionModified ? namespace : null;
+  }
+
   public int getIsolationLevel() {
     return isolationLevel;
   }
