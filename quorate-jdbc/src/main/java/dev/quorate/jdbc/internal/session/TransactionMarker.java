@@ -33,7 +33,8 @@ final class TransactionMarker {
       return;
     }
     String sql =
-        "SET %s = IF(COALESCE(DATABASE(), '') = ?, %s, NULL)".formatted(variableName, expectedValue);
+        "SET %s = IF(COALESCE(DATABASE(), '') = ?, %s, NULL)"
+            .formatted(variableName, expectedValue);
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       statement.setString(1, expectedNamespace);
       statement.execute();
