@@ -9,5 +9,8 @@ after a 307. With Reactor Netty, the commit preceded the source's last write or 
 
 **Cost.** A body of over 1 MiB, now also JSON, goes through a temporary file, and the call starts only after its last byte.
 
+**Regression.** In the first version, a source's exception preceded the call, so a caller that caught it could commit, and the test had been changed to match. Another model found both (fixes13/05).
+That failure now counts as a failed call, also for a body that cannot be serialized, and the assertion is restored.
+
 **Test.** In `CallFaultTest`: `uploadFromStreamArrivesInFullAfterRedirect` and `uploadStreamsAndFollowsTheOutcome`. The latter required the call to start before the source ended, which is the
 cause. It now requires the caller's thread, and `largeUploadIsNotHeldInTheHeap` checks the bound on the heap.

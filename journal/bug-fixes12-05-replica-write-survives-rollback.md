@@ -4,8 +4,10 @@
 
 **Cause.** A connection that was marked read-only accepted `CALL` and `DO`. A statement that was created before the global transaction had no guard.
 
-**Fix.** A procedure or an unknown verb needs a pool that is read-only. Each statement of an unwrapped connection verifies each execution, including its batch.
+**Fix.** A procedure, a block or `EXECUTE` needs a pool that is read-only. Each statement of an unwrapped connection verifies each execution, including its batch.
 
-**Cost.** A proxy for each such statement, also outside transactions. A reading procedure or `EXPLAIN` is refused in a global transaction until the pool is declared read-only.
+**Cost.** A proxy for each such statement, also outside transactions. A reading procedure is refused in a global transaction until the pool is declared read-only.
 
-**Test.** `LifecycleTest.unwrappedReplicaRefusesWrites`
+**Regression.** The first version refused every verb that it did not know, and so `{? = call f()}`, `EXPLAIN`, `DECLARE` and `RESET`. Another model found that on the real system (fixes13/08).
+
+**Test.** `LifecycleTest.unwrappedReplicaRefusesWrites` and `replicaIsReadableAfterReadOnlyTransaction`

@@ -526,11 +526,11 @@ class CallFaultTest {
             () -> {
               throw new IllegalStateException("Intended failure");
             });
-    assertThatThrownBy(
-            () ->
-                transactions.runGlobal(
-                    () -> template.postForObject(url, failingUpload, String.class)))
-        .hasMessage("Intended failure");
+    transactions.assertRollback(
+        () ->
+            assertThat(
+                    catchThrowable(() -> template.postForObject(url, failingUpload, String.class)))
+                .isNotNull());
 
     assertDebitCount(2);
   }

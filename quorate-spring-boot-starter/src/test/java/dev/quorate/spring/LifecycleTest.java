@@ -254,6 +254,13 @@ class LifecycleTest {
             try (Connection replica = bean.getConnection()) {
               replica.setReadOnly(true);
               replica.prepareStatement("SELECT name FROM entry").close();
+              try (Statement statement = replica.createStatement()) {
+                // A batch is verified without reaching SQLite, which lacks this syntax.
+                statement.addBatch("{? = call get_price(?)}");
+                statement.addBatch("EXPLAIN SELECT name FROM entry");
+                statement.addBatch("DECLARE names CURSOR FOR SELECT name FROM entry");
+                statement.addBatch("RESET statement_timeout");
+              }
               replica.setReadOnly(false);
               replica.prepareStatement("SELECT name FROM entry").close();
             }
@@ -286,6 +293,7 @@ class LifecycleTest {
               replica -> replica.createStatement().execute("/* purge */ DELETE FROM entry"),
               replica -> replica.createStatement().execute("DROP TABLE entry"),
               replica -> replica.createStatement().execute("CALL debit_wallet(1)"),
+              replica -> replica.createStatement().execute("SELECT 1; {call debit_wallet(1)}"),
               replica -> replica.createStatement().execute("DO $$ BEGIN debit_wallet(1); END $$"),
               replica -> {
                 replica.setReadOnly(false);

@@ -2,6 +2,7 @@ package dev.quorate.spring;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.TransactionContext;
@@ -25,7 +26,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -35,9 +38,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.core.Ordered;
 import org.springframework.stereotype.Component;
 import org.springframework.util.function.ThrowingConsumer;
 import org.springframework.web.bind.annotation.RequestMapping;
@@ -108,12 +113,16 @@ class SharedResultTest {
     }
 
     @Bean
-    Filter handlerReturnObserver() {
-      return (request, response, chain) -> {
-        CountDownLatch latch = handlerReturn;
-        chain.doFilter(request, response);
-        latch.countDown();
-      };
+    FilterRegistrationBean<Filter> handlerReturnObserver() {
+      Filter filter =
+          (request, response, chain) -> {
+            CountDownLatch latch = handlerReturn;
+            chain.doFilter(request, response);
+            latch.countDown();
+          };
+      FilterRegistrationBean<Filter> registration = new FilterRegistrationBean<>(filter);
+      registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
+      return registration;
     }
 
     @RequestMapping("/result")
@@ -162,6 +171,7 @@ class SharedResultTest {
     "stage, task, undecided",
     "stage, worker, late",
     "async-stage, task, late",
+    "async-stage, thread, late",
   })
   void resultFollowsTheTransactionThatCompletesIt(String kind, String thread, String timing)
       throws Exception {
@@ -211,6 +221,90 @@ class SharedResultTest {
                       "result", unused -> selectResult(registry.completeJob("unrelated"), kind));
           assertThat(workers.submit(request).get().body()).isEqualTo(BODY);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"commit", "rollback"})
+  void combinedStageFollowsEachTransaction(String firstOutcome) throws Exception {
+    Handler combiningHandler =
+        unused -> {
+          Job first = registry.addJob("first");
+          Job second = registry.addJob("second");
+          Transactions.Work steps =
+              () -> {
+                waitForLatch(handlerReturn);
+                var ignored =
+                    catchThrowable(
+                        () -> runTransaction(() -> registry.completeJob("first"), firstOutcome));
+                transactions.runGlobal(() -> registry.completeJob("second"));
+              };
+          application
+              .getBean("applicationTaskExecutor", Executor.class)
+              .execute(() -> assertThatCode(steps::run).doesNotThrowAnyException());
+          return first.future.thenCombine(second.future, String::concat);
+        };
+
+    assertThat(fetchResponse("result", combiningHandler).statusCode())
+        .isEqualTo(firstOutcome.equals("commit") ? 200 : 500);
+  }
+
+  @Test
+  void equalResultsFollowTheirOwnTransactions() throws Exception {
+    final class EqualResult extends DeferredResult<String> {
+      @Override
+      public boolean equals(@Nullable Object other) {
+        return other instanceof EqualResult;
+      }
+
+      @Override
+      public int hashCode() {
+        return 0;
+      }
+    }
+    EqualResult committed = new EqualResult();
+    EqualResult undone = new EqualResult();
+
+    transactions.runGlobal(() -> committed.setResult(BODY));
+    transactions.runAndRollBack(() -> undone.setResult(BODY));
+
+    assertThat(fetchResponse("result", unused -> undone).statusCode()).isEqualTo(500);
+    assertThat(fetchResponse("result", unused -> committed).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void transactionThatOnlyWaitsForFutureDoesNotDecideTheResult() throws Exception {
+    Handler waitingHandler =
+        unused -> {
+          CompletableFuture<String> input = new CompletableFuture<>();
+          CountDownLatch waitEnd = new CountDownLatch(1);
+          Thread waiter = Thread.currentThread();
+          // A stage that is later than the begin runs first. It leaves the others to the waiter.
+          Runnable completerPause =
+              () -> {
+                if (!Thread.currentThread().equals(waiter)) {
+                  assertThatCode(() -> waitForLatch(waitEnd)).doesNotThrowAnyException();
+                }
+              };
+          Callable<Boolean> completion =
+              () -> {
+                Applications.waitUntilAsserted(
+                    () ->
+                        assertThat(String.valueOf(LockSupport.getBlocker(waiter)))
+                            .contains("Signaller"));
+                return input.complete(BODY);
+              };
+          transactions.runAndRollBack(
+              () -> {
+                var ignored = input.thenRun(completerPause);
+                Future<Boolean> task = workers.submit(completion);
+                input.join();
+                waitEnd.countDown();
+                task.get();
+              });
+          return input.thenApply(String::trim);
+        };
+
+    assertThat(fetchResponse("result", waitingHandler).body()).isEqualTo(BODY);
   }
 
   @Test
@@ -323,9 +417,19 @@ class SharedResultTest {
         .isEqualTo(500);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void asynchronousStageOfFutureThatWorkerCompletesFollowsTheOutcome() throws Exception {
+    assertThat(
+            fetchResponse("result", createHandler("async-stage", "worker", "late", "rollback"))
+                .statusCode())
+        .isEqualTo(500);
+  }
+
   private static Handler createHandler(String kind, String thread, String timing, String outcome) {
     return unused -> {
       Job job = registry.addJob("job");
+      CountDownLatch requestEnd = handlerReturn;
       Transactions.Work completion =
           () -> {
             if (timing.equals("late")) {
@@ -340,13 +444,20 @@ class SharedResultTest {
           switch (thread) {
             case "handler" -> Runnable::run;
             case "task" -> application.getBean("applicationTaskExecutor", Executor.class);
+            case "thread" -> task -> new Thread(task).start();
             default -> workers;
           };
-      Future<?> task =
-          CompletableFuture.supplyAsync(
-              () -> catchThrowable(() -> runTransaction(completion, outcome)), executor);
+      Transactions.Work transaction =
+          () -> {
+            if (thread.equals("thread")) {
+              waitForLatch(requestEnd);
+            }
+            runTransaction(completion, outcome);
+          };
+      Future<?> decision =
+          CompletableFuture.supplyAsync(() -> catchThrowable(transaction::run), executor);
       if (timing.equals("decided")) {
-        task.get();
+        decision.get();
       } else if (timing.equals("undecided")) {
         job.future.join();
       }

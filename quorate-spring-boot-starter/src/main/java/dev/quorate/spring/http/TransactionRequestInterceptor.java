@@ -100,6 +100,15 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     }
   }
 
+  /** A call to a participant that is closed without a response marks its transaction. */
+  void recordUnsentCall(HttpRequest request) {
+    RemoteCall call =
+        hosts.beginCall(TransactionContext.getCurrent(), request.getURI().getRawAuthority());
+    if (call != null) {
+      call.close();
+    }
+  }
+
   private static void addHeaders(HttpRequest request, RemoteCall call) {
     call.addHttpHeaders(request.getMethod().name(), request.getURI(), request.getHeaders()::set);
   }

@@ -67,6 +67,7 @@ final class UploadRequest extends HttpRequestWrapper
       try {
         body.writeTo(getBody());
       } catch (IOException | RuntimeException failure) {
+        recordFailedCall();
         content.discardBytes();
         throw failure;
       }
@@ -100,6 +101,14 @@ final class UploadRequest extends HttpRequestWrapper
           }
           return result;
         });
+  }
+
+  /** Rolls the transaction back if the host is a participant, as any failure of a call does. */
+  private void recordFailedCall() {
+    interceptors.stream()
+        .filter(TransactionRequestInterceptor.class::isInstance)
+        .map(TransactionRequestInterceptor.class::cast)
+        .forEach(interceptor -> interceptor.recordUnsentCall(this));
   }
 
   private ClientHttpRequest createStreamingRequest() throws IOException {

@@ -59,6 +59,16 @@ public record SqlEffects(
                     && !tokens.isKeyword(index, KNOWN_VERBS)));
   }
 
+  /** Returns whether a statement of {@code sql} runs a procedure, a block or a prepared text. */
+  public static boolean runsProcedure(String sql, SqlSyntax syntax) throws SQLException {
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    return tokens.containsMatch(
+        index ->
+            (index == 0 || tokens.isSymbol(index - 1, ";{"))
+                && (tokens.isKeyword(index, "CALL", "DO", "EXECUTE")
+                    || (tokens.isKeyword(index, "BEGIN") && tokens.isKeyword(index + 1, "NOT"))));
+  }
+
   public static SqlEffects findEffects(String sql, SqlSyntax syntax) throws SQLException {
     Tokens tokens = Lexer.tokenize(sql, syntax);
     RelationScanner scanner = new RelationScanner(tokens, Set.of());

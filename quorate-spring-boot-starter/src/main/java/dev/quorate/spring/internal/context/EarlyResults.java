@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.context;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -82,13 +83,17 @@ public final class EarlyResults {
         observed == null || (!isEarly && result instanceof DeferredResult)
             ? CompletableFuture.completedFuture(DecisionListeners.listUndecided())
             : observed.findCompleters();
-    return completers
-        .thenApply(direct -> direct.isEmpty() && observed != null ? observed.listOwners() : direct)
-        .thenCompose(
-            known ->
-                known.isEmpty()
-                    ? request.findCompleters()
-                    : CompletableFuture.completedFuture(known));
+    return completers.thenCompose(
+        direct -> {
+          List<DecisionListeners> owners = observed == null ? List.of() : observed.listOwners();
+          List<DecisionListeners> known = direct.isEmpty() ? owners : direct;
+          // Any other result than the completer's argument may be a stage with several sources.
+          return Collections.disjoint(known, owners)
+              ? request
+                  .findCompleters()
+                  .thenApply(others -> RequestTransactions.concatLists(known, others))
+              : CompletableFuture.completedFuture(known);
+        });
   }
 
   /** Precedes {@link DecisionListeners#notifyListeners}. */

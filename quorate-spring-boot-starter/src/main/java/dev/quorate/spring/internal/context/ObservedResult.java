@@ -4,14 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Field;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ReflectionUtils;
 import org.springframework.web.context.request.async.DeferredResult;
@@ -24,14 +25,20 @@ final class ObservedResult {
   /** Bounds the wait for a callback that other code has replaced, or that follows a slow one. */
   private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(1);
 
+  /** Each thread that wakes in {@code join} may take one, and the completing thread needs one. */
+  private static final int FUTURE_CALLBACK_COUNT = 8;
+
+  /** Bounds the pause of a thread that has taken a callback, but has not completed the future. */
+  private static final Duration COMPLETING_THREAD_TIMEOUT = Duration.ofMillis(50);
+
   /** The methods of a future and its tasks that run the callbacks on the completing thread. */
   private static final Set<String> COMPLETING_METHODS =
       Set.of("complete", "completeExceptionally", "cancel", "run", "exec");
 
   private static final Field RESULT_HANDLER_FIELD =
       requireNonNull(ReflectionUtils.findField(DeferredResult.class, "resultHandler"));
-  private static final Map<Object, ObservedResult> OBSERVATION_BY_RESULT =
-      Collections.synchronizedMap(new WeakHashMap<>());
+  private static final WeakIdentityMap<ObservedResult> OBSERVATION_BY_RESULT =
+      new WeakIdentityMap<>();
 
   static {
     ReflectionUtils.makeAccessible(RESULT_HANDLER_FIELD);
@@ -52,36 +59,36 @@ final class ObservedResult {
     if (!isUnset(result)) {
       return null;
     }
+    ObservedResult existing = findObservation(result);
+    if (existing != null) {
+      return existing;
+    }
+    ObservedResult created = new ObservedResult();
+    existing = OBSERVATION_BY_RESULT.putIfAbsent(result, created);
+    if (existing != null) {
+      return existing;
+    }
     if (result instanceof DeferredResult<?> deferred) {
       // DeferredResult guards its only callback with its monitor.
       synchronized (deferred) {
         if (deferred.isSetOrExpired()) {
-          return null;
+          created.completers.complete(List.of());
+        } else if (ReflectionUtils.getField(RESULT_HANDLER_FIELD, deferred) == null) {
+          deferred.setResultHandler(value -> created.recordCompletingThread());
         }
-        ObservedResult observed =
-            OBSERVATION_BY_RESULT.computeIfAbsent(deferred, key -> new ObservedResult());
-        if (ReflectionUtils.getField(RESULT_HANDLER_FIELD, deferred) == null) {
-          deferred.setResultHandler(value -> observed.recordCompletingThread());
-        }
-        return observed;
+      }
+    } else {
+      for (int index = 0; index < FUTURE_CALLBACK_COUNT; index++) {
+        var unused =
+            ((CompletableFuture<?>) result)
+                .whenComplete((value, failure) -> created.handleFutureEnd());
       }
     }
-    ObservedResult observed = findObservation(result);
-    if (observed != null) {
-      return observed;
-    }
-    ObservedResult created = new ObservedResult();
-    observed = OBSERVATION_BY_RESULT.putIfAbsent(result, created);
-    if (observed != null) {
-      return observed;
-    }
-    var unused =
-        ((CompletableFuture<?>) result).whenComplete((value, failure) -> created.handleFutureEnd());
     return created;
   }
 
   static @Nullable ObservedResult findObservation(Object result) {
-    return OBSERVATION_BY_RESULT.get(result);
+    return OBSERVATION_BY_RESULT.getValue(result);
   }
 
   static boolean isUnset(Object result) {
@@ -123,11 +130,27 @@ final class ObservedResult {
   }
 
   private void handleFutureEnd() {
+    if (completers.isDone()) {
+      return;
+    }
     if (isOnCompletingThread()) {
       recordCompletingThread();
-    } else {
-      completers.complete(List.copyOf(candidates.keySet()));
+      return;
     }
+    // Pausing here leaves the next callback to the completing thread.
+    if (!candidates.isEmpty()) {
+      try {
+        completers.get(COMPLETING_THREAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        return;
+      } catch (InterruptedException interruption) {
+        Thread.currentThread().interrupt();
+      } catch (ExecutionException | TimeoutException unknownThread) {
+        // The candidates replace it.
+      }
+    }
+    List<DecisionListeners> others = new ArrayList<>(candidates.keySet());
+    others.removeAll(DecisionListeners.listUndecided());
+    completers.complete(others);
   }
 
   /** A thread that waits for a future, or adds a stage to it, can also run its callbacks. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinWorkerThread;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,17 @@ public final class RequestTransactions {
       return null;
     }
     RequestTransactions request = binding.request.get();
-    return request == null || (binding.isInherited && request.hasHandlerReturned) ? null : request;
+    return request == null || (binding.isInherited && request.hasHandlerReturned && isPoolThread())
+        ? null
+        : request;
+  }
+
+  private static boolean isPoolThread() {
+    return Thread.currentThread() instanceof ForkJoinWorkerThread
+        || StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames.anyMatch(frame -> frame.getClassName().endsWith(".ThreadPoolExecutor")));
   }
 
   public Binding createBinding() {
@@ -88,7 +99,7 @@ public final class RequestTransactions {
     return completers;
   }
 
-  private static List<DecisionListeners> concatLists(
+  static List<DecisionListeners> concatLists(
       List<DecisionListeners> first, List<DecisionListeners> second) {
     List<DecisionListeners> both = new ArrayList<>(first);
     both.addAll(second);

@@ -38,9 +38,11 @@ final class ReplicaStatements {
     if (!effects.writtenRelations().isEmpty() || StatementParser.isAdministration(sql, syntax)) {
       return false;
     }
-    if (!SqlEffects.hasOnlyKnownVerbs(sql, syntax) || !effects.procedureNames().isEmpty()) {
-      return isReadOnly && replica.isReadOnly();
+    if (isReadOnly) {
+      return !SqlEffects.runsProcedure(sql, syntax) || replica.isReadOnly();
     }
-    return isReadOnly || effects.calls().isEmpty() || replica.isReadOnly();
+    return SqlEffects.hasOnlyKnownVerbs(sql, syntax)
+        && effects.procedureNames().isEmpty()
+        && (effects.calls().isEmpty() || replica.isReadOnly());
   }
 }
