@@ -22,6 +22,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,15 +140,91 @@ class MembershipTest {
     assertThat(getFirstGroup().voterNodeIds()).containsExactly(1, 2, 5);
   }
 
-  private void sendToLeader(AdminRequest request) throws IOException {
+  @Test
+  void nodeGetsNoReplicaBetweenTheLastCheckOfAGroupAndItsRemoval() throws Exception {
+    startNewNode(4, 1);
+    await().atMost(TIMEOUT).until(() -> admin.describeCluster().listNodeIds().size() == 4);
+    int lastGroupId = GROUP_COUNT - 1;
+    CompletableFuture<Void> drain = new CompletableFuture<>();
+    // The last group returns to node 3, so the removal waits there after it has checked group 0.
+    MembershipAdmin delayed =
+        new MembershipAdmin(
+            cluster.getAdminClient(),
+            TIMEOUT,
+            change -> {
+              if (change.groupId() == lastGroupId && !change.isAddition()) {
+                changeVoters(new AdminRequest.AddReplica(lastGroupId, 3), 1, 2, 3, 4);
+                changeVoters(new AdminRequest.RemoveReplica(lastGroupId, 4), 1, 2, 3);
+                drain.complete(null);
+              }
+            });
+    FutureTask<Boolean> removal =
+        new FutureTask<>(
+            () -> {
+              delayed.removeNode(3);
+              return true;
+            });
+    Thread.startVirtualThread(removal);
+    assertThat(drain).succeedsWithin(TIMEOUT);
+
+    // Node 3 does not lead group 0, so this request can change nothing.
+    var addition = new AdminRequest.AddReplica(0, 3);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> assertThatThrownBy(() -> sendToNode(3, addition)).hasMessageContaining("Node 3 is being removed"));
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> assertThatThrownBy(() -> sendToLeader(addition)).hasMessageContaining("Node 3 is being removed"));
+    assertThat(removal).isNotDone();
+    changeVoters(new AdminRequest.AddReplica(lastGroupId, 4), 1, 2, 4);
+
+    assertThat(removal).succeedsWithin(TIMEOUT);
+    waitForPlacement(List.of(1, 2, 4), GROUP_COUNT);
+  }
+
+  @Test
+  void rebalanceReplacesAVoterThatTheClusterHasForgotten() throws Exception {
+    startNewNode(4, 1);
+    await().atMost(TIMEOUT).until(() -> admin.describeCluster().listNodeIds().size() == 4);
+    cluster.stopNode(3);
+    sendToNode(1, new AdminRequest.ForgetNode(3));
+    await().atMost(TIMEOUT).until(() -> !admin.describeCluster().listNodeIds().contains(3));
+
+    admin.rebalanceReplicas();
+
+    assertThat(cluster.waitUntil(ClusterStatus::isAvailable).groups())
+        .allSatisfy(group -> assertThat(group.voterNodeIds()).containsExactly(1, 2, 4));
+  }
+
+  /** Repeats {@code request} until its group has {@code expectedVoterIds}. */
+  private void changeVoters(AdminRequest.ToLeader request, Integer... expectedVoterIds) {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () -> {
+              sendToLeader(request);
+              return getGroup(request.groupId()).voterNodeIds().equals(List.of(expectedVoterIds));
+            });
+  }
+
+  private void sendToLeader(AdminRequest.ToLeader request) throws IOException {
+    sendToNode(getGroup(request.groupId()).leaderNodeId(), request);
+  }
+
+  private void sendToNode(int nodeId, AdminRequest request) throws IOException {
     ReplicaRequests.sendRequest(
-        cluster.getAdminClient(),
-        cluster.getConfig(getFirstGroup().leaderNodeId()).getAdvertisedAddress(),
-        request);
+        cluster.getAdminClient(), cluster.getConfig(nodeId).getAdvertisedAddress(), request);
   }
 
   private GroupStatus getFirstGroup() throws IOException {
-    return cluster.waitUntil(ClusterStatus::isAvailable).groups().getFirst();
+    return getGroup(0);
+  }
+
+  private GroupStatus getGroup(int groupId) throws IOException {
+    return cluster.waitUntil(ClusterStatus::isAvailable).groups().get(groupId);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.server.config.NodeEndpoint;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -20,6 +21,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.GetHistory.class, name = "get_history"),
   @JsonSubTypes.Type(value = AdminRequest.ListDecisions.class, name = "list_decisions"),
   @JsonSubTypes.Type(value = AdminRequest.FindDiagnosticRecords.class, name = "find_records"),
+  @JsonSubTypes.Type(value = AdminRequest.FenceNode.class, name = "fence_node"),
   @JsonSubTypes.Type(value = AdminRequest.ForgetNode.class, name = "forget_node"),
   @JsonSubTypes.Type(value = AdminRequest.RevokeCertificate.class, name = "revoke_certificate"),
   @JsonSubTypes.Type(value = AdminRequest.AddReplica.class, name = "add_replica"),
@@ -63,6 +65,18 @@ public sealed interface AdminRequest {
     public FindDiagnosticRecords {
       transactionIds = List.copyOf(transactionIds);
       requirePage(0, transactionIds.size());
+    }
+  }
+
+  /**
+   * Makes the recipient refuse {@link AddReplica} for a node during {@link #DURATION}. Answered with
+   * whether it did so already. A restart ends the fence.
+   */
+  record FenceNode(int nodeId) implements Change {
+    static final Duration DURATION = Duration.ofMinutes(2);
+
+    public FenceNode {
+      requireNodeId(nodeId);
     }
   }
 

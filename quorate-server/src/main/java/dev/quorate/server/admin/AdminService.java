@@ -11,7 +11,9 @@ import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -30,6 +32,7 @@ public final class AdminService {
   private final DiagnosticLog diagnostics;
   private final Supplier<ClusterHistory> history;
   private final Executor background;
+  private final Map<Integer, Long> fenceDeadlineNanosByNodeId = new ConcurrentHashMap<>();
 
   public AdminService(
       NodeConfig config,
@@ -61,6 +64,7 @@ public final class AdminService {
           case AdminRequest.FindDiagnosticRecords find ->
               CompletableFuture.supplyAsync(
                   () -> diagnostics.findRecords(find.transactionIds()), background);
+          case AdminRequest.FenceNode fence -> fenceNode(fence.nodeId());
           case AdminRequest.ForgetNode forget -> forgetNode(forget.nodeId());
           case AdminRequest.RevokeCertificate revoke -> revokeCertificate(revoke.serialNumber());
           case AdminRequest.ToLeader toLeader -> callLeader(toLeader, operatorName);
@@ -138,6 +142,27 @@ public final class AdminService {
         .thenCompose(isStored -> isStored);
   }
 
+  private CompletableFuture<Boolean> fenceNode(int nodeId) {
+    boolean wasFenced = isFenced(nodeId);
+    fenceDeadlineNanosByNodeId.put(nodeId, System.nanoTime() + AdminRequest.FenceNode.DURATION.toNanos());
+    return CompletableFuture.completedFuture(wasFenced);
+  }
+
+  private boolean isFenced(int nodeId) {
+    return fenceDeadlineNanosByNodeId.get(nodeId) instanceof Long deadlineNanos
+        && System.nanoTime() - deadlineNanos < 0;
+  }
+
+  /** Runs on the group's loop, so an addition that precedes a fence is visible to later checks. */
+  private CompletableFuture<Object> answerLeaderRequest(LoopCore core, AdminRequest.ToLeader request, String operatorName) {
+    if (request instanceof AdminRequest.AddReplica add && isFenced(add.nodeId())) {
+      return refuseRequest(
+          "Node %d is being removed; repeat the command after `node remove`, or %d minutes after its interruption"
+              .formatted(add.nodeId(), AdminRequest.FenceNode.DURATION.toMinutes()));
+    }
+    return LeaderRequests.answerRequest(core, request, operatorName, config.cluster().replicasPerGroup());
+  }
+
   private CompletableFuture<Boolean> forgetNode(int nodeId) {
     return loops
         .callOnLoop(0, core -> core.forgetNode(nodeId))
@@ -156,9 +181,7 @@ public final class AdminService {
     return loops
         .callOnLoop(
             loops.getLayout().getLoopIndex(request.groupId()),
-            core ->
-                LeaderRequests.answerRequest(
-                    core, request, operatorName, config.cluster().replicasPerGroup()))
+            core -> answerLeaderRequest(core, request, operatorName))
         .thenCompose(answer -> answer);
   }
 

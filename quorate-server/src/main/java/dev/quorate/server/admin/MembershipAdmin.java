@@ -23,6 +23,9 @@ public final class MembershipAdmin {
   /** A replica that was added to a group, or removed from it. */
   public record Change(int groupId, int nodeId, boolean isAddition) {}
 
+  private static final int MAX_CONFIRMATION_ATTEMPT_COUNT = 3;
+  private static final int FENCE_RENEWAL_GROUP_COUNT = 64;
+
   private final AdminClient client;
   private final Duration stepTimeout;
   private final Consumer<Change> progressListener;
@@ -144,10 +147,12 @@ public final class MembershipAdmin {
           plan.drainNode(nodeId, successorId);
           plan.restoreReplicaCount();
         });
-    for (int groupId = 0; groupId < leaders.getGroupCount(); groupId++) {
-      // The status shows a removal that an earlier run appended, although it may not have
-      // committed.
-      waitForChange(new AdminRequest.RemoveReplica(groupId, nodeId));
+    for (int attemptCount = 1; !confirmRemovals(nodeId); attemptCount++) {
+      if (attemptCount == MAX_CONFIRMATION_ATTEMPT_COUNT) {
+        throw new IOException(
+            "Nodes kept restarting or reconnecting during the removal of node %d; repeat the command"
+                .formatted(nodeId));
+      }
     }
     var _ = leaders.callLeader(0, forgetNode, Boolean.class, result -> true);
     var _ =
@@ -156,6 +161,34 @@ public final class MembershipAdmin {
             new AdminRequest.DescribeCluster(),
             ClusterDescription.class,
             cluster -> !cluster.listNodeIds().contains(nodeId));
+  }
+
+  /**
+   * Waits until no group has {@code nodeId}. Returns false if a node lacked the fence meanwhile, so
+   * that a concurrent command could give {@code nodeId} a replica of a group that was checked.
+   */
+  private boolean confirmRemovals(int nodeId) throws IOException {
+    var _ = renewFence(nodeId);
+    int groupCount = leaders.getGroupCount();
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      // The status shows a removal that an earlier run appended, although it may not have
+      // committed.
+      waitForChange(new AdminRequest.RemoveReplica(groupId, nodeId));
+      if ((groupCount - 1 - groupId) % FENCE_RENEWAL_GROUP_COUNT == 0 && !renewFence(nodeId)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Fences {@code nodeId} at every reachable node, and returns whether all had that fence. */
+  private boolean renewFence(int nodeId) throws IOException {
+    List<NodeStatus> nodes =
+        client.waitUntil(ClusterStatus::isAvailable, stepTimeout).nodes().stream()
+            .filter(NodeStatus::isReachable)
+            .toList();
+    return client.listConfirmingNodeIds(nodes, new AdminRequest.FenceNode(nodeId)).size()
+        == nodes.size();
   }
 
   private void waitForNode(int nodeId) throws IOException {
@@ -182,6 +215,12 @@ public final class MembershipAdmin {
             availableNodeIds,
             cluster.replicasPerGroup(),
             Zones.fromNodes(cluster.nodes()));
+    // A member whose node was removed never votes again.
+    status.groups().stream()
+        .flatMap(group -> group.listMemberNodeIds().stream())
+        .distinct()
+        .filter(nodeId -> !cluster.listNodeIds().contains(nodeId))
+        .forEach(nodeId -> plan.drainNode(nodeId, 0));
     planner.adjustPlan(plan);
 
     for (GroupStatus group : status.groups()) {

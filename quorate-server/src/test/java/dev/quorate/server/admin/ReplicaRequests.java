@@ -1,6 +1,5 @@
 package dev.quorate.server.admin;
 
-import dev.quorate.raft.MembershipChangeResult;
 import dev.quorate.server.config.Address;
 import java.io.IOException;
 
@@ -10,6 +9,6 @@ public final class ReplicaRequests {
 
   public static void sendRequest(AdminClient client, Address leader, AdminRequest request)
       throws IOException {
-    var _ = client.sendRequest(leader, request, MembershipChangeResult.class);
+    var _ = client.sendRequest(leader, request, Object.class);
   }
 }

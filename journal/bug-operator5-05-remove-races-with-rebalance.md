@@ -1,0 +1,19 @@
+# `node remove` succeeded while `node rebalance` made that node a voter
+
+**Found by.** A model, testing the real system (operator5/05).
+
+**Symptom.** A rebalance that started about a second before a removal ended left the removed node as a voter. With three replicas the group
+survived no further failure, and another rebalance changed nothing. With one replica it never had a leader again.
+
+**Cause.** The removal checks each group and then forgets the node. In between, the drained node is the emptiest, so a rebalance gave it replicas of
+groups that were already checked. Plans also counted a forgotten node as a member.
+
+**Fix.** Before its check, the removal fences the node at every reachable node, which then refuses `AddReplica` for it. The fence is in memory and
+lasts 2 minutes, so an abandoned removal needs no cleanup. The removal renews it every 64 groups and at the end, and repeats its check if a node
+lacked it, as after a restart. Plans replace members that the cluster has forgotten.
+
+**Rejected.** A stored "draining" flag in the node list would outlive an abandoned removal, and gossip would not bring it to an unreachable node either.
+
+**Cost.** Two more rounds to all nodes. The fence is a lease: it does not cover a command that is paused between its last renewal and the next request.
+
+**Test.** `MembershipTest#nodeGetsNoReplicaBetweenTheLastCheckOfAGroupAndItsRemoval`, `#rebalanceReplacesAVoterThatTheClusterHasForgotten`.
