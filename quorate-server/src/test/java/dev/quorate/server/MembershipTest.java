@@ -172,11 +172,15 @@ class MembershipTest {
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
-            () -> assertThatThrownBy(() -> sendToNode(3, addition)).hasMessageContaining("Node 3 is being removed"));
+            () ->
+                assertThatThrownBy(() -> sendToNode(3, addition))
+                    .hasMessageContaining("Node 3 is being removed"));
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
-            () -> assertThatThrownBy(() -> sendToLeader(addition)).hasMessageContaining("Node 3 is being removed"));
+            () ->
+                assertThatThrownBy(() -> sendToLeader(addition))
+                    .hasMessageContaining("Node 3 is being removed"));
     assertThat(removal).isNotDone();
     changeVoters(new AdminRequest.AddReplica(lastGroupId, 4), 1, 2, 4);
 

@@ -69,8 +69,8 @@ public sealed interface AdminRequest {
   }
 
   /**
-   * Makes the recipient refuse {@link AddReplica} for a node during {@link #DURATION}. Answered with
-   * whether it did so already. A restart ends the fence.
+   * Makes the recipient refuse {@link AddReplica} for a node during {@link #DURATION}. Answered
+   * with whether it did so already. A restart ends the fence.
    */
   record FenceNode(int nodeId) implements Change {
     static final Duration DURATION = Duration.ofMinutes(2);

@@ -144,7 +144,8 @@ public final class AdminService {
 
   private CompletableFuture<Boolean> fenceNode(int nodeId) {
     boolean wasFenced = isFenced(nodeId);
-    fenceDeadlineNanosByNodeId.put(nodeId, System.nanoTime() + AdminRequest.FenceNode.DURATION.toNanos());
+    fenceDeadlineNanosByNodeId.put(
+        nodeId, System.nanoTime() + AdminRequest.FenceNode.DURATION.toNanos());
     return CompletableFuture.completedFuture(wasFenced);
   }
 
@@ -154,13 +155,15 @@ public final class AdminService {
   }
 
   /** Runs on the group's loop, so an addition that precedes a fence is visible to later checks. */
-  private CompletableFuture<Object> answerLeaderRequest(LoopCore core, AdminRequest.ToLeader request, String operatorName) {
+  private CompletableFuture<Object> answerLeaderRequest(
+      LoopCore core, AdminRequest.ToLeader request, String operatorName) {
     if (request instanceof AdminRequest.AddReplica add && isFenced(add.nodeId())) {
       return refuseRequest(
           "Node %d is being removed; repeat the command after `node remove`, or %d minutes after its interruption"
               .formatted(add.nodeId(), AdminRequest.FenceNode.DURATION.toMinutes()));
     }
-    return LeaderRequests.answerRequest(core, request, operatorName, config.cluster().replicasPerGroup());
+    return LeaderRequests.answerRequest(
+        core, request, operatorName, config.cluster().replicasPerGroup());
   }
 
   private CompletableFuture<Boolean> forgetNode(int nodeId) {
