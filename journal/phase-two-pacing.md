@@ -51,7 +51,7 @@ a backlog of 50,000 transactions; SQLite, 32 cores, fsync, loopback, three alter
 The drain may take 15 s, so the slow start is back, and so is the release's first window of 128. That last change is not in the table.
 
 **Undos first hid their own progress.** An applied undo now leaves a barrier to delete. After a 45 s outage the backlog therefore grew for another 15 s, from 191,000 to
-266,000, which at the backlog limit would have kept the database closed. Barriers now get an eighth of each batch ahead of the undos.
+266,000, which at the backlog limit would have kept the database closed. Barriers now get an eighth of each batch ahead of the undos, or [more](bug-backlog-grows-in-drain.md).
 
 ## What the p99 of a drain measures
 

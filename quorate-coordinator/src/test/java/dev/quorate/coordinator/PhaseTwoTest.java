@@ -1,5 +1,6 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.protocol.wire.CheckLocksRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.GroupInspector.ParticipationState;
@@ -147,6 +148,42 @@ class PhaseTwoTest {
     stock.lock(cluster.begin(), 199);
 
     assertThat(stock.receiveOrders().getUndos(0).getTransactionId()).isEqualTo(ids.getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoThatACheckWaitsForGoesFirst(boolean isRead) {
+    List<Long> ids = IntStream.range(0, 200).mapToObj(stock::prepare).toList();
+    ids.forEach(cluster::rollBack);
+    TestReads reads = new TestReads(stock);
+    CheckLocksRequest.Builder check = CheckLocksRequest.newBuilder().setWaitMs(1_000);
+
+    reads.sendCheck(
+        isRead
+            ? check.addReads(reads.createRead().addAllLockKeys(TestInstance.createKeys(199)))
+            : check.addAllKeys(TestInstance.createKeys(199)));
+
+    assertThat(stock.receiveOrders().getUndos(0).getTransactionId()).isEqualTo(ids.getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 12})
+  void backlogOfUndosWithSeveralBranchesShrinksDuringItsDrain(int branchCount) {
+    // The barriers of the last batch remain, so the backlog must be larger than any batch.
+    IntStream.range(0, 10_000).mapToObj(stock::prepare).forEach(cluster::rollBack);
+
+    while (stock.getStatistics().lockHoldingBacklogCount() > 2_000) {
+      OrderBatch batch = stock.receiveOrders();
+      OrderReport.Builder report = OrderReport.newBuilder();
+      for (UndoOrder undo : batch.getUndosList()) {
+        for (int branchId = 1; branchId <= branchCount; branchId++) {
+          report.addAppliedBranchesBuilder().setTransactionId(undo.getTransactionId()).setBranchId(branchId);
+        }
+      }
+      stock.report(batch, report);
+    }
+
+    assertThat(stock.getStatistics().backlogCount()).isLessThan(10_000);
   }
 
   @Test

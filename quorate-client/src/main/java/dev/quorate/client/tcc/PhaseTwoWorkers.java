@@ -29,7 +29,7 @@ import java.util.function.Supplier;
 final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   /**
    * Orders that are unfinished by then are reported as blocked, but stay queued. It is below the
-   * second after which the leader gives the batch to another instance.
+   * second after which the leader gives the batch to another instance. A slow store extends it.
    */
   private static final long REPORT_TIMEOUT_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Timeouts.OUTAGE_MS - Timeouts.SILENCE_MS);
@@ -97,7 +97,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   }
 
   private PhaseTwoReport applyOrders(PhaseTwoBatch batch) {
-    long deadlineNanos = System.nanoTime() + REPORT_TIMEOUT_NANOS;
+    long startNanos = System.nanoTime();
     long term = batch.term();
     store.applyBinding(batch.binding());
     long storedTerm = store.raiseTerm(term);
@@ -105,6 +105,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       return new PhaseTwoReport.Fenced(storedTerm);
     }
     store.deleteBarriers(batch.endedBranches());
+    long deadlineNanos = computeReportDeadlineNanos(batch, startNanos);
 
     Map<Long, CompletableFuture<PhaseTwoReport>> results = new LinkedHashMap<>();
     for (Confirm confirm : batch.confirms()) {
@@ -123,6 +124,17 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
     PhaseTwoReport report = mergeResults(results, deadlineNanos);
     store.applyBinding(batch.binding().createFinalBinding());
     return report;
+  }
+
+  /**
+   * A late order settles only when its repetition ends in time, which takes one query and one more
+   * for each unvoted branch. The queries since {@code startNanos} show how slow the store is.
+   */
+  private static long computeReportDeadlineNanos(PhaseTwoBatch batch, long startNanos) {
+    long elapsedNanos = System.nanoTime() - startNanos;
+    int queryCount =
+        1 + batch.undos().stream().mapToInt(undo -> undo.unvotedBranchIds().size()).max().orElse(0);
+    return startNanos + Math.max(REPORT_TIMEOUT_NANOS, (2 + queryCount) * elapsedNanos);
   }
 
   private PhaseTwoReport applyOrder(long term, List<Confirm> confirms, List<Undo> undos) {

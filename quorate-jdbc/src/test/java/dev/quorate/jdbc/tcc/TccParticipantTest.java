@@ -242,6 +242,26 @@ class TccParticipantTest {
   }
 
   @Test
+  void orderSettlesAlthoughTheQueriesOfItsBatchOutlastTheReportTimeout() {
+    instance.participant.executeTry(instance.gateway.payment, order);
+    disconnectInstances();
+    instance.beforeStoreAccess =
+        methodName -> {
+          if (methodName.equals("raiseTerm") || methodName.equals("readRecords")) {
+            long endNanos = System.nanoTime() + Duration.ofMillis(800).toNanos();
+            waitUntil(() -> System.nanoTime() - endNanos > 0);
+          }
+        };
+
+    waitUntil(
+        () ->
+            deliverConfirm(instance, 1_000) instanceof PhaseTwoReport.Applied applied
+                && applied.blockedTransactionIds().isEmpty());
+
+    assertThat(getOperations()).containsExactly(TRY, CONFIRM);
+  }
+
+  @Test
   void rollbackBeforeTheTryPreventsTryAndCancel() {
     instance.beforeStoreAccess =
         methodName -> {

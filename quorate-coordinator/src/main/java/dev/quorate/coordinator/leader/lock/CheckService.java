@@ -20,6 +20,8 @@ import java.util.TreeMap;
 
 /** Serves the unlogged checks of keys and reads. Each reply follows a quorum round. */
 public final class CheckService {
+  private static final int MAX_EXPEDITED_BLOCKER_COUNT = 16;
+
   private final LeaderContext context;
   private final AttachedResources resources;
   private final TreeMap<Check, Blocker> waitingChecks =
@@ -74,6 +76,7 @@ public final class CheckService {
     } else if (RequestLimits.checkWaitCount(request, resource, validation)) {
       validation.startWait(() -> decidedChecks.add(check));
       waitingChecks.put(check, findBlocker(check));
+      expediteBlockers(check);
       session.reportWait(request.id());
       validation.reportArrival(request, context.runtime);
     }
@@ -101,6 +104,21 @@ public final class CheckService {
     }
     check.validation().endWait();
     context.runtime.runLinearizableRead(() -> sendReply(check));
+  }
+
+  /** Otherwise the check would wait for the whole backlog ahead of those orders. */
+  private static void expediteBlockers(Check check) {
+    AttachedResource resource = check.resource();
+    if (resource.state.getPendingCount() == 0) {
+      return;
+    }
+    LongSet blockerIds = new LongLinkedOpenHashSet();
+    check.validation().addBlockers(blockerIds, MAX_EXPEDITED_BLOCKER_COUNT);
+    for (long blockerId : blockerIds) {
+      if (resource.state.find(blockerId) instanceof Participation.Pending) {
+        resource.dispatcher.expedite(blockerId);
+      }
+    }
   }
 
   private static Blocker findBlocker(Check check) {

@@ -52,6 +52,9 @@ final class PhaseTwoBacklog {
 
   private long nextCleanupMs;
 
+  /** The mean of the last report that settled orders. Batches delete barriers at that ratio. */
+  private int barriersPerOrder;
+
   /**
    * Whether the deletions follow their verifications without waiting for {@link #nextCleanupMs}.
    */
@@ -157,8 +160,10 @@ final class PhaseTwoBacklog {
 
   Claim claimWork(int costLimit, boolean includesRetries, long nowMs) {
 
-    // Each applied order leaves a barrier, so the backlog shrinks only as those are deleted.
-    int reservedCost = (int) Math.min(barriers.getAvailableCount(), costLimit / ORDER_COST);
+    // Each applied branch leaves a barrier, so the backlog shrinks only as those are deleted.
+    int minShare = costLimit / ORDER_COST;
+    int barrierShare = Math.clamp((long) costLimit * barriersPerOrder / (ORDER_COST + barriersPerOrder), minShare, costLimit - minShare);
+    int reservedCost = (int) Math.min(barriers.getAvailableCount(), barrierShare);
     int maxOrderCount = Math.min((costLimit - reservedCost) / ORDER_COST, MAX_ORDERS_PER_BATCH);
     OrderSelection selection = new OrderSelection(maxOrderCount);
     orders.claimNewOrders(selection, nowMs);
@@ -294,6 +299,9 @@ final class PhaseTwoBacklog {
         barrierElements.add(branch.getTransactionId());
         barrierElements.add(branch.getBranchId());
       }
+    }
+    if (result.getSettledTransactionIdsCount() > 0) {
+      barriersPerOrder = Math.ceilDiv(barrierElements.size() / 2, result.getSettledTransactionIdsCount());
     }
     if (!barrierElements.isEmpty()) {
       result.getBarrierCleanupBuilder().addAllRequeuedElements(barrierElements);
