@@ -1,6 +1,5 @@
 package dev.quorate.coordinator;
 
-import dev.quorate.protocol.wire.CheckLocksRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.GroupInspector.ParticipationState;
@@ -8,6 +7,7 @@ import dev.quorate.coordinator.TestClient.Call;
 import dev.quorate.coordinator.state.SnapshotReader;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.BranchReference;
+import dev.quorate.protocol.wire.CheckLocksRequest;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.PollRequest;
@@ -177,7 +177,10 @@ class PhaseTwoTest {
       OrderReport.Builder report = OrderReport.newBuilder();
       for (UndoOrder undo : batch.getUndosList()) {
         for (int branchId = 1; branchId <= branchCount; branchId++) {
-          report.addAppliedBranchesBuilder().setTransactionId(undo.getTransactionId()).setBranchId(branchId);
+          report
+              .addAppliedBranchesBuilder()
+              .setTransactionId(undo.getTransactionId())
+              .setBranchId(branchId);
         }
       }
       stock.report(batch, report);

@@ -162,7 +162,11 @@ final class PhaseTwoBacklog {
 
     // Each applied branch leaves a barrier, so the backlog shrinks only as those are deleted.
     int minShare = costLimit / ORDER_COST;
-    int barrierShare = Math.clamp((long) costLimit * barriersPerOrder / (ORDER_COST + barriersPerOrder), minShare, costLimit - minShare);
+    int barrierShare =
+        Math.clamp(
+            (long) costLimit * barriersPerOrder / (ORDER_COST + barriersPerOrder),
+            minShare,
+            costLimit - minShare);
     int reservedCost = (int) Math.min(barriers.getAvailableCount(), barrierShare);
     int maxOrderCount = Math.min((costLimit - reservedCost) / ORDER_COST, MAX_ORDERS_PER_BATCH);
     OrderSelection selection = new OrderSelection(maxOrderCount);
@@ -301,7 +305,8 @@ final class PhaseTwoBacklog {
       }
     }
     if (result.getSettledTransactionIdsCount() > 0) {
-      barriersPerOrder = Math.ceilDiv(barrierElements.size() / 2, result.getSettledTransactionIdsCount());
+      barriersPerOrder =
+          Math.ceilDiv(barrierElements.size() / 2, result.getSettledTransactionIdsCount());
     }
     if (!barrierElements.isEmpty()) {
       result.getBarrierCleanupBuilder().addAllRequeuedElements(barrierElements);
