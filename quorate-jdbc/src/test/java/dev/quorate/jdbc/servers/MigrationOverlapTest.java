@@ -201,6 +201,42 @@ final class MigrationOverlapTest {
     }
   }
 
+  /** The DDL copies the child table, and locks each parent on its way. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void cascadingDeleteDoesNotDeadlockWithCopyOfItsChildTable() throws Exception {
+    assumeTrue(Engine.listProducts().anyMatch(Engine::isMysql), "MySQL is not installed");
+    try (WrappedDatabase wrapped = createDatabase(Engine.MYSQL, TestCluster.TIMEOUT);
+        Connection migrator = DriverManager.getConnection(wrapped.getDatabase().getUrl())) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute(
+          "INSERT INTO stock VALUES (2, 20)",
+          "CREATE TABLE line (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES stock (id) ON DELETE CASCADE)",
+          "INSERT INTO line VALUES (1), (2)");
+      String delete = "DELETE FROM stock WHERE id = 2";
+      wrapped.assertUndone("stock", delete); // Loads the definitions.
+      String waitersSql = "SELECT 1 FROM performance_schema.%s WHERE object_schema = database() AND lock_status = '%s'";
+      executeSql(migrator, "SET innodb_lock_wait_timeout = 3");
+      database.execute("BEGIN", "SELECT * FROM stock WHERE id = 1 FOR UPDATE");
+      FutureTask<Boolean> migration =
+          new FutureTask<>(
+              () ->
+                  migrator.createStatement().execute("ALTER TABLE line ADD n INT, ALGORITHM = COPY"));
+      new Thread(migration).start();
+      createWait()
+          .until(() -> migration.isDone() || !database.queryRows(waitersSql.formatted("data_locks", "WAITING")).isEmpty());
+      CompletableFuture<Void> write = wrapped.executeAsync(wrapped.beginTransaction(), delete);
+      createWait()
+          .until(() -> migration.isDone() || !database.queryRows(waitersSql.formatted("metadata_locks", "PENDING")).isEmpty());
+
+      database.execute("COMMIT");
+      Throwable failure = catchThrowable(migration::get);
+      write.join();
+
+      assertThat(failure).isNull();
+    }
+  }
+
   @Test
   void timeoutAfterRollbackOfEarlierDdlRollsBackTheTransaction() throws Exception {
     try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, TestCluster.TIMEOUT);

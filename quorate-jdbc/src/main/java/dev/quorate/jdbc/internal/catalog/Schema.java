@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Schema {
   private static final long LOAD_WAIT_MS = 1_000;
+  private static final int MAX_LOAD_ATTEMPT_COUNT = 3;
 
   private record Spelling(String namespace, @Nullable Identifier schema, Identifier name) {}
 
@@ -186,6 +187,19 @@ public final class Schema {
 
   /** Reads the definition of {@code name}, and returns the one that is cached afterwards. */
   public Optional<Table> loadTable(Connection connection, TableName name) throws SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return loadDefinition(connection, name);
+      } catch (MissingColumnException failure) {
+        // DDL has committed between the queries for the columns and for the keys.
+        if (attemptCount == MAX_LOAD_ATTEMPT_COUNT) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private Optional<Table> loadDefinition(Connection connection, TableName name) throws SQLException {
     recordVersion(connection);
     TableMetadata metadata = dialect.loadTable(connection, name).orElse(null);
     if (metadata == null) {

@@ -422,6 +422,6 @@ public final class Table {
         .filter(index -> table.columns().get(index).name().equals(name))
         .findFirst()
         .orElseThrow(
-            () -> new IllegalArgumentException(table.name() + " has no column named " + name));
+            () -> new MissingColumnException(table.name(), name));
   }
 }
