@@ -215,19 +215,32 @@ final class MigrationOverlapTest {
           "INSERT INTO line VALUES (1), (2)");
       String delete = "DELETE FROM stock WHERE id = 2";
       wrapped.assertUndone("stock", delete); // Loads the definitions.
-      String waitersSql = "SELECT 1 FROM performance_schema.%s WHERE object_schema = database() AND lock_status = '%s'";
+      String waitersSql =
+          "SELECT 1 FROM performance_schema.%s WHERE object_schema = database() AND lock_status = '%s'";
       executeSql(migrator, "SET innodb_lock_wait_timeout = 3");
       database.execute("BEGIN", "SELECT * FROM stock WHERE id = 1 FOR UPDATE");
       FutureTask<Boolean> migration =
           new FutureTask<>(
               () ->
-                  migrator.createStatement().execute("ALTER TABLE line ADD n INT, ALGORITHM = COPY"));
+                  migrator
+                      .createStatement()
+                      .execute("ALTER TABLE line ADD n INT, ALGORITHM = COPY"));
       new Thread(migration).start();
       createWait()
-          .until(() -> migration.isDone() || !database.queryRows(waitersSql.formatted("data_locks", "WAITING")).isEmpty());
+          .until(
+              () ->
+                  migration.isDone()
+                      || !database
+                          .queryRows(waitersSql.formatted("data_locks", "WAITING"))
+                          .isEmpty());
       CompletableFuture<Void> write = wrapped.executeAsync(wrapped.beginTransaction(), delete);
       createWait()
-          .until(() -> migration.isDone() || !database.queryRows(waitersSql.formatted("metadata_locks", "PENDING")).isEmpty());
+          .until(
+              () ->
+                  migration.isDone()
+                      || !database
+                          .queryRows(waitersSql.formatted("metadata_locks", "PENDING"))
+                          .isEmpty());
 
       database.execute("COMMIT");
       Throwable failure = catchThrowable(migration::get);

@@ -199,7 +199,8 @@ public final class Schema {
     }
   }
 
-  private Optional<Table> loadDefinition(Connection connection, TableName name) throws SQLException {
+  private Optional<Table> loadDefinition(Connection connection, TableName name)
+      throws SQLException {
     recordVersion(connection);
     TableMetadata metadata = dialect.loadTable(connection, name).orElse(null);
     if (metadata == null) {

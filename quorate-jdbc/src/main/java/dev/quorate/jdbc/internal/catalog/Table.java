@@ -421,7 +421,6 @@ public final class Table {
     return IntStream.range(0, table.columns().size())
         .filter(index -> table.columns().get(index).name().equals(name))
         .findFirst()
-        .orElseThrow(
-            () -> new MissingColumnException(table.name(), name));
+        .orElseThrow(() -> new MissingColumnException(table.name(), name));
   }
 }
