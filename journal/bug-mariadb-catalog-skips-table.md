@@ -7,9 +7,14 @@ Their rows stayed locked, and every later backfill failed.
 the queries for columns, indexes, triggers, checks and foreign keys returned nothing. The migration guard could likewise have taken a table for missing.
 
 **Fix.** `InformationSchema` repeats a query that has this warning. For one table it first waits for the metadata lock, so that the server detects a deadlock.
-A scan of all tables fails as a lock timeout after 2 s, because the DDL may wait for the same session.
+Other lookups fail as a lock timeout after 2 s, because the DDL may wait for the same session.
 
-A scan for foreign keys also misses a child, without a warning, while a copying `ALTER TABLE` renames it (37 of 1,500 scans). A branch loads a definition a second time
-before it relies on it, and two different loads are a stale definition.
+The first fix also repeated the scan of all tables for foreign keys. A model then found that a long `CREATE TABLE ... AS SELECT` in another database stopped undos. Outside a
+transaction that scan had always waited for such DDL, and so stopped writes. It now waits 1 s at most for a table, and is not repeated.
+
+That scan can thus omit a child, as it also does without a warning while a copying `ALTER TABLE` renames one (37 of 1,500 scans). Each load first prepares a delete, which waits
+for DDL on a child with an action, and a transaction loads a definition a second time before it commits. So only two separate DDL statements, each starting within a load, could hide such a child.
+
+**Cost.** During long DDL anywhere on the server, the load of a definition outside a transaction takes a second longer.
 
 **Test.** `SkippedDefinitionTest`.

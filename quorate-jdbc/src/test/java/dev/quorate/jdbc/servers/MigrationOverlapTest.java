@@ -251,6 +251,28 @@ final class MigrationOverlapTest {
   }
 
   @Test
+  void newColumnOfKeylessTableDoesNotWaitAfterAWriteOfItsTransaction() throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, TestCluster.TIMEOUT);
+        Connection connection = openMigrationConnection(wrapped, SHORT_TIMEOUT)) {
+      wrapped.getDatabase().execute("CREATE TABLE tag (name TEXT)");
+      connection.setAutoCommit(false);
+      executeSql(connection, "CREATE TABLE region (id INT PRIMARY KEY)");
+      executeSql(connection, "INSERT INTO region VALUES (1)");
+      executeSql(connection, "ALTER TABLE stock ADD weight INT");
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "INSERT INTO tag VALUES ('gift')");
+      CompletableFuture<Void> write = wrapped.executeAsync(transaction, UPDATE_SQL);
+
+      executeSql(connection, "ALTER TABLE tag ADD weight INT");
+      connection.commit();
+
+      write.join();
+      wrapped.rollBack(transaction);
+      assertThat(wrapped.getDatabase().dumpTable("tag")).isEmpty();
+    }
+  }
+
+  @Test
   void timeoutAfterRollbackOfEarlierDdlRollsBackTheTransaction() throws Exception {
     try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, TestCluster.TIMEOUT);
         Connection connection = openMigrationConnection(wrapped, SHORT_TIMEOUT)) {

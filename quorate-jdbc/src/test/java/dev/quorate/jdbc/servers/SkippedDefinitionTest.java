@@ -5,6 +5,7 @@ import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
@@ -15,6 +16,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -44,14 +46,14 @@ final class SkippedDefinitionTest extends EngineTest {
       createWait().until(() -> !database.queryRows(waiterSql).isEmpty());
 
       try {
-        // The locked table could have a foreign key to this one.
-        TableName note = new TableName(database.getName(), "note");
-        assertThatThrownBy(() -> dialect.loadTable(reader, note))
+        executeSql(reader, "SET lock_wait_timeout = 1");
+        assertThatThrownBy(() -> dialect.loadTable(reader, stock))
             .isInstanceOfSatisfying(
                 SQLException.class,
                 failure ->
                     assertThat(dialect.classifyFailure(failure))
                         .isEqualTo(FailureKind.LOCK_TIMEOUT));
+        executeSql(reader, "SET lock_wait_timeout = DEFAULT");
 
         FutureTask<Optional<TableMetadata>> load =
             new FutureTask<>(() -> dialect.loadTable(reader, stock));
@@ -64,5 +66,35 @@ final class SkippedDefinitionTest extends EngineTest {
         migration.get();
       }
     }
+  }
+
+  @Test
+  void longDdlOnUnrelatedTableStopsNeitherWriteNorUndo() throws Exception {
+    createStock();
+    try (ScratchDatabase reports = new ScratchDatabase(engine);
+        Connection blocker = DriverManager.getConnection(reports.getUrl());
+        Connection migrator = DriverManager.getConnection(reports.getUrl())) {
+      reports.execute("CREATE TABLE monthly (id INT)", "CREATE TABLE weekly (id INT)");
+      blocker.setAutoCommit(false);
+      executeSql(blocker, "SELECT * FROM weekly");
+      FutureTask<Boolean> migration =
+          new FutureTask<>(() -> migrator.createStatement().execute("DROP TABLE monthly, weekly"));
+      new Thread(migration).start();
+      String waiterSql =
+          "SELECT 1 FROM information_schema.processlist WHERE db = database() AND state LIKE '%metadata lock'";
+      createWait().until(() -> !reports.queryRows(waiterSql).isEmpty());
+
+      try {
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        wrapped
+            .executeAsync(transaction, "INSERT INTO stock VALUES (4, 40, 1)")
+            .get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        wrapped.rollBack(transaction);
+      } finally {
+        blocker.commit();
+        migration.get();
+      }
+    }
+    assertThat(database.dumpTable("stock")).hasSize(3);
   }
 }

@@ -177,7 +177,12 @@ public final class MigrationConnection extends JdbcProxy {
     }
     MigrationDdlLog log = ddlLog;
     ddlLog = null;
-    MigrationEffects effects = resolveEffects(statements);
+    // A wait for the writers of a table without a key fails if earlier locks block them, which is
+    // more likely than the conflict that it prevents.
+    MigrationEffects effects =
+        (isRestartable || log != null)
+            ? resolveEffects(statements)
+            : MigrationEffects.findEffects(statements, dialect.getSyntax());
     boolean isReplayable =
         !isPrepared && MigrationDdlLog.isReplayable(texts, statements, effects, dialect);
     if (log != null && (isReplayable || effects.kind() != MigrationEffects.Kind.NONE)) {

@@ -451,12 +451,16 @@ final class MysqlCatalog {
         table);
   }
 
-  /** MariaDB opens every table for this query anyway, so it returns all of their foreign keys. */
+  /**
+   * MariaDB opens every table for this query anyway, so it returns all of their foreign keys. It
+   * omits a table that DDL keeps locked; see journal/bug-mariadb-catalog-skips-table.md.
+   */
   private List<Constraint> readConstraints(Connection connection, TableName table)
       throws SQLException {
-    return InformationSchema.queryRows(
+    return Queries.queryRows(
         connection,
         """
+        /*M! SET STATEMENT lock_wait_timeout = 1 FOR */
         SELECT constraint_schema, table_name, constraint_name, unique_constraint_schema,
           referenced_table_name, delete_rule, update_rule
         FROM information_schema.referential_constraints
