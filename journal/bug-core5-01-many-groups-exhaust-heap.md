@@ -11,5 +11,6 @@
 **Rejected without a run.** Creating channels on demand. Transactions use every pair of groups sooner or later, so the crash would only come under load.
 
 **Cost.** A cluster with such a count must raise its heap before the upgrade. The estimate is that of an idle channel; a busy one also keeps up to 32 receipts.
+The replicas are estimated from the node's file, like the log limits: a short list of nodes demands too much heap, and one with removed nodes too little.
 
 **Test.** `HeapLayoutTest`.

@@ -26,7 +26,8 @@ final class NettyEnvironment implements ClientEnvironment {
   /** Shared, so that the clients of one loop tick in one wake-up. */
   private static final long ORIGIN_NANOS = System.nanoTime();
 
-  private static final HostAddressCache HOST_ADDRESSES = new HostAddressCache();
+  /** It is not shared: discovery has no cluster id by which to detect an outdated address. */
+  private final HostAddressCache hostAddresses = new HostAddressCache();
 
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
@@ -113,7 +114,7 @@ final class NettyEnvironment implements ClientEnvironment {
       resolver.execute(
           () -> {
             InetSocketAddress resolved =
-                HOST_ADDRESSES.resolveAddress(
+                hostAddresses.resolveAddress(
                     host,
                     address.port(),
                     () -> HostResolver.SHARED.resolveAddress(address, getTimeNanos()));
