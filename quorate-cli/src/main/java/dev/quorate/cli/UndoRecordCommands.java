@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.coordinator.GroupInspector.Outcome;
+import dev.quorate.coordinator.GroupInspector.ParticipationState;
 import dev.quorate.coordinator.GroupInspector.TransactionView;
 import dev.quorate.jdbc.internal.phasetwo.ActionRepair;
 import dev.quorate.jdbc.internal.phasetwo.BranchRepair;
+import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
@@ -215,7 +217,7 @@ final class UndoRecordCommands {
 
   @Command(
       name = "resolve",
-      description = "Apply or discard undo records for which no order will come.")
+      description = "Apply or discard undo records whose order is parked or will not come.")
   static final class Resolve extends DatabaseSubcommand {
     @Parameters(index = "2", paramLabel = "ID", description = "The transaction.")
     private String transactionId = "";
@@ -235,18 +237,7 @@ final class UndoRecordCommands {
     public Integer call() throws IOException, SQLException {
       long id = TransactionIds.parse(transactionId);
       try (BranchRepair repair = openRepair()) {
-        Outcome outcome =
-            listOrphans(repair).stream()
-                .filter(orphan -> orphan.transactionId() == id)
-                .findFirst()
-                .orElseThrow(
-                    () ->
-                        new IOException(
-                            "transaction "
-                                + transactionId
-                                + " has no orphaned undo record in "
-                                + resourceName))
-                .outcome();
+        Outcome outcome = findResolvableOutcome(repair, id);
         Outcome chosenOutcome =
             choice == Resolution.COMMIT ? Outcome.COMMITTED : Outcome.ROLLED_BACK;
         if (outcome == Outcome.UNDECIDED
@@ -269,6 +260,31 @@ final class UndoRecordCommands {
                   .println(
                       "The choice is applied. An instance of the service runs the callbacks of actions."));
       return ExitCode.OK;
+    }
+
+    /** A parked order runs again only by an operator's choice, and its rows are still locked. */
+    private Outcome findResolvableOutcome(BranchRepair repair, long id)
+        throws IOException, SQLException {
+      for (OrphanedRecord orphan : listOrphans(repair)) {
+        if (orphan.transactionId() == id) {
+          return orphan.outcome();
+        }
+      }
+      if (repair instanceof RecordRepair
+          && repair.listBranches().stream().anyMatch(branch -> branch.transactionId() == id)) {
+        TransactionAdmin admin = new TransactionAdmin(cluster.createAdminClient(), LEADER_TIMEOUT);
+        for (var participation :
+            admin.inspectTransactions(List.of(id)).getFirst().participations()) {
+          if (participation.resourceName().equals(resourceName)
+              && participation.state() == ParticipationState.PARKED
+              && participation.outcome() instanceof Outcome outcome) {
+            return outcome;
+          }
+        }
+      }
+      throw new IOException(
+          "transaction %s has no orphaned or parked undo record in %s"
+              .formatted(transactionId, resourceName));
     }
   }
 }

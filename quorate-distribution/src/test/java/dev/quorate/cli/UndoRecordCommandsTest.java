@@ -71,6 +71,7 @@ class UndoRecordCommandsTest {
       try {
         checkCommittedRecords();
         checkRolledBackRecords();
+        checkParkedRecord();
       } finally {
         wrapper.close();
         client.close();
@@ -132,6 +133,41 @@ class UndoRecordCommandsTest {
     assertThat(QuorateSchema.listUndoRecords(database)).isEmpty();
   }
 
+  /**
+   * A record of release 0.2 is parked if it names only a namesake of a table in the home schema.
+   */
+  private void checkParkedRecord() throws Exception {
+    Queries.executeSql(database, "CREATE DATABASE tenant");
+    Queries.executeSql(database, "CREATE TABLE tenant.stock (id INT PRIMARY KEY, quantity INT)");
+    Queries.executeSql(database, "INSERT INTO tenant.stock VALUES (1, 10)");
+    String id;
+    try (GlobalTransaction transaction = client.begin(Duration.ofMinutes(1));
+        Connection connection = wrapper.getConnection();
+        PreparedStatement update =
+            database.prepareStatement("UPDATE quorate_undo SET payload = ?")) {
+      id = TransactionIds.format(transaction.getId());
+      Queries.executeSql(connection, "UPDATE tenant.stock SET quantity = 3 WHERE id = 1");
+      byte[] payload =
+          Queries.queryRows(database, "SELECT payload FROM quorate_undo", row -> row.getBytes(1))
+              .getFirst();
+      update.setBytes(1, UndoEncoding.encodeRecord(UndoEncoding.decodeRecord(payload)));
+      update.executeUpdate();
+      transaction.rollback();
+    }
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> runTransactions("conflicts").contains("recover resolve"));
+
+    assertThat(runRecover(1, "resolve", "stock", url, id, "commit")).contains("is ROLLED_BACK");
+    runRecover(0, "resolve", "stock", url, id, "rollback");
+    runRecover(1, "resolve", "stock", url, id, "rollback");
+    runTransactions("resolve", id, "stock", "keep");
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> !runTransactions("conflicts").contains(id));
+    assertThat(Queries.queryString(database, "SELECT quantity FROM tenant.stock")).isEqualTo("10");
+    assertThat(readQuantity()).isEqualTo("15");
+  }
+
   /** Puts the record and the row back after phase two, and returns the transaction's id. */
   private String createOrphan(String sql, Consumer<GlobalTransaction> decision) throws Exception {
     try (GlobalTransaction transaction = client.begin(Duration.ofMinutes(1));
@@ -180,7 +216,15 @@ class UndoRecordCommandsTest {
   }
 
   private String runRecover(int expectedExitCode, String... arguments) {
-    List<Object> command = new ArrayList<>(List.of("recover"));
+    return runCommand(expectedExitCode, "recover", arguments);
+  }
+
+  private String runTransactions(String... arguments) {
+    return runCommand(0, "transactions", arguments);
+  }
+
+  private String runCommand(int expectedExitCode, String name, String... arguments) {
+    List<Object> command = new ArrayList<>(List.of(name));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--config", clientFile));
     return InProcessCommands.runCommand(expectedExitCode, command.toArray());

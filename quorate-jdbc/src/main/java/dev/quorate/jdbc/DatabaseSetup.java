@@ -7,7 +7,6 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.CheckpointTable;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.DurabilityCheck;
@@ -107,10 +106,10 @@ record DatabaseSetup(
             "42S02");
       }
       try {
-        for (String sql : QuorateSchema.getStatements(provider.getNames().get(0))) {
-          Queries.executeSql(connection, sql);
-        }
-        provider.advanceUndoSequence(connection);
+        provider.createObjects(
+            connection,
+            dialect.getHomeSchema(),
+            QuorateSchema.getStatements(provider.getNames().get(0)));
       } catch (SQLException failure) {
         creationFailure = ". Creating them failed: " + failure.getMessage();
       }

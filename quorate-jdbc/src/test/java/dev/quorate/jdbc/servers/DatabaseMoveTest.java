@@ -188,6 +188,28 @@ final class DatabaseMoveTest {
   }
 
   @Test
+  void missingFunctionIsCreatedInTheHomeSchemaBehindAnotherSchema() throws Exception {
+    try (ScratchDatabase home = new ScratchDatabase(Engine.POSTGRESQL);
+        ScratchDatabase tenant = new ScratchDatabase(Engine.POSTGRESQL)) {
+      home.execute(QuorateSchema.getStatements("postgresql").toArray(String[]::new));
+      home.execute("DROP FUNCTION quorate_lock_record");
+      createAccount(tenant.getUrl());
+      String url = tenant.getUrl().replace(",public", "," + home.getName());
+
+      try (AccountService service = new AccountService(home.getName(), url)) {
+        service.debitAccount().rollback();
+        TestCluster.waitUntilIdle(home.getName());
+      }
+
+      assertThat(readBalance(tenant.getUrl())).isEqualTo(100);
+      assertThat(
+              tenant.queryRows(
+                  "SELECT tablename FROM pg_tables WHERE schemaname = current_schema()"))
+          .containsExactly("account");
+    }
+  }
+
+  @Test
   void slotOfDisconnectedStandbyRefusesTheFirstBranchAfterAnIdleTime() throws Exception {
     try (DatabaseServer server = DatabaseServer.start(DatabaseProduct.POSTGRESQL);
         HikariDataSource pool = new HikariDataSource();

@@ -227,6 +227,29 @@ final class LeastPrivilegeTest {
   }
 
   @Test
+  void writeToResourceThatOnlyPhaseTwoSeesIsRefused() throws Exception {
+    try (WrappedDatabase other = new WrappedDatabase(engine)) {
+      String otherName = other.getDatabase().getName();
+      AccountService.createAccount(other.getDatabase().getUrl());
+      if (engine == Engine.POSTGRESQL) {
+        grantPrivileges("USAGE", "SCHEMA " + otherName);
+      } else {
+        grantPrivileges("TRIGGER", otherName + ".account");
+      }
+      grantPrivileges(ALL_PRIVILEGES, otherName + ".account");
+      try (AccountService service =
+          new AccountService(
+              database.getName(),
+              wrapped.getInstance().getPool().getJdbcUrl(),
+              DataSourceOptions.builder().setPhaseTwoDataSource(database.createDataSource("")))) {
+        assertThatThrownBy(
+                () -> service.prepareWrite("UPDATE " + otherName + ".account SET balance = 0"))
+            .hasMessageContaining("belongs to another resource");
+      }
+    }
+  }
+
+  @Test
   void rowWithJsonIsUndone() throws Exception {
     database.execute("ALTER TABLE stock ADD details JSON", "UPDATE stock SET details = '[1.5]'");
     grantPrivileges(ALL_PRIVILEGES, "stock");

@@ -99,7 +99,7 @@ final class RenamedSchemaTest {
         assertParked(transaction);
         assertThatThrownBy(second::debitAccount).hasMessageContaining("was named " + resourceName);
         assertThatThrownBy(() -> repairCopy(transaction))
-            .hasMessageContaining("is not the one that the branch wrote");
+            .hasMessageContaining("may not be the one that the branch wrote");
       }
       assertThat(readBalance(previous.getUrl())).isEqualTo(90);
     }

@@ -220,7 +220,7 @@ public final class Schema {
             metadata,
             loadVersionOwner(connection, metadata),
             TriggerEffects.inspectTriggers(connection, dialect, metadata),
-            isOtherResource(connection, name.schema()),
+            isOtherResource(connection, name.schema()) || isOtherResourceForPhaseTwo(name.schema()),
             declarations);
     Table table =
         new Table(metadata, parents, dialect, policy, loadDeniedUndoPrivileges(metadata, policy));
@@ -285,6 +285,16 @@ public final class Schema {
                     || columnNames.stream()
                         .anyMatch(name -> privilege.equals("UPDATE (" + name + ")")))
         .toList();
+  }
+
+  /** Phase two parks the undo in another resource's schema, which its account may see alone. */
+  private boolean isOtherResourceForPhaseTwo(String schema) throws SQLException {
+    if (declarations.phaseTwoDataSource() == null || schema.equals(dialect.getHomeSchema())) {
+      return false;
+    }
+    try (Connection connection = declarations.phaseTwoDataSource().getConnection()) {
+      return isOtherResource(connection, schema);
+    }
   }
 
   /** The home schema of every resource has the table that names the resource. */

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.dialect;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 
 /** The entry point of a dialect, found through {@link java.util.ServiceLoader}. */
@@ -34,8 +35,15 @@ public interface DialectProvider {
     return List.of();
   }
 
-  /** Runs after that DDL. Makes new sequence numbers exceed those of the existing undo records. */
-  default void advanceUndoSequence(Connection connection) throws SQLException {}
+  /** Runs that DDL for {@code homeSchema}. {@code connection} is in autocommit mode. */
+  default void createObjects(Connection connection, String homeSchema, List<String> statements)
+      throws SQLException {
+    for (String sql : statements) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute(sql);
+      }
+    }
+  }
 
   /**
    * Creates the dialect of one data source. It may read versions, settings and the default schema

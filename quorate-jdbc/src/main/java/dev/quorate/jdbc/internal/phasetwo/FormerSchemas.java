@@ -52,7 +52,7 @@ record FormerSchemas(ResourceTable resourceTable) {
         }
         if (table.schema().equals(homeSchema) || isOtherHomeSchema(session, table)) {
           throw new UndoConflictException(
-              "Schema %s has a %s, so its table %s is not the one that the branch wrote. Repair the rows of `quorate recover show`, and choose keep"
+              "Schema %s has a %s, so its table %s may not be the one that the branch wrote. Repair the rows of `quorate recover show`, and choose keep"
                   .formatted(table.schema(), ResourceTable.NAME, table.name()));
         }
         if (!isConfirmedByOperator

@@ -49,9 +49,14 @@ public final class MariadbDialectProvider extends MysqlFamilyProvider {
     return List.of();
   }
 
-  /** {@code SETVAL} accepts only a literal, and ignores one below the current value. */
+  /**
+   * Makes the sequence exceed the restored records. {@code SETVAL} accepts only a literal, and
+   * ignores one below the current value.
+   */
   @Override
-  public void advanceUndoSequence(Connection connection) throws SQLException {
+  public void createObjects(Connection connection, String homeSchema, List<String> statements)
+      throws SQLException {
+    super.createObjects(connection, homeSchema, statements);
     String maximumSql = "SELECT COALESCE(MAX(sequence_number), 0) FROM quorate_undo";
     long maximum = Long.parseLong(Queries.queryString(connection, maximumSql));
     if (maximum > 0) {

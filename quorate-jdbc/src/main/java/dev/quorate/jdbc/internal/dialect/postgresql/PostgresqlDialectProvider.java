@@ -67,6 +67,26 @@ public final class PostgresqlDialectProvider implements DialectProvider {
         schema);
   }
 
+  /** Unqualified DDL goes to the first schema of the search path, which may not be the home. */
+  @Override
+  public void createObjects(Connection connection, String homeSchema, List<String> statements)
+      throws SQLException {
+    if (homeSchema.equals(Queries.queryString(connection, "SELECT current_schema()"))) {
+      DialectProvider.super.createObjects(connection, homeSchema, statements);
+      return;
+    }
+    connection.setAutoCommit(false);
+    try {
+      Queries.queryString(
+          connection, "SELECT set_config('search_path', quote_ident(?), true)", homeSchema);
+      DialectProvider.super.createObjects(connection, homeSchema, statements);
+      connection.commit();
+    } finally {
+      connection.rollback();
+      connection.setAutoCommit(true);
+    }
+  }
+
   @Override
   public ServerInspector getServerInspector() {
     return new PostgresqlInspector();
