@@ -13,7 +13,7 @@
 metadata calls and `isValid` reported nothing, and two paths have no error at all. Connector/J pings after any error once it is in autocommit mode, and the wrapper committed by `setAutoCommit(true)`.
 
 **Fix.** If the driver can replace its session, `TransactionMarker` stores a random value in a session variable at the begin, and compares it directly before the commit or the rollback of a write.
-The value is not stored if the default database is not the one that the application has selected. A difference is 40001, and closes the driver's connection with all its sessions. The commit is then always the driver's `commit()`, which neither driver repeats. 25S03 is a lost connection.
+The value is not stored if the default database is not the one that the application has selected. A difference is 40001, and closes the driver's connection with all its sessions. The transaction then ends by the SQL text `COMMIT` or `ROLLBACK`, which neither driver repeats. 25S03 is a lost connection.
 
 **Rejected.** Reporting the failures of more calls misses the silent paths. `CONNECTION_ID()` repeats after a restart and on another server. An id read when the connection is borrowed
 changes legitimately between transactions with `loadbalance://`. The drivers' session objects are out of reach behind a wrapping driver.

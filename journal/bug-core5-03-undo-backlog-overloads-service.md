@@ -6,12 +6,14 @@
 
 **Cause.** `PendingUndo` polled until the undo was applied, and kept its whole context, even if no thread could wait for it.
 
-**Fix.** It keeps only the id and the locks, and stops polling after 1 s unless a thread that initiated the rollback is alive. A thread has at most 16 separate undos per database. Later ones are merged
+**Fix.** It keeps only the id and the locks, and stops polling after 1 s unless a thread that initiated the rollback is alive. Beyond 10,000 polled undos in a database, the later ones of a thread that has 16 are merged
 into one that polls one id at a time, and takes 8 bytes per id. The newest are merged, so that an old parked undo keeps its exact keys.
 
 **Rejected.** Forgetting undos would let a thread read what it has rolled back. Refusing the thread's new branches would stop a service long before the coordinator's limit. Polling only on demand
 fails a query under a fixed snapshot long after the undo.
 
-**Cost.** A merged undo with over 1,000 locks and marks matches all of that thread's queries in that database, until its last undo is applied.
+**First attempt.** It merged after 16 undos of a thread, whatever the total. A model showed that 17 parked undos then kept that thread from reading restored rows, and soon any table (fixes15/03).
 
-**Test.** `ReadAfterRollbackTest.backlogOfUndosTakesABoundedNumberOfPolls`
+**Cost.** A merged undo with over 1,000 locks and marks matches all of that thread's queries in that database, until its last undo is applied. That includes one that is parked during such a backlog.
+
+**Tests.** `ReadAfterRollbackTest.undosOfLiveThreadsOnlyArePolledEachByItself`, `PendingUndosTest`

@@ -126,6 +126,30 @@ final class DriverFailoverTest {
     }
   }
 
+  @Test
+  void loadBalancedConnectionKeepsItsSessionInAutocommitMode() throws Exception {
+    try (WrappedDatabase wrapped =
+            wrapDatabase(Engine.MARIADB_WITH_CONNECTOR_J, "loadbalance://$1,localhost:$2", "");
+        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      wrapped.getDatabase().execute("CREATE TABLE purchase (id INT AUTO_INCREMENT PRIMARY KEY)");
+      String connectionId = queryString(connection, "SELECT CONNECTION_ID()");
+      for (int id = 1; id <= 20; id++) {
+        executeSql(connection, "INSERT INTO purchase VALUES (NULL)");
+        assertThat(queryString(connection, "SELECT LAST_INSERT_ID()")).isEqualTo("" + id);
+        assertThatThrownBy(() -> executeSql(connection, "INSERT INTO purchase VALUES (1)"))
+            .hasMessageContaining("Duplicate");
+        assertThat(queryString(connection, "SELECT CONNECTION_ID()")).isEqualTo(connectionId);
+      }
+      connection.setReadOnly(true);
+      connection.setAutoCommit(false);
+      for (ConnectionAction end :
+          List.<ConnectionAction>of(Connection::commit, Connection::rollback)) {
+        assertThat(queryString(connection, "SELECT COUNT(*) FROM purchase")).isEqualTo("20");
+        end.runAction(connection);
+      }
+    }
+  }
+
   /** The driver keeps the primary's session, and commits it when it restores autocommit mode. */
   @ParameterizedTest
   @MethodSource("listProducts")
@@ -208,7 +232,7 @@ final class DriverFailoverTest {
         "INSERT INTO wallet VALUES (1, 100)");
     return new WrappedDatabase(
         database,
-        pool -> pool.setJdbcUrl(pool.getJdbcUrl().replaceFirst("//([^/]+)", hosts) + urlOptions),
+        pool -> pool.setJdbcUrl(pool.getJdbcUrl().replaceFirst("//([^/:]+:(\\d+))", hosts) + urlOptions),
         DataSourceOptions.builder());
   }
 

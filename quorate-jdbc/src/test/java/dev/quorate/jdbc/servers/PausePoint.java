@@ -95,6 +95,7 @@ final class PausePoint {
           boolean reachesDatabase =
               (name.startsWith("execute") && !countsOnlyCommits)
                   || name.equals("commit")
+                  || (name.equals("execute") && arguments != null && "COMMIT".equals(arguments[0]))
                   || (name.equals("setAutoCommit")
                       && (Boolean) arguments[0]
                       && hasStatement.get()

@@ -115,7 +115,7 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
   }
 
   @Test
-  void backlogOfUndosTakesABoundedNumberOfPolls() throws Exception {
+  void undosOfLiveThreadsOnlyArePolledEachByItself() throws Exception {
     createStock();
     List<GlobalTransaction> writers = new ArrayList<>();
     for (int id = 10; id < 50; id++) {
@@ -143,14 +143,13 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
       assertThat(queryString(connection, READ + 3)).isEqualTo("30");
       statement.setQueryTimeout(1);
       assertSerializationFailure(() -> statement.executeQuery(READ + 49));
-      // The first 16 of this thread are polled separately, and the others as one.
       WrappedDatabase.createWait()
           .atMost(Duration.ofSeconds(30))
           .untilAsserted(
               () -> {
                 List<Object> ids = List.copyOf(polledIds);
-                assertThat(Set.copyOf(ids.subList(Math.max(0, ids.size() - 40), ids.size())))
-                    .hasSize(17);
+                assertThat(Set.copyOf(ids.subList(Math.max(0, ids.size() - 70), ids.size())))
+                    .hasSize(30);
               });
       resumption.countDown();
       assertThat(queryString(connection, "SELECT COUNT(*) FROM stock WHERE id IN (20, 36, 49)"))

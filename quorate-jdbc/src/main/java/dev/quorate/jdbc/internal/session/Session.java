@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SingleWriter;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.sql.Subqueries;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -92,8 +93,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     definitionLocks = new DefinitionLocks(this, sender, dialect.getDefinitionProbes());
     isPoolAutoCommit = connection.getAutoCommit();
     isAutoCommit = isPoolAutoCommit;
-    // Connector/J can reconnect silently in setAutoCommit(true), and then commits nothing.
-    commitsByAutoCommit = isPoolAutoCommit && marker == null;
+    commitsByAutoCommit = isPoolAutoCommit;
   }
 
   public Dialect getDialect() {
@@ -305,6 +305,10 @@ public final class Session implements SqlExecutor, AutoCloseable {
       executeUpdate(new SqlBuilder("COMMIT"));
     } else if (hasBegunWithSql) {
       executeSql(requireNonNull(dialect.getDefinitionProbes()).getCommitSql());
+    } else if (marker != null) {
+      // Connector/J's commit() and rollback() can move the connection to another session,
+      // and its setAutoCommit(true) can reconnect silently and then commit nothing.
+      Queries.executeSql(connection, "COMMIT");
     } else if (commitsByAutoCommit()) {
       // Restoring the pool's mode commits, which saves MySQL a round trip.
       setAutoCommit(true);
@@ -323,9 +327,11 @@ public final class Session implements SqlExecutor, AutoCloseable {
     try {
       if (singleWriter != null) {
         SingleWriterTransactions.rollBackTransaction(this);
-      } else {
+      } else if (marker != null) {
         // The rollback would miss a session that the driver has left open, as for a replica.
         verifyMarker();
+        Queries.executeSql(connection, "ROLLBACK");
+      } else {
         // A failed commit leaves the driver's mode undefined.
         isAutoCommit = connection.getAutoCommit();
         setAutoCommit(false);

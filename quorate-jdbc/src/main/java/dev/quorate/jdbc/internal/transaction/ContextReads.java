@@ -49,9 +49,7 @@ public final class ContextReads implements ReadValidator {
     if (writtenLocks.isEmpty()) {
       return;
     } else if (undo == null) {
-      undo = new PendingUndo(participant.resource(), context);
-      undo.addLocks(writtenLocks);
-      participant.pendingUndos().startTracking(undo);
+      undo = participant.pendingUndos().startTracking(participant.resource(), context.getTransactionId(), context.toString(), writtenLocks);
     }
     participant.pendingUndos().addInitiator(undo, initiator);
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
-import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import java.lang.ref.WeakReference;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +31,7 @@ final class PendingUndo {
   private static final int MAX_MERGED_KEY_COUNT = 1_000;
 
   private final Resource resource;
+  private final AtomicInteger polledCount;
   private final String description;
   private final long rollbackNanos;
 
@@ -49,13 +50,15 @@ final class PendingUndo {
   private int idCount = 1;
   private boolean isPolling;
 
-  PendingUndo(Resource resource, TransactionContext context) {
-    this(resource, context.getTransactionId(), context.toString(), System.nanoTime());
-  }
-
-  private PendingUndo(
-      Resource resource, long transactionId, String description, long rollbackNanos) {
+  /** {@code polledCount} counts the undos of the database that are being polled. */
+  PendingUndo(
+      Resource resource,
+      AtomicInteger polledCount,
+      long transactionId,
+      String description,
+      long rollbackNanos) {
     this.resource = resource;
+    this.polledCount = polledCount;
     this.description = description;
     this.rollbackNanos = rollbackNanos;
     transactionIds = new long[] {transactionId};
@@ -86,7 +89,7 @@ final class PendingUndo {
       return merged;
     }
     PendingUndo created =
-        new PendingUndo(resource, transactionId, description + " or a later one", rollbackNanos);
+        new PendingUndo(resource, polledCount, transactionId, description + " or a later one", rollbackNanos);
     created.addMergedLocks(locks);
     return created;
   }
@@ -140,6 +143,7 @@ final class PendingUndo {
   synchronized void startPolling() {
     if (!isPolling) {
       isPolling = true;
+      polledCount.incrementAndGet();
       schedulePoll(0);
     }
   }
@@ -159,6 +163,7 @@ final class PendingUndo {
                     if (advancePollIndex()) {
                       schedulePoll(0);
                     } else {
+                      polledCount.decrementAndGet();
                       completionNanos.complete(System.nanoTime());
                     }
                   } else if (failure instanceof QuorateException refusal
@@ -185,6 +190,9 @@ final class PendingUndo {
             || initiators.stream()
                 .map(WeakReference::get)
                 .anyMatch(thread -> thread != null && thread.isAlive());
+    if (!isPolling) {
+      polledCount.decrementAndGet();
+    }
     return !isPolling;
   }
 

@@ -2,7 +2,9 @@ package dev.quorate.jdbc.internal.transaction;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Parameters;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +28,21 @@ public final class PendingUndos {
   /** For how long after a rollback a statement waits that need not fail without the undo. */
   static final Duration OPTIONAL_WAIT = Duration.ofSeconds(1);
 
-  /** A thread's further undos are merged, so that a backlog takes 8 bytes each and one poll. */
-  private static final int MAX_SEPARATE_UNDO_COUNT = 16;
+  /** Beyond it, each thread's further undos are merged, and take 8 bytes each and one poll. */
+  static final int MAX_SEPARATE_UNDO_COUNT = 10_000;
+
+  /** A thread with fewer pending undos does not merge any. */
+  private static final int MIN_OWN_UNDO_COUNT = 16;
 
   /** The pending undos that one thread has initiated. */
   private static final class OwnUndos {
     private final Set<PendingUndo> undos = new HashSet<>();
     private @Nullable PendingUndo merged;
 
-    synchronized void addUndo(PendingUndo undo, Thread initiator) {
+    synchronized void addUndo(PendingUndo undo, Thread initiator, boolean mayMerge) {
       undos.removeIf(PendingUndo::isApplied);
       PendingUndo added = undo;
-      if (undos.size() >= MAX_SEPARATE_UNDO_COUNT && !undos.contains(undo)) {
+      if (mayMerge && undos.size() >= MIN_OWN_UNDO_COUNT && !undos.contains(undo)) {
         merged = undo.mergeInto(merged);
         added = merged;
       }
@@ -52,11 +58,16 @@ public final class PendingUndos {
     }
   }
 
+  private final AtomicInteger polledCount = new AtomicInteger();
   private final Set<PendingUndo> recentUndos = ConcurrentHashMap.newKeySet();
   private final Cache<Thread, OwnUndos> undosByInitiator =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
-  void startTracking(PendingUndo undo) {
+  PendingUndo startTracking(
+      Resource resource, long transactionId, String description, LockSet writtenLocks) {
+    PendingUndo undo =
+        new PendingUndo(resource, polledCount, transactionId, description, System.nanoTime());
+    undo.addLocks(writtenLocks);
     recentUndos.add(undo);
     var unused =
         undo.getCompletionNanos()
@@ -64,10 +75,11 @@ public final class PendingUndos {
             .orTimeout(OPTIONAL_WAIT.toMillis(), TimeUnit.MILLISECONDS)
             .whenComplete((timeNanos, failure) -> recentUndos.remove(undo));
     undo.startPolling();
+    return undo;
   }
 
   void addInitiator(PendingUndo undo, Thread initiator) {
-    undosByInitiator.get(initiator, absent -> new OwnUndos()).addUndo(undo, initiator);
+    undosByInitiator.get(initiator, absent -> new OwnUndos()).addUndo(undo, initiator, polledCount.get() > MAX_SEPARATE_UNDO_COUNT);
   }
 
   /**
@@ -118,7 +130,11 @@ public final class PendingUndos {
   }
 
   private List<PendingUndo> listOwnUndos(SessionHolder holder) {
+    return listOwnUndos(holder.isInTransaction());
+  }
+
+  List<PendingUndo> listOwnUndos(boolean includesApplied) {
     OwnUndos undos = undosByInitiator.getIfPresent(Thread.currentThread());
-    return undos == null ? List.of() : undos.listUndos(holder.isInTransaction());
+    return undos == null ? List.of() : undos.listUndos(includesApplied);
   }
 }
