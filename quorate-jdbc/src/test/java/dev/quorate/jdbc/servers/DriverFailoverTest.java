@@ -232,7 +232,9 @@ final class DriverFailoverTest {
         "INSERT INTO wallet VALUES (1, 100)");
     return new WrappedDatabase(
         database,
-        pool -> pool.setJdbcUrl(pool.getJdbcUrl().replaceFirst("//([^/:]+:(\\d+))", hosts) + urlOptions),
+        pool ->
+            pool.setJdbcUrl(
+                pool.getJdbcUrl().replaceFirst("//([^/:]+:(\\d+))", hosts) + urlOptions),
         DataSourceOptions.builder());
   }
 

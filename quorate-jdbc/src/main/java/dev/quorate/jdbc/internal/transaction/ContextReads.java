@@ -49,7 +49,14 @@ public final class ContextReads implements ReadValidator {
     if (writtenLocks.isEmpty()) {
       return;
     } else if (undo == null) {
-      undo = participant.pendingUndos().startTracking(participant.resource(), context.getTransactionId(), context.toString(), writtenLocks);
+      undo =
+          participant
+              .pendingUndos()
+              .startTracking(
+                  participant.resource(),
+                  context.getTransactionId(),
+                  context.toString(),
+                  writtenLocks);
     }
     participant.pendingUndos().addInitiator(undo, initiator);
   }

@@ -89,7 +89,8 @@ final class PendingUndo {
       return merged;
     }
     PendingUndo created =
-        new PendingUndo(resource, polledCount, transactionId, description + " or a later one", rollbackNanos);
+        new PendingUndo(
+            resource, polledCount, transactionId, description + " or a later one", rollbackNanos);
     created.addMergedLocks(locks);
     return created;
   }

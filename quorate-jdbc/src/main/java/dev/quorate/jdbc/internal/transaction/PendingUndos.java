@@ -79,7 +79,9 @@ public final class PendingUndos {
   }
 
   void addInitiator(PendingUndo undo, Thread initiator) {
-    undosByInitiator.get(initiator, absent -> new OwnUndos()).addUndo(undo, initiator, polledCount.get() > MAX_SEPARATE_UNDO_COUNT);
+    undosByInitiator
+        .get(initiator, absent -> new OwnUndos())
+        .addUndo(undo, initiator, polledCount.get() > MAX_SEPARATE_UNDO_COUNT);
   }
 
   /**
