@@ -10,6 +10,9 @@
 it defines. The catalog hides both objects from an account without a privilege on them, which can still read and write locally, so only the
 server's "does not exist" error counts.
 
+**Failed attempt.** `SETVAL` after the creation left a moment in which another instance could draw a low number, and was not repeated after a
+failure. The sequence now has a `START WITH`. The output of `quorate schema mariadb` still starts it at 1.
+
 **Cost.** One more query in `wrap`.
 
 **Test.** `DatabaseMoveTest#routinesAndSequenceThatADumpOmitsAreCreatedAgain`, `#routineOrSequenceThatTheAccountCannotSeeIsNotMissing`.

@@ -17,6 +17,9 @@ earlier objection, instances of 0.2 during a rolling upgrade, no longer applies:
 Records of 0.1 and 0.2 keep the inference. If one names only other schemas, and the home schema has a table of the same name, it cannot be told
 from a moved record, and is parked as well. The data source stays open in that case, since it also arises in a plain upgrade with one schema per tenant.
 
+If the new home has none of a record's tables, only the `quorate_` objects may have moved. The first version mapped those tables anyway, so that nothing
+could apply the undo; a tester saw that in the code. They now count as a second schema.
+
 **Rejected.** One row with the home schema per database: it is wrong after a second rename while records of the first remain.
 
 **Cost.** The schema's name and one byte per record. The parked orders above need an operator.

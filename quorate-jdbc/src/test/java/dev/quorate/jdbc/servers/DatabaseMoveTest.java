@@ -159,6 +159,11 @@ final class DatabaseMoveTest {
       assertThat(database.queryRows("SELECT sequence_number FROM quorate_undo"))
           .hasSize(3)
           .doesNotHaveDuplicates();
+      if (!engine.isMysql()) {
+        // Another instance may use the sequence as soon as it exists.
+        assertThat(database.queryRows("SELECT start_value FROM quorate_undo_sequence"))
+            .containsExactly("3");
+      }
       wrapped.rollBack(transaction);
       assertThat(readBalance(database.getUrl())).isEqualTo(100);
     }

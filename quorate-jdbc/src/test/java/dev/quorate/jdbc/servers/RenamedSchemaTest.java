@@ -144,6 +144,24 @@ final class RenamedSchemaTest {
   }
 
   @Test
+  void tablesThatStayedInThePreviousSchemaAreUndoneOnlyByTheOperator() throws Exception {
+    try (AccountService first = startService(previous)) {
+      GlobalTransaction transaction = first.debitAccount();
+      moveDatabase(first);
+      copy.execute("DROP TABLE account");
+      previous.execute("DROP TABLE quorate_resource");
+
+      try (AccountService ignored = startService(copy)) {
+        assertParked(transaction);
+        assertThat(readBalance(previous.getUrl())).isEqualTo(90);
+
+        repairCopy(transaction);
+      }
+      assertThat(readBalance(previous.getUrl())).isEqualTo(100);
+    }
+  }
+
+  @Test
   void secondSchemaIsNotMistakenForTheNewHomeSchema() throws Exception {
     try (AccountService first = startService(previous)) {
       GlobalTransaction transaction = first.prepareWrite(DEBIT_SQL.formatted(copy.getName()));

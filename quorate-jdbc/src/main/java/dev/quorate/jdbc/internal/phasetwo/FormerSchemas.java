@@ -22,10 +22,11 @@ record FormerSchemas(ResourceTable resourceTable) {
     String homeSchema = session.getDialect().getHomeSchema();
     List<UndoRecord> records = new ArrayList<>();
     for (byte[] payload : payloads) {
-      Set<String> formerSchemas = findFormerSchemas(session, payload);
+      Set<String> movedSchemas =
+          selectMovedSchemas(session, payload, findFormerSchemas(session, payload));
       records.add(
           UndoEncoding.decodeRecord(
-              payload, schema -> formerSchemas.contains(schema) ? homeSchema : schema));
+              payload, schema -> movedSchemas.contains(schema) ? homeSchema : schema));
     }
     return records;
   }
@@ -41,12 +42,13 @@ record FormerSchemas(ResourceTable resourceTable) {
     String homeSchema = session.getDialect().getHomeSchema();
     for (byte[] payload : payloads) {
       Set<String> formerSchemas = findFormerSchemas(session, payload);
+      Set<String> movedSchemas = selectMovedSchemas(session, payload, formerSchemas);
       List<TableName> tables = listTables(payload);
       boolean isHomeSchemaUnknown =
           UndoEncoding.readHomeSchema(payload) == null
               && tables.stream().noneMatch(table -> table.schema().equals(homeSchema));
       for (TableName table : tables) {
-        if (formerSchemas.contains(table.schema())
+        if (movedSchemas.contains(table.schema())
             || (formerSchemas.isEmpty() && table.schema().equals(homeSchema))) {
           continue;
         }
@@ -115,6 +117,21 @@ record FormerSchemas(ResourceTable resourceTable) {
       }
     }
     return schemas;
+  }
+
+  /** Omits a former schema of which only the {@code quorate_} objects have moved. */
+  private static Set<String> selectMovedSchemas(
+      Session session, byte[] payload, Set<String> formerSchemas) throws SQLException {
+    Set<String> movedSchemas = new HashSet<>();
+    if (!formerSchemas.isEmpty()) {
+      for (TableName table : listTables(payload)) {
+        if (formerSchemas.contains(table.schema())
+            && hasTable(session, session.getDialect().getHomeSchema(), table.name())) {
+          movedSchemas.add(table.schema());
+        }
+      }
+    }
+    return movedSchemas;
   }
 
   /** Omits the system catalog of large objects. */

@@ -8,6 +8,8 @@ import java.util.List;
 /** Provides the MariaDB dialect. */
 public final class MariadbDialectProvider extends MysqlFamilyProvider {
   private static final String SEQUENCE_NAME = "quorate_undo_sequence";
+  private static final String SEQUENCE_SQL =
+      "CREATE SEQUENCE IF NOT EXISTS quorate_undo_sequence CACHE 100000 ENGINE = InnoDB";
   private static final int MISSING_TABLE_ERROR = 1146;
   private static final int TABLE_ACCESS_ERROR = 1142;
 
@@ -18,7 +20,7 @@ public final class MariadbDialectProvider extends MysqlFamilyProvider {
   @Override
   public List<String> getSchemaStatements() {
     return List.of(
-        "CREATE SEQUENCE IF NOT EXISTS quorate_undo_sequence CACHE 100000 ENGINE = InnoDB",
+        SEQUENCE_SQL,
         """
         CREATE TABLE IF NOT EXISTS quorate_undo (
           transaction_id BIGINT NOT NULL,
@@ -49,18 +51,17 @@ public final class MariadbDialectProvider extends MysqlFamilyProvider {
     return List.of();
   }
 
-  /**
-   * Makes the sequence exceed the restored records. {@code SETVAL} accepts only a literal, and
-   * ignores one below the current value.
-   */
+  /** Starts a missing sequence after the restored records, before another instance can use it. */
   @Override
   public void createObjects(Connection connection, String homeSchema, List<String> statements)
       throws SQLException {
-    super.createObjects(connection, homeSchema, statements);
-    String maximumSql = "SELECT COALESCE(MAX(sequence_number), 0) FROM quorate_undo";
-    long maximum = Long.parseLong(Queries.queryString(connection, maximumSql));
-    if (maximum > 0) {
-      Queries.executeSql(connection, "DO SETVAL(" + SEQUENCE_NAME + ", " + maximum + ")");
-    }
+    super.createObjects(
+        connection,
+        homeSchema,
+        statements.stream().filter(sql -> !sql.equals(SEQUENCE_SQL)).toList());
+    String startSql = "SELECT COALESCE(MAX(sequence_number), 0) + 1 FROM quorate_undo";
+    long startValue = Math.max(1, Long.parseLong(Queries.queryString(connection, startSql)));
+    Queries.executeSql(
+        connection, SEQUENCE_SQL.replace(" CACHE", " START WITH " + startValue + " CACHE"));
   }
 }
