@@ -11,6 +11,7 @@ after a 307. With Reactor Netty, the commit preceded the source's last write or 
 
 **Regression.** In the first version, a source's exception preceded the call, so a caller that caught it could commit, and the test had been changed to match. Another model found both (fixes13/05).
 That failure now counts as a failed call, also for a body that cannot be serialized, and the assertion is restored.
+An explicit `Transfer-Encoding: chunked` beside the new length gave the status 400, so that header is removed (`uploadThatRequestsChunksArrivesInFull`).
 
 **Test.** In `CallFaultTest`: `uploadFromStreamArrivesInFullAfterRedirect` and `uploadStreamsAndFollowsTheOutcome`. The latter required the call to start before the source ended, which is the
 cause. It now requires the caller's thread, and `largeUploadIsNotHeldInTheHeap` checks the bound on the heap.

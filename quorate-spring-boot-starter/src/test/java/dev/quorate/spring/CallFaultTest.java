@@ -535,6 +535,30 @@ class CallFaultTest {
     assertDebitCount(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, LARGE_BODY_BYTES})
+  void uploadThatRequestsChunksArrivesInFull(int byteCount) throws Exception {
+    RestClient client =
+        caller
+            .getBean(RestClient.Builder.class)
+            .requestFactory(new JdkClientHttpRequestFactory())
+            .build();
+
+    String receivedByteCount =
+        transactions.callGlobal(
+            () ->
+                client
+                    .post()
+                    .uri(baseUrl + "/upload/" + orderId)
+                    .header("Transfer-Encoding", "chunked")
+                    .contentType(MediaType.APPLICATION_OCTET_STREAM)
+                    .body(output -> output.write(new byte[byteCount]))
+                    .retrieve()
+                    .body(String.class));
+
+    assertThat(receivedByteCount).isEqualTo(Integer.toString(byteCount));
+  }
+
   @Test
   void largeUploadIsNotHeldInTheHeap() throws Exception {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

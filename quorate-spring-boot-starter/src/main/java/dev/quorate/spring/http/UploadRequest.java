@@ -3,7 +3,9 @@ package dev.quorate.spring.http;
 import dev.quorate.spring.internal.context.InterfaceProxies;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
+import org.springframework.http.HttpHeaders;
 import org.springframework.http.StreamingHttpOutputMessage;
 import org.springframework.http.client.ClientHttpRequest;
 import org.springframework.http.client.ClientHttpRequestFactory;
@@ -79,6 +81,11 @@ final class UploadRequest extends HttpRequestWrapper
 
   @Override
   public ClientHttpResponse execute() throws IOException {
+    // The body gets a Content-Length, and a server refuses a request with both headers.
+    if ("chunked".equalsIgnoreCase(getHeaders().getFirst(HttpHeaders.TRANSFER_ENCODING))) {
+      // The signature of remove differs between Spring 6 and 7.
+      getHeaders().put(HttpHeaders.TRANSFER_ENCODING, new ArrayList<>());
+    }
     if (!content.hasOverflowed()) {
       content.writeTo(bufferedRequest.getBody());
       return bufferedRequest.execute();
