@@ -7,6 +7,9 @@ deletes and inserts, and on PostgreSQL an undo names column types and evaluates 
 
 **Fix.** A table's definition lists these privileges too, for the account of phase two. The write is refused and names the `GRANT`.
 
-**Cost.** The refusal for a type's schema covers all writes of the table, also those whose undo would not name that type. MariaDB and MySQL need `SELECT` on the whole child table.
+**Cost.** The refusal for a type's schema covers all writes of the table, also those whose undo would not name that type.
 
-**Test.** `LeastPrivilegeTest#insertIsRefusedUnlessItsUndoCanReadTheCascadingChildren` and the two tests after it.
+A model then found that the check missed functions behind an operator, a partition or an array of a domain, which it now covers. It also refused a child whose columns were all
+granted one by one on MariaDB and MySQL. Without a grant on the table, the server now decides by preparing `SELECT *`.
+
+**Test.** `LeastPrivilegeTest#insertIsRefusedUnlessItsUndoCanReadTheCascadingChildren` and the five tests after it.

@@ -332,6 +332,46 @@ final class LeastPrivilegeTest {
   }
 
   @Test
+  void insertIsUndoneIfAllColumnsOfTheCascadingChildAreReadable() throws Exception {
+    database.execute(
+        "CREATE TABLE line (id INT PRIMARY KEY, stock_id INT, FOREIGN KEY (stock_id) REFERENCES stock (id) ON DELETE CASCADE)");
+    grantPrivileges(ALL_PRIVILEGES, "stock");
+    grantPrivileges("SELECT (id, stock_id)", "line");
+
+    wrapped.assertUndone("stock", INSERT);
+  }
+
+  @Test
+  void insertIsRefusedIfOneColumnOfTheCascadingChildIsUnreadable() throws Exception {
+    database.execute(
+        "CREATE TABLE line (id INT PRIMARY KEY, stock_id INT, FOREIGN KEY (stock_id) REFERENCES stock (id) ON DELETE CASCADE)");
+    grantPrivileges(ALL_PRIVILEGES, "stock");
+    grantPrivileges("SELECT (id)", "line");
+
+    wrapped.assertRefused("stock", INSERT, "GRANT");
+  }
+
+  @Test
+  void deleteIsRefusedIfAnIndirectCheckCallsADeniedFunction() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has such checks");
+    database.execute(
+        "CREATE FUNCTION is_valid(INT) RETURNS BOOLEAN IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN true; END'",
+        "REVOKE ALL ON FUNCTION is_valid FROM PUBLIC",
+        "CREATE OPERATOR ### (RIGHTARG = INT, FUNCTION = is_valid)",
+        "CREATE TABLE by_operator (id INT PRIMARY KEY CHECK (### id))",
+        "CREATE DOMAIN valid_number AS INT CHECK (is_valid(VALUE))",
+        "CREATE TABLE by_domain (id INT PRIMARY KEY, numbers valid_number[] DEFAULT '{1}')",
+        "CREATE TABLE by_partition (id INT PRIMARY KEY) PARTITION BY RANGE (id)",
+        "CREATE TABLE part PARTITION OF by_partition (CHECK (is_valid(id))) DEFAULT");
+    for (String table : List.of("by_operator", "by_domain", "by_partition")) {
+      database.execute("INSERT INTO " + table + " VALUES (1)");
+      grantPrivileges(ALL_PRIVILEGES, table);
+      wrapped.assertRefused(
+          table, "DELETE FROM " + table + " WHERE id = 1", "GRANT EXECUTE ON FUNCTION is_valid");
+    }
+  }
+
+  @Test
   void updateWithoutKeyNeedsInsertAndDelete() throws Exception {
     String sql = "UPDATE rate SET n = 2";
     grantPrivileges("SELECT, UPDATE", "rate");

@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Comparison;
 import dev.quorate.jdbc.internal.dialect.DefinitionVersion;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.ReadDefinition;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
@@ -208,11 +209,7 @@ final class MysqlCatalog {
                     .filter(column -> !column.hasTrait(Trait.GENERATED))
                     .map(Column::name)
                     .toList(),
-                foreignKeys.stream()
-                    .filter(key -> settings.isSameTable(key.parentTable(), name))
-                    .filter(key -> key.deleteAction() != ForeignKey.Action.RESTRICT)
-                    .map(ForeignKey::childTable)
-                    .toList()),
+                listUnreadableChildren(connection, grants, name, foreignKeys)),
             List.of(),
             null,
             version,
@@ -225,6 +222,31 @@ final class MysqlCatalog {
                 updateTriggerBodies,
                 updateTriggerBodies,
                 List.of())));
+  }
+
+  /** An account cannot see whether its column privileges cover a table, so the server decides. */
+  private List<TableName> listUnreadableChildren(
+      Connection connection, Grants grants, TableName parent, List<ForeignKey> foreignKeys)
+      throws SQLException {
+    List<TableName> children = new ArrayList<>();
+    for (ForeignKey key : foreignKeys) {
+      if (settings.isSameTable(key.parentTable(), parent)
+          && key.deleteAction() != ForeignKey.Action.RESTRICT
+          && !grants.hasTablePrivilege("SELECT", key.childTable())) {
+        String query = "SELECT * FROM " + MysqlDialect.quoteTableName(key.childTable());
+        try {
+          Queries.executeSql(
+              connection, "PREPARE quorate_statement FROM " + settings.quoteString(query));
+        } catch (SQLException failure) {
+          FailureKind kind = MysqlErrors.classifyFailure(failure);
+          if (kind != FailureKind.STATEMENT && kind != FailureKind.SCHEMA) {
+            throw failure;
+          }
+          children.add(key.childTable());
+        }
+      }
+    }
+    return children;
   }
 
   /**

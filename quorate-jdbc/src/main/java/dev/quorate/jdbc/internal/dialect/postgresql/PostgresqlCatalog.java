@@ -214,13 +214,18 @@ final class PostgresqlCatalog {
         SELECT atttypid AS id FROM pg_attribute, target
         WHERE attrelid = target.id AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
         UNION SELECT typbasetype FROM column_type JOIN pg_type ON oid = id AND typtype = 'd'),
+      checked_type AS (
+        SELECT id FROM column_type
+        UNION SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE typelem END
+        FROM checked_type JOIN pg_type ON oid = id),
+      written AS (SELECT id FROM target UNION SELECT CAST(relid AS oid) FROM target, pg_partition_tree(id)),
       child AS (
         SELECT c.oid, relnamespace FROM target, pg_constraint JOIN pg_class c ON c.oid = conrelid
         WHERE contype = 'f' AND conparentid = 0 AND confrelid = target.id AND confdeltype NOT IN ('a', 'r')),
       expression (class_id, id) AS (
-        SELECT k.tableoid, k.oid FROM pg_constraint k, target WHERE contype = 'c' AND conrelid = target.id
-        UNION ALL SELECT k.tableoid, k.oid FROM pg_constraint k JOIN column_type ON contypid = id
-        UNION ALL SELECT CAST(CAST('pg_class' AS regclass) AS oid), indexrelid FROM pg_index, target WHERE indrelid = target.id
+        SELECT k.tableoid, k.oid FROM pg_constraint k JOIN written ON conrelid = id WHERE contype = 'c'
+        UNION ALL SELECT k.tableoid, k.oid FROM pg_constraint k JOIN checked_type ON contypid = id AND id <> 0
+        UNION ALL SELECT CAST(CAST('pg_class' AS regclass) AS oid), indexrelid FROM pg_index JOIN written ON indrelid = id
         UNION ALL SELECT d.tableoid, d.oid FROM target, pg_attrdef d
           JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
           WHERE adrelid = target.id AND attgenerated <> '')
@@ -228,9 +233,12 @@ final class PostgresqlCatalog {
       FROM (SELECT typnamespace FROM column_type JOIN pg_type ON oid = id AND typtype <> 'd') AS used (id)
       WHERE NOT has_schema_privilege(id, 'USAGE')
       UNION
-      SELECT 'EXECUTE ON FUNCTION ' || CAST(CAST(refobjid AS regproc) AS text)
-      FROM expression JOIN pg_depend ON classid = class_id AND objid = id
-      WHERE CASE WHEN refclassid = CAST('pg_proc' AS regclass) THEN NOT has_function_privilege(refobjid, 'EXECUTE') END
+      SELECT 'EXECUTE ON FUNCTION ' || CAST(CAST(function_id AS regproc) AS text)
+      FROM expression JOIN pg_depend ON classid = class_id AND objid = id,
+        LATERAL (SELECT CASE WHEN refclassid = CAST('pg_proc' AS regclass) THEN refobjid
+          WHEN refclassid = CAST('pg_operator' AS regclass)
+            THEN (SELECT CAST(oprcode AS oid) FROM pg_operator WHERE oid = refobjid) END) AS called (function_id)
+      WHERE NOT has_function_privilege(function_id, 'EXECUTE')
       UNION
       SELECT 'SELECT ON ' || CAST(CAST(oid AS regclass) AS text)
         || CASE WHEN has_schema_privilege(relnamespace, 'USAGE') THEN '' ELSE ', and USAGE on its schema' END
