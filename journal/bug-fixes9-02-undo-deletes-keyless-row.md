@@ -15,6 +15,7 @@
 Through the wrapper or in a migration, a new column of a table without a key now waits for that table's writers, so no undo is parked. On MariaDB and MySQL it then needs `LOCK TABLES`.
 A model found that this failed a migration under load whose transaction had inserted a row and altered another table before. The earlier lock blocked the writers, and the insert
 cannot be replayed. After such a statement the DDL again does not wait, so that an undo can be parked (`MigrationOverlapTest#newColumnOfKeylessTableDoesNotWaitAfterAWriteOfItsTransaction`).
+Another model found that on MariaDB and MySQL earlier DDL had that effect too, although it commits; it no longer does.
 
 After DDL that bypasses the wrapper, no exact undo exists. `ADD weight DEFAULT 10` and an insert of weight 3 leave the same rows, definition and record as `ADD weight DEFAULT 3`,
 `SET DEFAULT 10` and an insert of weight 10, but the undo must delete the other row.

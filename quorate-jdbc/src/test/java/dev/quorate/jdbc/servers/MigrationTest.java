@@ -269,6 +269,12 @@ final class MigrationTest extends EngineTest {
         assertTimesOut(() -> executeSql(connection, ddl));
       }
     }
+    try (Connection connection = openMigrationConnection(TIMEOUT)) {
+      database.execute("CREATE TABLE region (id INT PRIMARY KEY, code INT)");
+      connection.setAutoCommit(false);
+      executeSql(connection, "ALTER TABLE region DROP COLUMN code");
+      assertTimesOut(() -> executeSql(connection, ddl));
+    }
     executeLocally(
         chooseSql("CREATE INDEX ON tag (name)", "ALTER TABLE tag ADD INDEX (name)"), true);
     wrapped.rollBack(transaction);

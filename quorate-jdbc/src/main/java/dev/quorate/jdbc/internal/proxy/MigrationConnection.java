@@ -204,6 +204,10 @@ public final class MigrationConnection extends JdbcProxy {
       log = new MigrationDdlLog(delegate, dialect);
     }
     runGuarded(statements, effects, statement);
+    if (dialect.getConstraintControl() == ConstraintControl.MYSQL
+        && statements.stream().allMatch(sql -> hasVerb(sql, "CREATE", "ALTER", "DROP", "RENAME"))) {
+      isRestartable |= !statements.isEmpty(); // DDL has committed the transaction.
+    }
     if (isReplayable && log != null) {
       log.addStatements(statements);
       ddlLog = log;
