@@ -14,6 +14,7 @@ fails a query under a fixed snapshot long after the undo.
 
 **First attempt.** It merged after 16 undos of a thread, whatever the total. A model showed that 17 parked undos then kept that thread from reading restored rows, and soon any table (fixes15/03).
 
-**Cost.** A merged undo with over 1,000 locks and marks matches all of that thread's queries in that database, until its last undo is applied. That includes one that is parked during such a backlog.
+**Cost.** A merged undo with over 1,000 locks and marks matches all of that thread's queries in that database, until its last undo is applied. That includes one that is parked during such a backlog
+(`PendingUndosTest.parkedUndoDoesNotKeepTheLocksOfMergedOnes`, expected to fail): exact keys for every undo would make the state unbounded again.
 
 **Tests.** `ReadAfterRollbackTest.undosOfLiveThreadsOnlyArePolledEachByItself`, `PendingUndosTest`
