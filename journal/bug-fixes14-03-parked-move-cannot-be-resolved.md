@@ -8,4 +8,7 @@
 
 **Fix.** It also accepts undo records whose order is parked, with the same check of the outcome. Their rows stay locked until `keep`.
 
+**Regression.** The first version accepted every parked order. A model then found (fixes16/02) that a refused `rollback` replaced the conflict's digest, so
+that the order's own `restore` parked again. Only orders that are parked because of their schemas are accepted now.
+
 **Test.** `UndoRecordCommandsTest#orphanedRecordsAreShownAppliedAndDiscarded`, which runs the commands.

@@ -16,4 +16,7 @@ lacked it, as after a restart. Plans replace members that the cluster has forgot
 
 **Cost.** Two more rounds to all nodes. The fence is a lease: it does not cover a command that is paused between its last renewal and the next request.
 
+**Regression.** A model found (fixes16/01) that the refused removal of an unknown id fenced it, so that `node add` failed for 2 minutes. Only a listed node is
+fenced now (`#refusedRemovalOfAnUnknownNodeDoesNotPreventItsAddition`).
+
 **Test.** `MembershipTest#nodeGetsNoReplicaBetweenTheLastCheckOfAGroupAndItsRemoval`, `#rebalanceReplacesAVoterThatTheClusterHasForgotten`.

@@ -217,7 +217,7 @@ final class UndoRecordCommands {
 
   @Command(
       name = "resolve",
-      description = "Apply or discard undo records whose order is parked or will not come.")
+      description = "Apply or discard undo records that no order will apply.")
   static final class Resolve extends DatabaseSubcommand {
     @Parameters(index = "2", paramLabel = "ID", description = "The transaction.")
     private String transactionId = "";
@@ -270,8 +270,7 @@ final class UndoRecordCommands {
           return orphan.outcome();
         }
       }
-      if (repair instanceof RecordRepair
-          && repair.listBranches().stream().anyMatch(branch -> branch.transactionId() == id)) {
+      if (repair instanceof RecordRepair records && records.hasUncertainSchema(id)) {
         TransactionAdmin admin = new TransactionAdmin(cluster.createAdminClient(), LEADER_TIMEOUT);
         for (var participation :
             admin.inspectTransactions(List.of(id)).getFirst().participations()) {
@@ -283,7 +282,7 @@ final class UndoRecordCommands {
         }
       }
       throw new IOException(
-          "transaction %s has no orphaned or parked undo record in %s"
+          "transaction %s has no orphaned undo record in %s, and none that is parked because of its schema"
               .formatted(transactionId, resourceName));
     }
   }

@@ -72,6 +72,7 @@ class UndoRecordCommandsTest {
         checkCommittedRecords();
         checkRolledBackRecords();
         checkParkedRecord();
+        checkParkedRowConflict();
       } finally {
         wrapper.close();
         client.close();
@@ -166,6 +167,24 @@ class UndoRecordCommandsTest {
     await().atMost(Duration.ofMinutes(1)).until(() -> !runTransactions("conflicts").contains(id));
     assertThat(Queries.queryString(database, "SELECT quantity FROM tenant.stock")).isEqualTo("10");
     assertThat(readQuantity()).isEqualTo("15");
+  }
+
+  /** A repair would replace the digest on which the order's own {@code restore} depends. */
+  private void checkParkedRowConflict() throws Exception {
+    String id;
+    try (GlobalTransaction transaction = client.begin(Duration.ofMinutes(1));
+        Connection connection = wrapper.getConnection()) {
+      id = TransactionIds.format(transaction.getId());
+      Queries.executeSql(connection, "UPDATE stock SET quantity = 1");
+      Queries.executeSql(database, "UPDATE stock SET quantity = 77");
+      transaction.rollback();
+    }
+    await().atMost(Duration.ofMinutes(1)).until(() -> runTransactions("conflicts").contains(id));
+
+    assertThat(runRecover(1, "resolve", "stock", url, id, "rollback")).contains("no orphaned");
+    runTransactions("resolve", id, "stock", "restore");
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> readQuantity().equals("15"));
   }
 
   /** Puts the record and the row back after phase two, and returns the transaction's id. */

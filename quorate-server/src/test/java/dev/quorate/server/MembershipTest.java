@@ -261,6 +261,16 @@ class MembershipTest {
         .withMessageContaining("no node 9");
   }
 
+  @Test
+  void refusedRemovalOfAnUnknownNodeDoesNotPreventItsAddition() throws IOException {
+    assertThatExceptionOfType(AdminException.class).isThrownBy(() -> admin.removeNode(4));
+    startNewNode(4, 1);
+
+    admin.addNode(4);
+
+    waitForPlacement(List.of(1, 2, 3, 4), 3);
+  }
+
   /** Starts a node whose configuration names only itself and {@code seedNodeId}. */
   private void startNewNode(int nodeId, int seedNodeId) throws IOException {
     NodeConfig seed = cluster.getConfig(seedNodeId);

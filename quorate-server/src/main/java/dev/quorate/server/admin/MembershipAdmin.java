@@ -168,13 +168,17 @@ public final class MembershipAdmin {
    * that a concurrent command could give {@code nodeId} a replica of a group that was checked.
    */
   private boolean confirmRemovals(int nodeId) throws IOException {
-    var _ = renewFence(nodeId);
+    // No leader adds a node that is not listed, and a mistyped id must remain free.
+    boolean needsFence = describeCluster().listNodeIds().contains(nodeId);
+    if (needsFence) {
+      var _ = renewFence(nodeId);
+    }
     int groupCount = leaders.getGroupCount();
     for (int groupId = 0; groupId < groupCount; groupId++) {
       // The status shows a removal that an earlier run appended, although it may not have
       // committed.
       waitForChange(new AdminRequest.RemoveReplica(groupId, nodeId));
-      if ((groupCount - 1 - groupId) % FENCE_RENEWAL_GROUP_COUNT == 0 && !renewFence(nodeId)) {
+      if (needsFence && (groupCount - 1 - groupId) % FENCE_RENEWAL_GROUP_COUNT == 0 && !renewFence(nodeId)) {
         return false;
       }
     }

@@ -105,6 +105,20 @@ public final class RecordRepair implements BranchRepair {
         });
   }
 
+  /** Returns whether no order applies the transaction's records, because of their schemas. */
+  public boolean hasUncertainSchema(long transactionId) throws SQLException {
+    return runTransaction(
+        session -> {
+          List<byte[]> payloads = claimPayloads(session, transactionId);
+          try {
+            formerSchemas.checkRecords(session, payloads, /* isConfirmedByOperator= */ false);
+            return false;
+          } catch (UndoConflictException uncertain) {
+            return true;
+          }
+        });
+  }
+
   @Override
   public void resolveRecords(long transactionId, Resolution resolution) throws SQLException {
     runTransaction(
