@@ -178,7 +178,9 @@ public final class MembershipAdmin {
       // The status shows a removal that an earlier run appended, although it may not have
       // committed.
       waitForChange(new AdminRequest.RemoveReplica(groupId, nodeId));
-      if (needsFence && (groupCount - 1 - groupId) % FENCE_RENEWAL_GROUP_COUNT == 0 && !renewFence(nodeId)) {
+      if (needsFence
+          && (groupCount - 1 - groupId) % FENCE_RENEWAL_GROUP_COUNT == 0
+          && !renewFence(nodeId)) {
         return false;
       }
     }
