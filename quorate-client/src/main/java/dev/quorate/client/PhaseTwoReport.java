@@ -32,7 +32,12 @@ public sealed interface PhaseTwoReport {
   }
 
   /** The batch failed as a whole, as when the database is unreachable. */
-  record Failed(String description) implements PhaseTwoReport {}
+  record Failed(String description) implements PhaseTwoReport {
+    /** {@code isUnapplied} has no effect, because every batch is safe to repeat. */
+    public Failed(String description, boolean isUnapplied) {
+      this(description);
+    }
+  }
 
   /** The batch was refused because the resource has stored the higher {@code storedTerm}. */
   record Fenced(long storedTerm) implements PhaseTwoReport {}
