@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,10 @@ final class SkippedDefinitionTest extends EngineTest {
   void tableThatDdlHasLockedIsNotTakenForDropped() throws Exception {
     createStock();
     database.execute("CREATE TABLE tag (id INT PRIMARY KEY)", "CREATE TABLE note (id INT)");
+    database.execute(
+        "CREATE TABLE depot (id INT PRIMARY KEY)",
+        "INSERT INTO depot VALUES (1), (2)",
+        "ALTER TABLE stock ADD FOREIGN KEY (depot) REFERENCES depot (id) ON DELETE CASCADE");
     Dialect dialect = MigrationConnection.findResourceDialect(database.createDataSource(""));
     TableName stock = new TableName(database.getName(), "stock");
     try (Connection reader = DriverManager.getConnection(database.getUrl());
@@ -47,12 +52,15 @@ final class SkippedDefinitionTest extends EngineTest {
 
       try {
         executeSql(reader, "SET lock_wait_timeout = 1");
-        assertThatThrownBy(() -> dialect.loadTable(reader, stock))
-            .isInstanceOfSatisfying(
-                SQLException.class,
-                failure ->
-                    assertThat(dialect.classifyFailure(failure))
-                        .isEqualTo(FailureKind.LOCK_TIMEOUT));
+        // The parent's definition would lack its cascading child.
+        for (TableName table : List.of(stock, new TableName(database.getName(), "depot"))) {
+          assertThatThrownBy(() -> dialect.loadTable(reader, table), "%s", table)
+              .isInstanceOfSatisfying(
+                  SQLException.class,
+                  failure ->
+                      assertThat(dialect.classifyFailure(failure))
+                          .isEqualTo(FailureKind.LOCK_TIMEOUT));
+        }
         executeSql(reader, "SET lock_wait_timeout = DEFAULT");
 
         FutureTask<Optional<TableMetadata>> load =
