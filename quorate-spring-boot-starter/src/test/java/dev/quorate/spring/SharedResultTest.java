@@ -282,7 +282,10 @@ class SharedResultTest {
           Runnable completerPause =
               () -> {
                 if (!Thread.currentThread().equals(waiter)) {
-                  assertThatCode(() -> waitForLatch(waitEnd)).doesNotThrowAnyException();
+                  // The waiter's state changes when it pauses in a callback.
+                  while (waitEnd.getCount() > 0 && waiter.getState() != Thread.State.TIMED_WAITING) {
+                    Thread.onSpinWait();
+                  }
                 }
               };
           Callable<Boolean> completion =
@@ -305,6 +308,45 @@ class SharedResultTest {
         };
 
     assertThat(fetchResponse("result", waitingHandler).body()).isEqualTo(BODY);
+  }
+
+  @Test
+  void futureThatOwnTaskCompletesBehindSlowStageFollowsTheOutcome() throws Exception {
+    Handler waitingHandler =
+        unused -> {
+          registry.addJob("job");
+          List<CompletableFuture<String>> futures = new ArrayList<>();
+          Thread waiter = Thread.currentThread();
+          CountDownLatch waitEnd = new CountDownLatch(1);
+          transactions.runAndRollBack(
+              () -> {
+                CompletableFuture<String> future =
+                    requireNonNull(registry.jobsByName.get("job")).get(0).future;
+                futures.add(future);
+                var ignored =
+                    future.thenRun(
+                        () -> {
+                          if (!Thread.currentThread().equals(waiter)) {
+                            assertThatCode(() -> waitForLatch(waitEnd)).doesNotThrowAnyException();
+                          }
+                        });
+                application
+                    .getBean("applicationTaskExecutor", Executor.class)
+                    .execute(
+                        () -> {
+                          Applications.waitUntilAsserted(
+                              () ->
+                                  assertThat(String.valueOf(LockSupport.getBlocker(waiter)))
+                                      .contains("Signaller"));
+                          registry.completeJob("job");
+                        });
+                future.join();
+                waitEnd.countDown();
+              });
+          return futures.get(0);
+        };
+
+    assertThat(fetchResponse("result", waitingHandler).statusCode()).isEqualTo(500);
   }
 
   @Test

@@ -59,13 +59,13 @@ public record SqlEffects(
                     && !tokens.isKeyword(index, KNOWN_VERBS)));
   }
 
-  /** Returns whether a statement of {@code sql} runs a procedure, a block or a prepared text. */
+  /** Returns whether a statement of {@code sql} runs a procedure, a block, EXECUTE or COPY. */
   public static boolean runsProcedure(String sql, SqlSyntax syntax) throws SQLException {
     Tokens tokens = Lexer.tokenize(sql, syntax);
     return tokens.containsMatch(
         index ->
             (index == 0 || tokens.isSymbol(index - 1, ";{"))
-                && (tokens.isKeyword(index, "CALL", "DO", "EXECUTE")
+                && (tokens.isKeyword(index, "CALL", "DO", "EXECUTE", "COPY")
                     || (tokens.isKeyword(index, "BEGIN") && tokens.isKeyword(index + 1, "NOT"))));
   }
 

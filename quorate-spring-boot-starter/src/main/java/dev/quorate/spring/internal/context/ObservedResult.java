@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Field;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,11 +28,11 @@ final class ObservedResult {
   private static final int FUTURE_CALLBACK_COUNT = 8;
 
   /** Bounds the pause of a thread that has taken a callback, but has not completed the future. */
-  private static final Duration COMPLETING_THREAD_TIMEOUT = Duration.ofMillis(50);
+  private static final Duration COMPLETING_THREAD_TIMEOUT = Duration.ofSeconds(1);
 
   /** The methods of a future and its tasks that run the callbacks on the completing thread. */
   private static final Set<String> COMPLETING_METHODS =
-      Set.of("complete", "completeExceptionally", "cancel", "run", "exec");
+      Set.of("complete", "completeExceptionally", "cancel", "obtrudeValue", "obtrudeException", "run", "exec");
 
   private static final Field RESULT_HANDLER_FIELD =
       requireNonNull(ReflectionUtils.findField(DeferredResult.class, "resultHandler"));
@@ -148,9 +147,7 @@ final class ObservedResult {
         // The candidates replace it.
       }
     }
-    List<DecisionListeners> others = new ArrayList<>(candidates.keySet());
-    others.removeAll(DecisionListeners.listUndecided());
-    completers.complete(others);
+    completers.complete(List.copyOf(candidates.keySet()));
   }
 
   /** A thread that waits for a future, or adds a stage to it, can also run its callbacks. */

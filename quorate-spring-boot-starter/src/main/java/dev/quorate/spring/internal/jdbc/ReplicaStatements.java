@@ -39,7 +39,10 @@ final class ReplicaStatements {
       return false;
     }
     if (isReadOnly) {
-      return !SqlEffects.runsProcedure(sql, syntax) || replica.isReadOnly();
+      boolean mayWrite =
+          SqlEffects.runsProcedure(sql, syntax)
+              || (effects.hasOtherEffects() && !SqlEffects.hasOnlyKnownVerbs(sql, syntax));
+      return !mayWrite || replica.isReadOnly();
     }
     return SqlEffects.hasOnlyKnownVerbs(sql, syntax)
         && effects.procedureNames().isEmpty()
