@@ -294,7 +294,8 @@ class LifecycleTest {
               replica -> replica.createStatement().execute("DROP TABLE entry"),
               replica -> replica.createStatement().execute("CALL debit_wallet(1)"),
               replica -> replica.createStatement().execute("COPY entry FROM 'entries.csv'"),
-              replica -> replica.createStatement().execute("EXPLAIN ANALYZE CREATE TABLE t AS SELECT 1"),
+              replica ->
+                  replica.createStatement().execute("EXPLAIN ANALYZE CREATE TABLE t AS SELECT 1"),
               replica -> replica.createStatement().execute("SELECT 1; {call debit_wallet(1)}"),
               replica -> replica.createStatement().execute("DO $$ BEGIN debit_wallet(1); END $$"),
               replica -> {

@@ -283,7 +283,8 @@ class SharedResultTest {
               () -> {
                 if (!Thread.currentThread().equals(waiter)) {
                   // The waiter's state changes when it pauses in a callback.
-                  while (waitEnd.getCount() > 0 && waiter.getState() != Thread.State.TIMED_WAITING) {
+                  while (waitEnd.getCount() > 0
+                      && waiter.getState() != Thread.State.TIMED_WAITING) {
                     Thread.onSpinWait();
                   }
                 }

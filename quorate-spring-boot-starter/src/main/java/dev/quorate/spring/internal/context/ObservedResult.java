@@ -32,7 +32,14 @@ final class ObservedResult {
 
   /** The methods of a future and its tasks that run the callbacks on the completing thread. */
   private static final Set<String> COMPLETING_METHODS =
-      Set.of("complete", "completeExceptionally", "cancel", "obtrudeValue", "obtrudeException", "run", "exec");
+      Set.of(
+          "complete",
+          "completeExceptionally",
+          "cancel",
+          "obtrudeValue",
+          "obtrudeException",
+          "run",
+          "exec");
 
   private static final Field RESULT_HANDLER_FIELD =
       requireNonNull(ReflectionUtils.findField(DeferredResult.class, "resultHandler"));
