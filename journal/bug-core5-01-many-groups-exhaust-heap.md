@@ -14,3 +14,6 @@
 The replicas are estimated from the node's file, like the log limits: a short list of nodes demands too much heap, and one with removed nodes too little.
 
 **Test.** `HeapLayoutTest`.
+
+**Open.** With 12 nodes and 512 groups, 1,024 MiB suffice, but a joining node that lists one peer demands 2,144 MiB. Expected to fail: `HeapLayoutTest#joiningNodeStartsWithTheHeapOfItsPeers`.
+The case of removed nodes was only read, and has no test: `HeapLayout` receives no membership that a test could vary.

@@ -20,3 +20,7 @@ lacked it, as after a restart. Plans replace members that the cluster has forgot
 fenced now (`#refusedRemovalOfAnUnknownNodeDoesNotPreventItsAddition`).
 
 **Test.** `MembershipTest#nodeGetsNoReplicaBetweenTheLastCheckOfAGroupAndItsRemoval`, `#rebalanceReplacesAVoterThatTheClusterHasForgotten`.
+
+**Open.** A node accepts `ForgetNode` for a voter, so a removal that is paused for over 2 minutes before that request still races with a rebalance. Expected to fail:
+`MembershipTest#lastRequestOfARemovalIsRefusedAfterARebalanceHasUsedTheNode`. It sends that request itself; no test pauses the command. A fix must also change
+`#rebalanceReplacesAVoterThatTheClusterHasForgotten`, which uses the request for its setup.

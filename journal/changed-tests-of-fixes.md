@@ -59,3 +59,15 @@ Nobody else has checked these:
 
 SuspensionTest.handlerMaySaveAnEntityAfterAnotherCommit | Fix regressions of the starter's latest changes | fixes6/06 is open again: its 200 assertions are now @ExpectedToFail; its 500 assertions moved to unsavedEntityFailsTheRequest
 - `undoKeepsCommittedKeylessRowThatDiffersInAddedColumn` (now in AddedColumnTest) and script fixes9/02, "Fix markers, earlier reads, keyless undos and guards": they required an exact undo. The test now requires a parked undo that keeps both rows (exact on SQLite), and its DDL and second insert bypass the wrapper; the script still fails. Six other expected failures of FollowUpKnownIssueTest became ordinary tests in other classes.
+
+## After 91dfbe14
+
+A model that wrote none of these changes read their history.
+
+| Test | Verdict |
+|---|---|
+| `ReplicaRequests` (3f8a75b4) | **As strict** in its assertions. It decodes the discarded result as `Object`, because `ForgetNode` returns a boolean. A refusal still throws. The helper no longer checks the result's type as a side effect; `MembershipAdmin` does in the same tests |
+| `RenamedSchemaTest` (046c081d, 24e51995) | **Stricter.** One expected message follows the product's new wording and is as specific, and one case is new |
+| `SkippedDefinitionTest` (ac5cb4c0, 36b8dcb1, 102d2780) | **As strict** for wrong definitions, since 102d2780: neither a locked table nor its parent may load. Two requirements went with the design. An unrelated table may now load, which a new case requires. And the test sets `lock_wait_timeout`, so it no longer shows that the load has a timeout of its own |
+| `ReadAfterRollbackTest` (134b9497, 1f3415dd) | **As strict** as at 91dfbe14, whose cases are unchanged. The added case is **weaker** than its first version: 30 polled ids instead of 17, and no merged undo, since merging now begins at 10,000. `PendingUndosTest` checked only the counts, so the reviewer added `#mergedUndoAffectsTheReadsOfAllItsRows`. No test runs a real query against a merged undo |
+| `MigrationTest#undoKeepsCommittedKeylessRowThatDiffersInAddedColumn` (40f5a5ff) | **As strict** as its original of 2f0f54ab: the same statements, engines and final assertion. But it is expected to fail, and without the annotation it fails at the DDL's wait on MariaDB and MySQL, so it never reaches the undo and guards nothing there. The test of that name in `AddedColumnTest` is unchanged, and still requires that the committed row stays |

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipTest {
   private static final int GROUP_COUNT = 4;
@@ -200,6 +201,22 @@ class MembershipTest {
 
     assertThat(cluster.waitUntil(ClusterStatus::isAvailable).groups())
         .allSatisfy(group -> assertThat(group.voterNodeIds()).containsExactly(1, 2, 4));
+  }
+
+  /**
+   * Sends the last request of a removal in the state that a pause of over 2 minutes permits: the
+   * node has no fence, and a rebalance has given it replicas.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void lastRequestOfARemovalIsRefusedAfterARebalanceHasUsedTheNode() throws Exception {
+    startNewNode(4, 1);
+    await().atMost(TIMEOUT).until(() -> admin.describeCluster().listNodeIds().size() == 4);
+    admin.rebalanceReplicas();
+    waitForPlacement(List.of(1, 2, 3, 4), 3);
+
+    assertThatExceptionOfType(AdminException.class)
+        .isThrownBy(() -> sendToNode(1, new AdminRequest.ForgetNode(4)));
   }
 
   /** Repeats {@code request} until its group has {@code expectedVoterIds}. */

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -7,8 +8,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import dev.quorate.protocol.wire.UndoOrder;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -70,6 +75,40 @@ final class AddedColumnTest extends EngineTest {
     assertThatCode(() -> wrapped.rollBack(transaction)).doesNotThrowAnyException();
     assertThat(database.queryRows("SELECT weight FROM tag WHERE purchase_id = 5"))
         .containsExactly("3");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoAfterDdlThatFollowsAWriteOfItsMigrationIsNotParked() throws SQLException {
+    assumeTrue(engine != Engine.SQLITE, "SQLite identifies a row by its row id");
+    database.execute(
+        "CREATE TABLE tag (purchase_id INT)", "CREATE TABLE region (id INT PRIMARY KEY)");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "INSERT INTO tag VALUES (5)");
+    DataSource pool = database.createDataSource("");
+    try (Connection migration =
+        MigrationConnection.wrapConnection(
+            pool,
+            pool.getConnection(),
+            MigrationConnection.findResourceDialect(pool),
+            Duration.ofMillis(100))) {
+      migration.setAutoCommit(false);
+      executeSql(migration, "INSERT INTO region VALUES (1)");
+      try {
+        executeSql(migration, "ALTER TABLE tag ADD weight INT DEFAULT 10");
+        migration.commit();
+        database.execute("INSERT INTO tag VALUES (5, 3)");
+      } catch (SQLException timeout) { // DDL that waits for the writer is correct too.
+        if (!timeout.getMessage().contains("could invalidate the undo")) {
+          throw timeout;
+        }
+        migration.rollback();
+        database.execute("INSERT INTO tag VALUES (5)");
+      }
+    }
+
+    assertThatCode(() -> wrapped.rollBack(transaction)).doesNotThrowAnyException();
+    assertThat(database.queryRows("SELECT * FROM tag")).singleElement().isIn("5", "5,3");
   }
 
   @Test

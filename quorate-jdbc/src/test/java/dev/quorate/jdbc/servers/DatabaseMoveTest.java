@@ -4,6 +4,7 @@ import static dev.quorate.jdbc.servers.AccountService.createAccount;
 import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.readBalance;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -166,6 +167,52 @@ final class DatabaseMoveTest {
       }
       wrapped.rollBack(transaction);
       assertThat(readBalance(database.getUrl())).isEqualTo(100);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void printedSchemaStartsAMissingSequenceAfterThePendingRecords() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MARIADB)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      createAccount(database.getUrl());
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "UPDATE account SET balance = 90");
+      wrapped.execute(transaction, "UPDATE account SET balance = 80");
+      database.execute("DROP SEQUENCE quorate_undo_sequence");
+      database.execute(QuorateSchema.getStatements("mariadb").toArray(String[]::new));
+
+      ServiceInstance restarted = wrapped.startInstance();
+      try (var ignored = transaction.getContext().bind();
+          Connection connection = restarted.getDataSource().getConnection()) {
+        Queries.executeSql(connection, "UPDATE account SET balance = 70");
+      }
+
+      assertThatCode(() -> wrapped.rollBack(transaction)).doesNotThrowAnyException();
+      assertThat(readBalance(database.getUrl())).isEqualTo(100);
+    }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "quorate.test.mysql", matches = "false")
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void runningInstanceCreatesMissingProceduresAgain() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MYSQL)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      createAccount(database.getUrl());
+      String debitSql = "UPDATE account SET balance = balance - 10 WHERE id = 1";
+      wrapped.assertUndone("account", debitSql);
+      database.execute("DROP PROCEDURE quorate_insert_undo", "DROP PROCEDURE quorate_begin_branch");
+
+      // The write that detects the missing procedures may fail.
+      GlobalTransaction first = wrapped.beginTransaction();
+      Throwable ignored = catchThrowable(() -> wrapped.execute(first, debitSql));
+      first.rollback();
+
+      GlobalTransaction second = wrapped.beginTransaction();
+      Throwable failure = catchThrowable(() -> wrapped.execute(second, debitSql));
+      second.rollback();
+      assertThat(failure).isNull();
     }
   }
 

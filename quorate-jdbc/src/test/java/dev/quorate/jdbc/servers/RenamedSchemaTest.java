@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A database with a pending undo moves to another schema. SQLite has only one schema name. */
 @ParameterizedClass
@@ -170,6 +171,24 @@ final class RenamedSchemaTest {
       try (AccountService ignored = startService(copy)) {
         assertParked(transaction);
       }
+      assertThat(readBalance(copy.getUrl())).isEqualTo(100);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoReachesSecondSchemaThatHasBecomeAnotherResource() throws Exception {
+    try (AccountService first = startService(previous)) {
+      GlobalTransaction transaction = first.prepareWrite(DEBIT_SQL.formatted(copy.getName()));
+      new AccountService(copy.getName(), copy.getUrl()).close();
+
+      transaction.rollback();
+      WrappedDatabase.createWait()
+          .until(
+              () -> TestCluster.readStatus(resourceName),
+              status -> status.conflictCount() > 0 || status.lockCount() == 0);
+
+      assertThat(TestCluster.readStatus(resourceName).conflictCount()).as("conflicts").isZero();
       assertThat(readBalance(copy.getUrl())).isEqualTo(100);
     }
   }

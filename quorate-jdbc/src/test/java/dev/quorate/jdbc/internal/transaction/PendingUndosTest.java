@@ -50,6 +50,28 @@ final class PendingUndosTest {
   }
 
   @Test
+  void mergedUndoAffectsTheReadsOfAllItsRows() {
+    int limit = PendingUndos.MAX_SEPARATE_UNDO_COUNT;
+    addUndos(0, limit);
+    for (int id = limit; id < limit + 3; id++) {
+      LockSet locks = new LockSet();
+      locks.addWriteKey(LockKey.inNamespace("stock").addInteger(id).build());
+      undos.addInitiator(
+          undos.startTracking(resource, id, "t" + id, locks), Thread.currentThread());
+    }
+
+    assertThat(undos.listOwnUndos(false)).hasSize(limit + 1);
+    for (int id = limit; id <= limit + 3; id++) {
+      LockKey row = LockKey.inNamespace("stock").addInteger(id).build();
+      ReadKeys read = new ReadKeys().limitToRows(List.of(row));
+      assertThat(undos.listOwnUndos(false).stream().anyMatch(undo -> undo.affectsRead(read)))
+          .as("row %d", id)
+          .isEqualTo(id < limit + 3);
+    }
+    hasLocks.complete(false);
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void parkedUndoDoesNotKeepTheLocksOfMergedOnes() {
     int limit = PendingUndos.MAX_SEPARATE_UNDO_COUNT;
