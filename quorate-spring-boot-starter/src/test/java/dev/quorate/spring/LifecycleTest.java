@@ -25,6 +25,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.InitializingBean;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -334,6 +335,39 @@ class LifecycleTest {
       }
 
       assertThat(Applications.readSettledEntries(wrapped)).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void unwrappedReplicaRefusesSelectInto() throws Exception {
+    try (var service = Applications.startWithEntryTable(Service.class, directory, "into")) {
+      var lazySource = new LazyConnectionDataSourceProxy(service.getBean(DataSource.class));
+      lazySource.setReadOnlyDataSource(
+          new DriverManagerDataSource(Applications.formatUrl(directory.resolve("into.db"))));
+      var bean =
+          (DataSource)
+              service
+                  .getBean(DataSourcePostProcessor.class)
+                  .postProcessAfterInitialization(lazySource, "proxy");
+      AtomicReference<Throwable> failure = new AtomicReference<>();
+
+      try (Connection replica = bean.getConnection()) {
+        replica.setReadOnly(true);
+        Statement statement = replica.createStatement();
+        Transactions.Work write =
+            () -> {
+              try {
+                // A batch is verified without reaching SQLite, which lacks this syntax.
+                statement.addBatch("SELECT name INTO entry_copy FROM entry");
+              } catch (SQLException | RuntimeException refusal) {
+                failure.set(refusal);
+              }
+            };
+        service.getBean(Transactions.class).runAndRollBack(write);
+      }
+
+      assertThat(failure.get()).hasStackTraceContaining("cannot be undone");
     }
   }
 

@@ -469,6 +469,51 @@ class SharedResultTest {
         .isEqualTo(500);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void requestThatStartsWorkerIgnoresRollbackOfAnotherJob() throws Exception {
+    assertThat(fetchStatusAfterRollbackOnWorker(task -> new Thread(task).start())).isEqualTo(200);
+  }
+
+  @Test
+  void requestIgnoresRollbackOfAnotherJobOnIndependentWorker() throws Exception {
+    assertThat(fetchStatusAfterRollbackOnWorker(workers)).isEqualTo(200);
+  }
+
+  /** One task of {@code executor} rolls back another job, and then commits the request's job. */
+  private static int fetchStatusAfterRollbackOnWorker(Executor executor) throws Exception {
+    registry.addJob("other");
+    Handler queueingHandler =
+        unused -> {
+          Job job = registry.addJob("job");
+          CountDownLatch requestEnd = handlerReturn;
+          Transactions.Work jobs =
+              () -> {
+                waitForLatch(requestEnd);
+                transactions.runAndRollBack(() -> registry.completeJob("other"));
+                transactions.runGlobal(() -> registry.completeJob("job"));
+              };
+          executor.execute(() -> assertThatCode(jobs::run).doesNotThrowAnyException());
+          return job.future;
+        };
+    return fetchResponse("result", queueingHandler).statusCode();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void committedRetryIgnoresFutureOfEarlierAttempt() throws Exception {
+    Handler retryingHandler =
+        unused -> {
+          registry.addJob("attempt");
+          transactions.runAndRollBack(() -> registry.completeJob("attempt"));
+          Job retry = registry.addJob("attempt");
+          transactions.runGlobal(() -> registry.completeJob("attempt"));
+          return selectResult(retry, "stage");
+        };
+
+    assertThat(fetchResponse("result", retryingHandler).statusCode()).isEqualTo(200);
+  }
+
   private static Handler createHandler(String kind, String thread, String timing, String outcome) {
     return unused -> {
       Job job = registry.addJob("job");

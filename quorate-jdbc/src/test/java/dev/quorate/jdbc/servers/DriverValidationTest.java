@@ -10,6 +10,7 @@ import dev.quorate.jdbc.QuorateDataSource;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import javax.sql.DataSource;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The wrapper rejects a surplus parameter or a read-only write exactly if the driver does. */
 final class DriverValidationTest {
@@ -54,6 +56,19 @@ final class DriverValidationTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sqlCommitAfterFailedReadOnlyWriteHasResultOfBareDriver() throws Exception {
+    String urlOptions = "&readOnlyMode=always";
+    try (WrappedDatabase wrapped =
+        WrappedDatabase.createWithUrlOptions(Engine.POSTGRESQL, urlOptions)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute(CREATE_TABLE, INSERT);
+      assertThat(runReadOnlySqlTransaction(wrapped.getInstance().getDataSource()))
+          .isEqualTo(runReadOnlySqlTransaction(database.createDataSource(urlOptions)));
+    }
+  }
+
+  @Test
   void paddingOfCharactersIsRefusedOnMysql() throws Exception {
     assumeTrue(Engine.listAll().anyMatch(Engine::isMysql), "MySQL is not installed");
     try (ScratchDatabase database = new ScratchDatabase(Engine.MYSQL)) {
@@ -79,6 +94,24 @@ final class DriverValidationTest {
             assertThat(UndecidedWriteTest.executeUpdate(connection, INCREMENT)).isOne();
           });
     }
+  }
+
+  /** Returns the SQL state of each statement. */
+  private static List<String> runReadOnlySqlTransaction(DataSource source) throws SQLException {
+    List<String> states = new ArrayList<>();
+    try (Connection connection = source.getConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setReadOnly(true);
+      for (String sql : List.of("BEGIN", INCREMENT, "COMMIT", "SELECT 1")) {
+        try {
+          statement.execute(sql);
+          states.add("00000");
+        } catch (SQLException failure) {
+          states.add(String.valueOf(failure.getSQLState()));
+        }
+      }
+    }
+    return states;
   }
 
   private static String bindSurplusParameter(ScratchDatabase database, DataSource source)

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
@@ -16,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An undone value that an ended local transaction has read is not saved by a later one. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -105,6 +107,27 @@ final class EarlierReadTest extends UndecidedWriteTest {
       }
     }
     assertThat(readQuantities()).containsExactly("10", "7", "7");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void independentWriteIgnoresTwoSuspendedWriters() throws Exception {
+    createStock();
+    try (Connection connection = openConnection()) {
+      GlobalTransaction outer = beginOtherWriter();
+      GlobalTransaction inner = wrapped.beginTransaction();
+      wrapped.executeAsync(inner, SAVE + 2).join();
+      queryString(connection, "SELECT SUM(quantity) FROM stock WHERE id IN (1, 2)");
+      try (TransactionContext.Scope ignoredOuterBinding = outer.getContext().bind();
+          TransactionContext.Scope ignoredOuterSuspension = TransactionContext.join(null);
+          TransactionContext.Scope ignoredInnerBinding = inner.getContext().bind();
+          TransactionContext.Scope ignoredInnerSuspension = TransactionContext.join(null)) {
+        assertThatCode(() -> executeUpdate(connection, SAVE + 3)).doesNotThrowAnyException();
+      } finally {
+        inner.rollback();
+        wrapped.rollBack(outer);
+      }
+    }
   }
 
   @Test
