@@ -10,4 +10,4 @@
 
 **Limit.** A query that matches two suspended transactions waits as before. The deadlock detector does not see the repeated check, so a cycle through it ends by the lock wait timeout.
 
-**Test.** `EarlierReadTest.independentWriteWaitsOnlyForWritersThatAreNotSuspended`
+**Test.** `EarlierReadTest.independentWriteWaitsOnlyForWritersThatAreNotSuspended`. `independentWriteIgnoresTwoSuspendedWriters` shows the limit, and is expected to fail.
