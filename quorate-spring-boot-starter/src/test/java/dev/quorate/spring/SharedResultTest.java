@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -273,6 +274,26 @@ class SharedResultTest {
 
   @Test
   void transactionThatOnlyWaitsForFutureDoesNotDecideTheResult() throws Exception {
+    assertWaiterDoesNotDecideResult(
+        (waiter, waitEnd) -> {
+          // The waiter's state changes when it pauses in a callback.
+          while (waitEnd.getCount() > 0 && waiter.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void transactionThatWaitsBehindSlowStageDoesNotDecideTheResult() throws Exception {
+    assertWaiterDoesNotDecideResult(
+        (waiter, waitEnd) ->
+            assertThatCode(() -> waitForLatch(waitEnd)).doesNotThrowAnyException());
+  }
+
+  /** The completing thread runs {@code stage}, given the waiter and the end of its wait. */
+  private void assertWaiterDoesNotDecideResult(BiConsumer<Thread, CountDownLatch> stage)
+      throws Exception {
     Handler waitingHandler =
         unused -> {
           CompletableFuture<String> input = new CompletableFuture<>();
@@ -282,11 +303,7 @@ class SharedResultTest {
           Runnable completerPause =
               () -> {
                 if (!Thread.currentThread().equals(waiter)) {
-                  // The waiter's state changes when it pauses in a callback.
-                  while (waitEnd.getCount() > 0
-                      && waiter.getState() != Thread.State.TIMED_WAITING) {
-                    Thread.onSpinWait();
-                  }
+                  stage.accept(waiter, waitEnd);
                 }
               };
           Callable<Boolean> completion =
