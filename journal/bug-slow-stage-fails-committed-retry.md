@@ -9,3 +9,6 @@
 **Not fixed.** Omitting the waiter was the previous rule, and gave 200 after a rollback (fixes17/01), which is worse. Untried: omit it unless another thread has bound its context.
 
 **Test.** `SharedResultTest.transactionThatWaitsBehindSlowStageDoesNotDecideTheResult`, expected to fail. It is the test that 8179dae0 had weakened.
+
+**A race in that test.** It passed once, which fails the build. The waking thread and the completing one take stages from one stack, and the waking one could take the only slow stage, which did nothing there.
+A standalone loop showed that in 14 of 5,000 runs. The test now adds the stage twice, and the waking thread blocks in its copy until the other has started one: 0 of 5,000.

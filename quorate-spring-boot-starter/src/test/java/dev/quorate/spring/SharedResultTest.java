@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -299,13 +300,6 @@ class SharedResultTest {
           CompletableFuture<String> input = new CompletableFuture<>();
           CountDownLatch waitEnd = new CountDownLatch(1);
           Thread waiter = Thread.currentThread();
-          // A stage that is later than the begin runs first. It leaves the others to the waiter.
-          Runnable completerPause =
-              () -> {
-                if (!Thread.currentThread().equals(waiter)) {
-                  stage.accept(waiter, waitEnd);
-                }
-              };
           Callable<Boolean> completion =
               () -> {
                 Applications.waitUntilAsserted(
@@ -316,7 +310,7 @@ class SharedResultTest {
               };
           transactions.runAndRollBack(
               () -> {
-                var ignored = input.thenRun(completerPause);
+                addCompleterStage(input, () -> stage.accept(waiter, waitEnd));
                 Future<Boolean> task = workers.submit(completion);
                 input.join();
                 waitEnd.countDown();
@@ -326,6 +320,27 @@ class SharedResultTest {
         };
 
     assertThat(fetchResponse("result", waitingHandler).body()).isEqualTo(BODY);
+  }
+
+  /**
+   * Makes the completing thread start {@code stage} before the calling thread, which must then join
+   * {@code future}, runs an earlier callback. Both threads take callbacks from one stack, so the
+   * calling thread can take the first copy, and then blocks until the other takes the second.
+   */
+  private static void addCompleterStage(CompletableFuture<?> future, Runnable stage) {
+    Thread waiter = Thread.currentThread();
+    Semaphore stageStart = new Semaphore(0);
+    Runnable callback =
+        () -> {
+          if (Thread.currentThread().equals(waiter)) {
+            stageStart.acquireUninterruptibly();
+          } else {
+            stageStart.release();
+            stage.run();
+          }
+        };
+    future.thenRun(callback);
+    future.thenRun(callback);
   }
 
   @Test
@@ -341,13 +356,9 @@ class SharedResultTest {
                 CompletableFuture<String> future =
                     requireNonNull(registry.jobsByName.get("job")).get(0).future;
                 futures.add(future);
-                var ignored =
-                    future.thenRun(
-                        () -> {
-                          if (!Thread.currentThread().equals(waiter)) {
-                            assertThatCode(() -> waitForLatch(waitEnd)).doesNotThrowAnyException();
-                          }
-                        });
+                addCompleterStage(
+                    future,
+                    () -> assertThatCode(() -> waitForLatch(waitEnd)).doesNotThrowAnyException());
                 application
                     .getBean("applicationTaskExecutor", Executor.class)
                     .execute(
