@@ -28,10 +28,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipTest {
   private static final int GROUP_COUNT = 4;
+  private static final long COMMAND_ID = 1;
 
   @TempDir Path directory;
   private EmbeddedCluster cluster;
@@ -194,7 +194,8 @@ class MembershipTest {
     startNewNode(4, 1);
     await().atMost(TIMEOUT).until(() -> admin.describeCluster().listNodeIds().size() == 4);
     cluster.stopNode(3);
-    sendToNode(1, new AdminRequest.ForgetNode(3));
+    sendToNode(1, new AdminRequest.FenceNode(3, COMMAND_ID));
+    sendToNode(1, new AdminRequest.ForgetNode(3, COMMAND_ID));
     await().atMost(TIMEOUT).until(() -> !admin.describeCluster().listNodeIds().contains(3));
 
     admin.rebalanceReplicas();
@@ -208,7 +209,6 @@ class MembershipTest {
    * node has no fence, and a rebalance has given it replicas.
    */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void lastRequestOfARemovalIsRefusedAfterARebalanceHasUsedTheNode() throws Exception {
     startNewNode(4, 1);
     await().atMost(TIMEOUT).until(() -> admin.describeCluster().listNodeIds().size() == 4);
@@ -216,7 +216,12 @@ class MembershipTest {
     waitForPlacement(List.of(1, 2, 3, 4), 3);
 
     assertThatExceptionOfType(AdminException.class)
-        .isThrownBy(() -> sendToNode(1, new AdminRequest.ForgetNode(4)));
+        .isThrownBy(() -> sendToNode(1, new AdminRequest.ForgetNode(4, COMMAND_ID)))
+        .withMessageContaining("Node 4 was not removed");
+    waitForPlacement(List.of(1, 2, 3, 4), 3);
+
+    admin.removeNode(4);
+    waitForPlacement(List.of(1, 2, 3), GROUP_COUNT);
   }
 
   /** Repeats {@code request} until its group has {@code expectedVoterIds}. */

@@ -6,7 +6,6 @@ import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.server.config.NodeEndpoint;
-import java.time.Duration;
 import java.util.List;
 
 /**
@@ -69,19 +68,20 @@ public sealed interface AdminRequest {
   }
 
   /**
-   * Makes the recipient refuse {@link AddReplica} for a node during {@link #DURATION}. Answered
-   * with whether it did so already. A restart ends the fence.
+   * Makes the recipient refuse {@link AddReplica} for a node during 2 minutes. Answered with
+   * whether the fence of the removal {@code commandId} was still current. A restart ends the fence.
    */
-  record FenceNode(int nodeId) implements Change {
-    static final Duration DURATION = Duration.ofMinutes(2);
-
+  record FenceNode(int nodeId, long commandId) implements Change {
     public FenceNode {
       requireNodeId(nodeId);
     }
   }
 
-  /** Removes a node that hosts no replica from the node list, for good. Answered with true. */
-  record ForgetNode(int nodeId) implements Change {
+  /**
+   * Removes a node that hosts no replica from the node list, for good. Answered with true, or
+   * refused unless the {@link FenceNode fence} of {@code commandId} is current.
+   */
+  record ForgetNode(int nodeId, long commandId) implements Change {
     public ForgetNode {
       requireNodeId(nodeId);
     }

@@ -11,9 +11,7 @@ import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -32,7 +30,7 @@ public final class AdminService {
   private final DiagnosticLog diagnostics;
   private final Supplier<ClusterHistory> history;
   private final Executor background;
-  private final Map<Integer, Long> fenceDeadlineNanosByNodeId = new ConcurrentHashMap<>();
+  private final NodeFences fences = new NodeFences();
 
   public AdminService(
       NodeConfig config,
@@ -64,8 +62,10 @@ public final class AdminService {
           case AdminRequest.FindDiagnosticRecords find ->
               CompletableFuture.supplyAsync(
                   () -> diagnostics.findRecords(find.transactionIds()), background);
-          case AdminRequest.FenceNode fence -> fenceNode(fence.nodeId());
-          case AdminRequest.ForgetNode forget -> forgetNode(forget.nodeId());
+          case AdminRequest.FenceNode fence ->
+              CompletableFuture.completedFuture(
+                  fences.renewFence(fence.nodeId(), fence.commandId(), System.nanoTime()));
+          case AdminRequest.ForgetNode forget -> forgetNode(forget);
           case AdminRequest.RevokeCertificate revoke -> revokeCertificate(revoke.serialNumber());
           case AdminRequest.ToLeader toLeader -> callLeader(toLeader, operatorName);
         };
@@ -142,38 +142,38 @@ public final class AdminService {
         .thenCompose(isStored -> isStored);
   }
 
-  private CompletableFuture<Boolean> fenceNode(int nodeId) {
-    boolean wasFenced = isFenced(nodeId);
-    fenceDeadlineNanosByNodeId.put(
-        nodeId, System.nanoTime() + AdminRequest.FenceNode.DURATION.toNanos());
-    return CompletableFuture.completedFuture(wasFenced);
-  }
-
-  private boolean isFenced(int nodeId) {
-    return fenceDeadlineNanosByNodeId.get(nodeId) instanceof Long deadlineNanos
-        && System.nanoTime() - deadlineNanos < 0;
-  }
-
   /** Runs on the group's loop, so an addition that precedes a fence is visible to later checks. */
   private CompletableFuture<Object> answerLeaderRequest(
       LoopCore core, AdminRequest.ToLeader request, String operatorName) {
-    if (request instanceof AdminRequest.AddReplica add && isFenced(add.nodeId())) {
+    if (request instanceof AdminRequest.AddReplica add
+        && fences.isNodeFenced(add.nodeId(), System.nanoTime())) {
       return refuseRequest(
           "Node %d is being removed; repeat the command after `node remove`, or %d minutes after its interruption"
-              .formatted(add.nodeId(), AdminRequest.FenceNode.DURATION.toMinutes()));
+              .formatted(add.nodeId(), NodeFences.DURATION.toMinutes()));
     }
     return LeaderRequests.answerRequest(
         core, request, operatorName, config.cluster().replicasPerGroup());
   }
 
-  private CompletableFuture<Boolean> forgetNode(int nodeId) {
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
+  private CompletableFuture<Boolean> forgetNode(AdminRequest.ForgetNode request) {
     return loops
-        .callOnLoop(0, core -> core.forgetNode(nodeId))
-        .thenCompose(
-            wasKnown ->
-                wasKnown
-                    ? CompletableFuture.completedFuture(true)
-                    : refuseRequest("The cluster has no node " + nodeId));
+        .callOnLoop(0, core -> forgetFencedNode(core, request))
+        .thenCompose(answer -> answer);
+  }
+
+  private CompletableFuture<Boolean> forgetFencedNode(
+      LoopCore core, AdminRequest.ForgetNode request) {
+    int nodeId = request.nodeId();
+    if (core.isNodeKnown(nodeId)
+        && !fences.isFenceCurrent(nodeId, request.commandId(), System.nanoTime())) {
+      return refuseRequest(
+          "Node %d was not removed and may have replicas again, because the command paused for %d s or node %d restarted or reconnected; repeat the command"
+              .formatted(nodeId, NodeFences.RENEWAL_TIMEOUT.toSeconds(), config.nodeId()));
+    }
+    return core.forgetNode(nodeId)
+        ? CompletableFuture.completedFuture(true)
+        : refuseRequest("The cluster has no node " + nodeId);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.

@@ -6,6 +6,7 @@ import dev.quorate.server.security.Identity;
 import dev.quorate.server.security.SerialNumbers;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -141,13 +142,18 @@ public final class MembershipAdmin {
   }
 
   private void drainAndForgetNode(int nodeId, int successorId) throws IOException {
-    var forgetNode = new AdminRequest.ForgetNode(nodeId);
-    moveReplicas(
-        plan -> {
-          plan.drainNode(nodeId, successorId);
-          plan.restoreReplicaCount();
-        });
-    for (int attemptCount = 1; !confirmRemovals(nodeId); attemptCount++) {
+    long commandId = new SecureRandom().nextLong();
+    var fence = new AdminRequest.FenceNode(nodeId, commandId);
+    var forgetNode = new AdminRequest.ForgetNode(nodeId, commandId);
+    for (int attemptCount = 1; ; attemptCount++) {
+      moveReplicas(
+          plan -> {
+            plan.drainNode(nodeId, successorId);
+            plan.restoreReplicaCount();
+          });
+      if (confirmRemovals(fence)) {
+        break;
+      }
       if (attemptCount == MAX_CONFIRMATION_ATTEMPT_COUNT) {
         throw new IOException(
             "Nodes kept restarting or reconnecting during the removal of node %d; repeat the command"
@@ -164,14 +170,15 @@ public final class MembershipAdmin {
   }
 
   /**
-   * Waits until no group has {@code nodeId}. Returns false if a node lacked the fence meanwhile, so
-   * that a concurrent command could give {@code nodeId} a replica of a group that was checked.
+   * Waits until no group has the node of {@code fence}. Returns false if a node lacked the fence
+   * meanwhile, so that a concurrent command could add a replica to a group that was checked.
    */
-  private boolean confirmRemovals(int nodeId) throws IOException {
+  private boolean confirmRemovals(AdminRequest.FenceNode fence) throws IOException {
+    int nodeId = fence.nodeId();
     // No leader adds a node that is not listed, and a mistyped id must remain free.
     boolean needsFence = describeCluster().listNodeIds().contains(nodeId);
     if (needsFence) {
-      var _ = renewFence(nodeId);
+      var _ = renewFence(fence);
     }
     int groupCount = leaders.getGroupCount();
     for (int groupId = 0; groupId < groupCount; groupId++) {
@@ -180,21 +187,20 @@ public final class MembershipAdmin {
       waitForChange(new AdminRequest.RemoveReplica(groupId, nodeId));
       if (needsFence
           && (groupCount - 1 - groupId) % FENCE_RENEWAL_GROUP_COUNT == 0
-          && !renewFence(nodeId)) {
+          && !renewFence(fence)) {
         return false;
       }
     }
     return true;
   }
 
-  /** Fences {@code nodeId} at every reachable node, and returns whether all had that fence. */
-  private boolean renewFence(int nodeId) throws IOException {
+  /** Sends {@code fence} to every reachable node, and returns whether all had it. */
+  private boolean renewFence(AdminRequest.FenceNode fence) throws IOException {
     List<NodeStatus> nodes =
         client.waitUntil(ClusterStatus::isAvailable, stepTimeout).nodes().stream()
             .filter(NodeStatus::isReachable)
             .toList();
-    return client.listConfirmingNodeIds(nodes, new AdminRequest.FenceNode(nodeId)).size()
-        == nodes.size();
+    return client.listConfirmingNodeIds(nodes, fence).size() == nodes.size();
   }
 
   private void waitForNode(int nodeId) throws IOException {
