@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
 /** The threads that run orders and repeated cancels, a bounded number at a time. */
@@ -33,6 +34,9 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
    */
   private static final long REPORT_TIMEOUT_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Timeouts.OUTAGE_MS - Timeouts.SILENCE_MS);
+
+  /** Bounds the extension of the timeout, during which a blocked callback delays all orders. */
+  private static final long MAX_QUERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long CLOSE_TIMEOUT_S = 5;
   private static final int MAX_PENDING_ORDER_COUNT = 4_096;
@@ -50,6 +54,9 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
 
   /** One thread for the current batch, and one for repeated cancels. */
   private final ScheduledExecutorService dispatchers;
+
+  /** The duration of the queries that preceded the orders of the last batch. */
+  private volatile long lastSetupNanos;
 
   PhaseTwoWorkers(TccStore store, BranchFinisher finisher, TccOptions options) {
     this.store = store;
@@ -105,12 +112,21 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       return new PhaseTwoReport.Fenced(storedTerm);
     }
     store.deleteBarriers(batch.endedBranches());
-    long deadlineNanos = computeReportDeadlineNanos(batch, startNanos);
+    long setupNanos = System.nanoTime() - startNanos;
+    long queryNanos = estimateQueryNanos(setupNanos, lastSetupNanos);
+    lastSetupNanos = setupNanos;
+    // A late order settles only when its repetition ends in time, which takes one query and one
+    // more for each unvoted branch.
+    IntToLongFunction computeTimeoutNanos =
+        unvotedBranchCount ->
+            Math.max(REPORT_TIMEOUT_NANOS - setupNanos, (2 + unvotedBranchCount) * queryNanos);
 
     Map<Long, CompletableFuture<PhaseTwoReport>> results = new LinkedHashMap<>();
     for (Confirm confirm : batch.confirms()) {
       long id = confirm.transactionId();
-      results.put(id, startTask(id, () -> applyOrder(term, List.of(confirm), List.of())));
+      long timeoutNanos = computeTimeoutNanos.applyAsLong(0);
+      results.put(
+          id, startOrder(id, timeoutNanos, () -> applyOrder(term, List.of(confirm), List.of())));
     }
     for (Undo undo : batch.undos()) {
       long id = undo.transactionId();
@@ -119,22 +135,18 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
           undo.mode() == UndoMode.KEEP
               ? new Undo(id, undo.unvotedBranchIds(), 0, UndoMode.VERIFY)
               : undo;
-      results.put(id, startTask(id, () -> applyOrder(term, List.of(), List.of(cancel))));
+      long timeoutNanos = computeTimeoutNanos.applyAsLong(undo.unvotedBranchIds().size());
+      results.put(
+          id, startOrder(id, timeoutNanos, () -> applyOrder(term, List.of(), List.of(cancel))));
     }
-    PhaseTwoReport report = mergeResults(results, deadlineNanos);
+    PhaseTwoReport report = mergeResults(results);
     store.applyBinding(batch.binding().createFinalBinding());
     return report;
   }
 
-  /**
-   * A late order settles only when its repetition ends in time, which takes one query and one more
-   * for each unvoted branch. The queries since {@code startNanos} show how slow the store is.
-   */
-  private static long computeReportDeadlineNanos(PhaseTwoBatch batch, long startNanos) {
-    long elapsedNanos = System.nanoTime() - startNanos;
-    int queryCount =
-        1 + batch.undos().stream().mapToInt(undo -> undo.unvotedBranchIds().size()).max().orElse(0);
-    return startNanos + Math.max(REPORT_TIMEOUT_NANOS, (2 + queryCount) * elapsedNanos);
+  /** One slow batch is a stall, which says nothing about the next queries. */
+  static long estimateQueryNanos(long setupNanos, long previousSetupNanos) {
+    return Math.min(MAX_QUERY_NANOS, Math.min(setupNanos, previousSetupNanos));
   }
 
   private PhaseTwoReport applyOrder(long term, List<Confirm> confirms, List<Undo> undos) {
@@ -145,20 +157,23 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
         new TccBranchStore(store, finisher, part.term()), part, System::nanoTime);
   }
 
-  private static PhaseTwoReport mergeResults(
-      Map<Long, CompletableFuture<PhaseTwoReport>> results, long deadlineNanos) {
+  private static PhaseTwoReport mergeResults(Map<Long, CompletableFuture<PhaseTwoReport>> results) {
     ReportBuilder report = new ReportBuilder();
     results.forEach(
         (id, result) -> {
-          long remainingNanos = deadlineNanos - System.nanoTime();
-          if (result.completeOnTimeout(UNFINISHED, remainingNanos, TimeUnit.NANOSECONDS).join()
-              instanceof PhaseTwoReport.Applied applied) {
+          if (result.join() instanceof PhaseTwoReport.Applied applied) {
             report.addReport(applied);
           } else {
             report.addBlockedTransaction(id);
           }
         });
     return report.buildReport();
+  }
+
+  private CompletableFuture<PhaseTwoReport> startOrder(
+      long transactionId, long timeoutNanos, Supplier<PhaseTwoReport> task) {
+    return startTask(transactionId, task)
+        .completeOnTimeout(UNFINISHED, timeoutNanos, TimeUnit.NANOSECONDS);
   }
 
   private CompletableFuture<PhaseTwoReport> startTask(

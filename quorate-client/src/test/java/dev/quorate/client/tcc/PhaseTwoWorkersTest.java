@@ -1,0 +1,105 @@
+package dev.quorate.client.tcc;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoBatch.Undo;
+import dev.quorate.client.PhaseTwoBatch.UndoMode;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.protocol.ResourceName;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** How long a batch waits for an order that does not end. No other batch runs meanwhile. */
+class PhaseTwoWorkersTest {
+  private static final long BLOCKED_ID = 1;
+
+  private final CountDownLatch testEnd = new CountDownLatch(1);
+  private volatile long setupDelayMs;
+  private final TccStore store =
+      (TccStore)
+          Proxy.newProxyInstance(
+              TccStore.class.getClassLoader(),
+              new Class<?>[] {TccStore.class},
+              (proxy, method, arguments) -> answerStoreCall(method.getName(), arguments));
+  private final PhaseTwoWorkers workers =
+      new PhaseTwoWorkers(
+          store,
+          new BranchFinisher(store, new ActionRegistry(List.of()), TccOptions.DEFAULTS),
+          TccOptions.DEFAULTS);
+
+  @AfterEach
+  void stopWorkers() {
+    testEnd.countDown();
+    workers.close();
+  }
+
+  @Test
+  void oneStalledQueryDoesNotExtendTheTimeout() {
+    setupDelayMs = 200;
+
+    assertOnlyBlockedOrderIsReported(deliverUndos(createUndo(BLOCKED_ID, 1_000)));
+  }
+
+  @Test
+  void branchesOfAnotherOrderDoNotExtendTheTimeout() {
+    setupDelayMs = 200;
+    deliverUndos().toCompletableFuture().join();
+
+    assertOnlyBlockedOrderIsReported(deliverUndos(createUndo(BLOCKED_ID, 0), createUndo(2, 1_000)));
+  }
+
+  @Test
+  void repeatedStallsExtendTheTimeoutByAtMostFiveSecondsPerQuery() {
+    assertThat(PhaseTwoWorkers.estimateQueryNanos(MINUTES.toNanos(1), MINUTES.toNanos(1)))
+        .isEqualTo(SECONDS.toNanos(5));
+  }
+
+  private static void assertOnlyBlockedOrderIsReported(CompletionStage<PhaseTwoReport> report) {
+    assertThat(report)
+        .succeedsWithin(Duration.ofMinutes(1))
+        .isInstanceOfSatisfying(
+            PhaseTwoReport.Applied.class,
+            applied -> assertThat(applied.blockedTransactionIds()).containsExactly(BLOCKED_ID));
+  }
+
+  private CompletionStage<PhaseTwoReport> deliverUndos(Undo... undos) {
+    return workers.applyBatch(
+        new PhaseTwoBatch(1, List.of(), List.of(), List.of(undos), List.of()));
+  }
+
+  private static Undo createUndo(long transactionId, int unvotedBranchCount) {
+    List<Long> branchIds = LongStream.rangeClosed(1, unvotedBranchCount).boxed().toList();
+    return new Undo(transactionId, branchIds, 0, UndoMode.VERIFY);
+  }
+
+  private @Nullable Object answerStoreCall(String methodName, Object[] arguments)
+      throws InterruptedException {
+    return switch (methodName) {
+      case "getResourceName" -> new ResourceName("payments");
+      case "raiseTerm" -> {
+        Thread.sleep(setupDelayMs);
+        yield arguments[0];
+      }
+      case "readRecords" -> {
+        if (arguments[0].equals(BLOCKED_ID)) {
+          testEnd.await();
+        }
+        yield List.of();
+      }
+      case "readDueRecords" -> List.of();
+      case "readTimeMs" -> 0L;
+      case "insertRecord" -> true;
+      default -> null;
+    };
+  }
+}
