@@ -32,16 +32,25 @@ final class NettyEnvironment implements ClientEnvironment {
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
   private final Executor resolver;
+  private final HostLookup lookup;
   private final @Nullable TlsCredentials credentials;
+
+  /** See {@link HostResolver#resolveAddress}. */
+  @FunctionalInterface
+  interface HostLookup {
+    InetSocketAddress resolveAddress(ServerAddress address, long nowNanos);
+  }
 
   NettyEnvironment(
       EventLoop eventLoop,
       Bootstrap bootstrap,
       Executor resolver,
+      HostLookup lookup,
       @Nullable TlsCredentials credentials) {
     this.eventLoop = eventLoop;
     this.bootstrap = bootstrap;
     this.resolver = resolver;
+    this.lookup = lookup;
     this.credentials = credentials;
   }
 
@@ -115,9 +124,7 @@ final class NettyEnvironment implements ClientEnvironment {
           () -> {
             InetSocketAddress resolved =
                 hostAddresses.resolveAddress(
-                    host,
-                    address.port(),
-                    () -> HostResolver.SHARED.resolveAddress(address, getTimeNanos()));
+                    host, address.port(), () -> lookup.resolveAddress(address, getTimeNanos()));
             execute(() -> connection.open(bootstrap, resolved));
           });
     }

@@ -51,6 +51,7 @@ public final class NettyRuntime implements ClientRuntime {
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
 
   private final EventLoopGroup eventLoops;
+  private final NettyEnvironment.HostLookup lookup;
   private final ExecutorService resolver =
       Executors.newCachedThreadPool(new DefaultThreadFactory("quorate-resolver", true));
   private final Set<ClientCore> clients = ConcurrentHashMap.newKeySet();
@@ -62,6 +63,11 @@ public final class NettyRuntime implements ClientRuntime {
   private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
 
   public NettyRuntime(int threadCount) {
+    this(threadCount, HostResolver.SHARED::resolveAddress);
+  }
+
+  NettyRuntime(int threadCount, NettyEnvironment.HostLookup lookup) {
+    this.lookup = lookup;
     if (threadCount < 1) {
       throw new IllegalArgumentException("threadCount must be positive, but is " + threadCount);
     }
@@ -157,6 +163,7 @@ public final class NettyRuntime implements ClientRuntime {
         eventLoop,
         bootstrap,
         resolver,
+        lookup,
         tls == null ? null : new TlsCredentials(tls, handshakeExecutor));
   }
 

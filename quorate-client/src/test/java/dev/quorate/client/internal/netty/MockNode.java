@@ -51,6 +51,10 @@ final class MockNode implements AutoCloseable {
         .setRequestTimeout(timeout);
   }
 
+  int getPort() {
+    return serverSocket.getLocalPort();
+  }
+
   void closeConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();

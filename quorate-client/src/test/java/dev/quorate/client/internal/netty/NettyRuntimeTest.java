@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ClientRuntime;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.OutcomeUnknownException;
@@ -18,6 +19,8 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -98,6 +102,26 @@ class NettyRuntimeTest {
       assertThat(Thread.interrupted()).isTrue();
     } finally {
       client.abort();
+    }
+  }
+
+  @Test
+  void newClientDoesNotUseTheLastAddressOfADeletedName() {
+    AtomicBoolean isNameDeleted = new AtomicBoolean();
+    NettyEnvironment.HostLookup lookup =
+        (address, nowNanos) ->
+            isNameDeleted.get()
+                ? InetSocketAddress.createUnresolved(address.host(), address.port())
+                : new InetSocketAddress(InetAddress.getLoopbackAddress(), address.port());
+    ClientConfig.Builder config =
+        node.createConfig().setSeeds(List.of("localhost:" + node.getPort()));
+    try (NettyRuntime runtime = new NettyRuntime(1, lookup)) {
+      runtime.connect(config.build()).close();
+      isNameDeleted.set(true);
+
+      assertThatThrownBy(
+              () -> runtime.connect(config.setConnectTimeout(Duration.ofSeconds(2)).build()))
+          .isInstanceOf(QuorateException.class);
     }
   }
 
