@@ -217,6 +217,24 @@ class DatabaseBindingTest {
   }
 
   @Test
+  void instanceThatMissedTheRetirementIsAskedToClaimItsDatabaseAgain() {
+    long checkpoint = bindDatabase();
+    stock.group.electLeader();
+    cluster.runFor(3_000);
+    retireResource(false);
+    assertThat(retireResource(false).isDone()).isTrue();
+
+    TestInstance resumed = cluster.connectInstance(1);
+    sendAttach(resumed, AttachRequest.newBuilder().setServerId(SERVER_ID));
+
+    assertThat(resumed.lock(cluster.begin(), 1).getStatus()).isEqualTo(Status.WRONG_DATABASE);
+    assertThat(resumed.receiveOrders().getMinCheckpoint()).isEqualTo(Long.MAX_VALUE);
+    assertThat(claimDatabase(resumed, SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
+        .isEqualTo(Status.OK);
+    assertThat(resumed.lock(cluster.begin(), 1).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
   void resourceIsNotRetiredBeforeADisconnectedClientCanReconnect() {
     bindDatabase();
     cluster.runFor(3_000);
