@@ -8,15 +8,21 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class MemoryBudget {
   private final int nodeId;
-  private final long limitBytes;
-  private final long cacheBytesPerGroup;
   private final AtomicLong usedBytes = new AtomicLong();
+  private volatile long limitBytes;
+  private volatile long cacheBytesPerGroup;
 
   /** {@code cacheBytesPerGroup} is the part of {@code limitBytes} for what a group may forget. */
   public MemoryBudget(int nodeId, long limitBytes, long cacheBytesPerGroup) {
     this.nodeId = nodeId;
     this.limitBytes = limitBytes;
     this.cacheBytesPerGroup = cacheBytesPerGroup;
+  }
+
+  /** Follows a change of the node's replica count. The budget can then be exceeded. */
+  public void setLimits(long newLimitBytes, long newCacheBytesPerGroup) {
+    limitBytes = newLimitBytes;
+    cacheBytesPerGroup = newCacheBytesPerGroup;
   }
 
   public int getNodeId() {

@@ -37,6 +37,7 @@ public final class DataDirectory implements Closeable {
   private final Executor background;
   private final Consumer<IOException> failureHandler;
   private final List<ReplicaOptions> initialReplicas;
+  private final int requiredReplicaCount;
   private final NodeMetadata initialMetadata;
   private final Map<Integer, String> configuredAddresses = new TreeMap<>();
   private final RevocationSync revocationSync;
@@ -65,6 +66,10 @@ public final class DataDirectory implements Closeable {
       configuredAddresses.put(node.id(), node.address().toString());
     }
     initialReplicas = computeInitialReplicas(config, metadata, List.copyOf(storage.getGroupIds()));
+    // The nodes are stored at the first start. Later, a founder also opens the groups that it has
+    // left, which stay empty until it deletes them.
+    requiredReplicaCount =
+        metadata.getNodesCount() == 0 ? initialReplicas.size() : storage.countUnopenedLogs();
   }
 
   /** Formats the directory of a founding node. It refuses a directory that is formatted already. */
@@ -129,6 +134,11 @@ public final class DataDirectory implements Closeable {
   /** Returns the replicas to open at startup: the stored ones, and those that this node founds. */
   List<ReplicaOptions> listInitialReplicas() {
     return initialReplicas;
+  }
+
+  /** Returns how many of the initial replicas have a log, or found one. */
+  int getRequiredReplicaCount() {
+    return requiredReplicaCount;
   }
 
   /** Returns what was stored when the node started. */

@@ -6,11 +6,13 @@ import dev.quorate.raft.RaftSettings;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import java.time.InstantSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Divides a node's heap: nearly half for the replicated state, a sixth for log entries, and up to
- * 1/32 for diagnoses. The rest is the young generation and the collector's working space. See
- * journal/memory-budget.md.
+ * 1/32 for diagnoses. The rest is the young generation and the collector's working space. It is
+ * thread-safe. See journal/memory-budget.md.
  */
 public final class HeapLayout {
   /** Code, connections and queued requests, which do not shrink with the heap. */
@@ -22,37 +24,73 @@ public final class HeapLayout {
   /** The part of {@link #FIXED_BYTES} for those pairs. The rest reduces the memory budget. */
   private static final long FIXED_GROUP_PAIR_BYTES = 8 << 20;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeapLayout.class);
+
+  private final long heapBytes;
+  private final long stateBytes;
+  private final int groupCount;
+
+  /** An even share for the nodes in the node's file, which may be outdated or incomplete. */
+  private final int expectedReplicaCount;
+
   private final MemoryBudget memoryBudget;
   private final DiagnosticLog diagnosticLog;
-  private final long logBytesPerGroup;
+  private int replicaCount;
+  private boolean hasLoggedRefusal;
 
-  /** Throws {@link IllegalArgumentException} if the heap is too small for the group count. */
+  /** Creates the layout of a node without replicas. */
   public HeapLayout(NodeConfig config, long heapBytes) {
     ClusterConfig cluster = config.cluster();
-    int hostedGroupCount =
+    this.heapBytes = heapBytes;
+    stateBytes = Math.max((heapBytes - FIXED_BYTES) / 2, heapBytes / 4);
+    groupCount = cluster.groupCount();
+    expectedReplicaCount =
         Math.ceilDiv(
-            cluster.groupCount() * cluster.replicasPerGroup(),
+            groupCount * cluster.replicasPerGroup(),
             Math.max(cluster.replicasPerGroup(), cluster.nodes().size()));
-    long stateBytes = Math.max((heapBytes - FIXED_BYTES) / 2, heapBytes / 4);
-    // After failures, a node can lead every group that it hosts.
-    long leaderBytes =
-        Math.max(
-            0, GROUP_PAIR_BYTES * hostedGroupCount * cluster.groupCount() - FIXED_GROUP_PAIR_BYTES);
-    if (leaderBytes > stateBytes / 2) {
-      throw new IllegalArgumentException(
-          ("cluster.group_count is %d, so a node with %d replicas needs a heap of at least %d MiB,"
-                  + " but has %d MiB; raise -Xmx in QUORATE_JAVA_OPTIONS")
-              .formatted(
-                  cluster.groupCount(),
-                  hostedGroupCount,
-                  Math.ceilDiv(4 * leaderBytes + FIXED_BYTES, 1 << 20),
-                  heapBytes >> 20));
-    }
-    stateBytes -= leaderBytes;
-    memoryBudget =
-        new MemoryBudget(config.nodeId(), stateBytes, stateBytes / 16 / hostedGroupCount);
+    memoryBudget = new MemoryBudget(config.nodeId(), 0, 0);
     diagnosticLog = new DiagnosticLog(heapBytes / 32, InstantSource.system());
-    logBytesPerGroup = heapBytes / 6 / hostedGroupCount;
+    setReplicaCount(0);
+  }
+
+  /**
+   * Counts the replicas that the node opens at its start. Call it once, before any is opened.
+   *
+   * @throws IllegalArgumentException if the heap is too small for them
+   */
+  public synchronized void addInitialReplicas(DataDirectory directory) {
+    int requiredCount = directory.getRequiredReplicaCount();
+    if (!canHostReplicas(requiredCount)) {
+      throw new IllegalArgumentException(describeRequiredHeap(requiredCount));
+    }
+    setReplicaCount(directory.listInitialReplicas().size());
+  }
+
+  /** Counts a replica that a leader offers, unless the heap is too small for another one. */
+  synchronized boolean tryAddReplica() {
+    if (canHostReplicas(replicaCount + 1)) {
+      setReplicaCount(replicaCount + 1);
+      return true;
+    }
+    if (!hasLoggedRefusal) {
+      hasLoggedRefusal = true;
+      LOGGER.error(
+          "This node refuses further replicas, each of which needs {} KiB of heap: {}",
+          (4 * GROUP_PAIR_BYTES * groupCount) >> 10,
+          describeRequiredHeap(replicaCount + 1));
+    }
+    return false;
+  }
+
+  synchronized void removeReplica() {
+    setReplicaCount(replicaCount - 1);
+  }
+
+  private void setReplicaCount(int count) {
+    replicaCount = count;
+    hasLoggedRefusal = false;
+    long limitBytes = stateBytes - Math.min(computeLeaderBytes(replicaCount), stateBytes / 2);
+    memoryBudget.setLimits(limitBytes, computeBytesPerGroup(limitBytes / 16));
   }
 
   public MemoryBudget getMemoryBudget() {
@@ -64,7 +102,8 @@ public final class HeapLayout {
   }
 
   /** Lowers the limits of {@code settings} that would keep too many log entries in the heap. */
-  RaftSettings limitLogSizes(RaftSettings settings) {
+  synchronized RaftSettings limitLogSizes(RaftSettings settings) {
+    long logBytesPerGroup = computeBytesPerGroup(heapBytes / 6);
     return new RaftSettings(
         settings.heartbeatIntervalMs(),
         settings.electionTimeoutMs(),
@@ -75,5 +114,28 @@ public final class HeapLayout {
         // A node leads at most about a third of its groups while one of their replicas catches up.
         Math.min(settings.maxCatchUpBytes(), 3 * logBytesPerGroup),
         Math.min(settings.snapshotThresholdBytes(), logBytesPerGroup));
+  }
+
+  private long computeBytesPerGroup(long totalBytes) {
+    return totalBytes / Math.max(replicaCount, expectedReplicaCount);
+  }
+
+  private boolean canHostReplicas(int count) {
+    return computeLeaderBytes(count) <= stateBytes / 2;
+  }
+
+  /** After failures, a node can lead every group that it hosts. */
+  private long computeLeaderBytes(int count) {
+    return Math.max(0, GROUP_PAIR_BYTES * count * groupCount - FIXED_GROUP_PAIR_BYTES);
+  }
+
+  private String describeRequiredHeap(int count) {
+    return ("cluster.group_count is %d, so a node with %d replicas needs a heap of at least %d MiB,"
+            + " but has %d MiB; raise -Xmx in QUORATE_JAVA_OPTIONS")
+        .formatted(
+            groupCount,
+            count,
+            Math.ceilDiv(4 * computeLeaderBytes(count) + FIXED_BYTES, 1 << 20),
+            heapBytes >> 20);
   }
 }

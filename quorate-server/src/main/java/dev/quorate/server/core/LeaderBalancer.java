@@ -21,12 +21,14 @@ final class LeaderBalancer {
 
   private final Map<Integer, Long> lastSlowMsByNodeId = new HashMap<>();
   private final int nodeId;
+  private final int replicaCount;
   private final long startupEndMs;
 
   /** By group id, for the groups that this node leads in place of a healthy preferred node. */
   private Map<Integer, Observation> observations = Map.of();
 
-  LeaderBalancer(int nodeId, long startTimeMs) {
+  LeaderBalancer(int nodeId, int replicaCount, long startTimeMs) {
+    this.replicaCount = replicaCount;
     this.nodeId = nodeId;
     startupEndMs = startTimeMs + REQUIRED_HEALTH_MS;
   }
@@ -105,6 +107,10 @@ final class LeaderBalancer {
   }
 
   private long getRequiredHealthMs(ReplicaStatus status, boolean isTargetStable, long nowMs) {
+    // The target may be the member that has just handed over the group for its own removal.
+    if (status.membership().getVoters().size() > replicaCount) {
+      return REQUIRED_HEALTH_MS;
+    }
     if (isStarting(nowMs)) {
       return 1;
     }

@@ -103,7 +103,8 @@ public final class LoopCore {
         openGroup(options);
       }
     }
-    balancer = new LeaderBalancer(config.nodeId(), nextMaintenanceMs);
+    balancer =
+        new LeaderBalancer(config.nodeId(), config.cluster().replicasPerGroup(), nextMaintenanceMs);
   }
 
   /** Creates the answer to a Hello that {@link HelloValidator} accepts. */
@@ -423,7 +424,10 @@ public final class LoopCore {
     if (message.recipientNodeId() != config.nodeId()) {
       return;
     }
-    if (groupsById[groupId] == null && message.isInvitation() && !deletingGroupIds.get(groupId)) {
+    if (groupsById[groupId] == null
+        && message.isInvitation()
+        && !deletingGroupIds.get(groupId)
+        && heap.tryAddReplica()) {
       openGroup(new ReplicaOptions(groupId, config.nodeId(), Membership.EMPTY, 0, config.raft()));
     }
     HostedGroup group = groupsById[groupId];
@@ -514,5 +518,6 @@ public final class LoopCore {
     group.getClients().redirectAllSessions();
     group.getReplica().delete(() -> deletingGroupIds.clear(groupId));
     group.getCoordinator().discardState();
+    heap.removeReplica();
   }
 }

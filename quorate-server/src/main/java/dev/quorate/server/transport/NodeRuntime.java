@@ -36,7 +36,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   private volatile @Nullable HistoryRecorder history;
 
   /**
-   * Checks the listen address, the heap size and the TLS files, and starts idle event loops.
+   * Checks the listen address and the TLS files, and starts idle event loops.
    *
    * @param failureHandler runs on a loop that has stopped because an invariant is violated
    */
@@ -84,6 +84,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
 
   /** Opens the groups of {@code dataDirectory}, which start to load their state. */
   public void openGroups(DataDirectory dataDirectory) {
+    context.heap().addInitialReplicas(dataDirectory);
     context
         .sockets()
         .setRevocationSource(

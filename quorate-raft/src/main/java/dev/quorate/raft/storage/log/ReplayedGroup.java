@@ -56,6 +56,10 @@ public final class ReplayedGroup {
     return entries.isEmpty() || entries.getFirst().index() == snapshot.descriptor().index() + 1;
   }
 
+  public boolean hasLog() {
+    return !entries.isEmpty() || snapshot.descriptor().index() > 0;
+  }
+
   public StoredSnapshot getSnapshot() {
     return snapshot;
   }

@@ -14,6 +14,7 @@ import dev.quorate.raft.storage.directory.Lifecycle;
 import dev.quorate.raft.storage.disk.Disk;
 import dev.quorate.raft.storage.log.LogRecovery;
 import dev.quorate.raft.storage.log.LogRecovery.RecoveredLog;
+import dev.quorate.raft.storage.log.ReplayedGroup;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -155,6 +156,11 @@ public final class NodeStorage implements AutoCloseable {
   /** Returns the stored groups. Each must be opened: an unopened group pins the whole log. */
   public NavigableSet<Integer> getGroupIds() {
     return storage.retention().getGroupIds();
+  }
+
+  /** Returns how many stored groups that are not open have a snapshot or an entry. */
+  public int countUnopenedLogs() {
+    return (int) storage.unopenedGroups().values().stream().filter(ReplayedGroup::hasLog).count();
   }
 
   /**

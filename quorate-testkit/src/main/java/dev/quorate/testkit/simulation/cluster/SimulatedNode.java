@@ -207,6 +207,7 @@ public final class SimulatedNode {
 
   private void startLoops(DataDirectory directory) {
     HeapLayout heap = new HeapLayout(config, heapBytes);
+    heap.addInitialReplicas(directory);
     List<SimulatedLoop> started = new ArrayList<>();
     for (int loopIndex = 0; loopIndex < layout.loopCount(); loopIndex++) {
       SimulatedLoop loop =

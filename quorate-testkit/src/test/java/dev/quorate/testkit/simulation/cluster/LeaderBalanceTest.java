@@ -2,6 +2,7 @@ package dev.quorate.testkit.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.runtime.Network;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
@@ -15,7 +16,7 @@ class LeaderBalanceTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           scheduler,
-          new Network(scheduler, 4, 100_000),
+          new Network(scheduler, 5, 100_000),
           new History(scheduler, null),
           new SimulatedCluster.Size(3, 3, 6, 2),
           LimitChoice.DEFAULTS);
@@ -99,6 +100,25 @@ class LeaderBalanceTest {
     scheduler.runFor(2_000);
 
     assertThat(listLeaderIds()).elements(1, 4).containsOnly(2);
+  }
+
+  /** Like {@code node remove}, which needs a new status after each change of the leader. */
+  @Test
+  void startingNodesDoNotReturnAGroupToTheLeaderThatIsBeingRemoved() {
+    cluster.getNodes().forEach(node -> node.crash(/* isPowerLoss= */ false));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.startJoiningNode();
+    scheduler.runFor(2_000);
+    cluster.runOnLeader(0, group -> group.getReplica().addMember(4, ByteString.EMPTY));
+    scheduler.runFor(1_000);
+    cluster.runOnLeader(0, group -> group.getReplica().transferLeadership(4));
+    scheduler.runFor(200);
+    assertThat(listLeaderIds().getFirst()).isEqualTo(4);
+
+    cluster.runOnLeader(0, group -> group.getReplica().removeMember(4));
+    scheduler.runFor(200);
+
+    assertThat(listLeaderIds().getFirst()).isNotEqualTo(4);
   }
 
   private List<Integer> listLeaderIds() {
