@@ -20,7 +20,18 @@ differences between rows may be noise. No run had idle cores. Each figure is the
 **Attempt.** Probing one replica saved about a quarter of the connections, and took 1.74 instead of 2.40 s in a model with a fixed cost per handshake. The first version, however, let one silent node delay a
 begin to 2.08 s on an idle machine. The second showed no gain on real processes, and was removed. What stays is that a connect which failed during the outage starts no tunnel.
 
-**Slow disks.** With 500 ms per fsync, a failover needs the timeout of 250 to 350 ms and three fsyncs in series: the vote, the term's first entry and the begin. The first also waits for
-the fsync in progress. That is up to 2.35 s. Serving before the first entry is applied would save one, but the leader would not know its state; that was not tried. A disk that takes over 2 s misses the bound in any design that saves a begin.
+**Slow disks.** With 500 ms per fsync, a failover needs the timeout of 250 to 350 ms and three fsyncs in series: the vote, the term's first entry and the begin. Each can also wait for
+the fsync in progress. Three attempts to save one were built in the Raft simulator, and none was kept. The times are from the leader's power loss under load to the commit of a new entry, over 200 seeds.
+
+| Variant | Median, maximum | At least 2 s | `RandomFaultTest`, 300 seeds |
+|---|---|---|---|
+| Unchanged | 1,875 ms, 2,733 ms | 56 | Passes |
+| A vote counts before it is durable | 1,384 ms, 2,008 ms | 1 | 15 fail, some with two leaders in one term |
+| A leader serves before its first entry is applied | 1,357 ms, 1,911 ms | 0 | 273 fail; the ten that were read serve without a committed entry |
+| The same, only if it has applied its whole log | Unchanged, because under load it never has | 56 | Not run |
+
+A leader that appends only begins early, and answers them once it has its state, might be safe. It was not built, because admission and the proposals of a leader are computed from that state.
+It could be no faster than the third row, and that misses the bound too once other writes keep the disks busy, as the other groups of a node do: 2,154 ms in 1 of 200 seeds.
+The vote and the begin can each wait for one fsync and need another, which with the timeout exceeds 2 s. A disk that takes over 2 s misses the bound in any design that saves a begin.
 
 **Tests,** expected to fail: `FailoverPropertiesTest.manyClientsWithLittleCpu*` and `ElectionTest.entryCommitsWithin2Seconds*`.

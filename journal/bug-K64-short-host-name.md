@@ -12,5 +12,6 @@
 The test began at phase 0, the only one without that. An interval now starts at the first use of its spelling, and the test covers all 32 phases.
 
 **What stays.** The cache answers each spelling for 30 s, so 2^n spellings allow no more lookups than that. A trailing dot would change the search domains, and the other ways around the cache were rejected before.
+In the source of JDK 25's `InetAddress`, only `getLocalHost` bypasses the cache, and a name with a NUL character, which the C library would ignore, is refused.
 
 **Tests.** `HostResolverTest.addressOfAShortNameIsRefreshedAtEvenIntervals`; `addressOfANameWithTwoLetters*` is expected to fail.

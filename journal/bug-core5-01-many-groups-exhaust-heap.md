@@ -11,9 +11,12 @@
 **Rejected without a run.** Creating channels on demand. Transactions use every pair of groups sooner or later, so the crash would only come under load.
 
 **Cost.** A cluster with such a count must raise its heap before the upgrade. The estimate is that of an idle channel; a busy one also keeps up to 32 receipts.
-The replicas are estimated from the node's file, like the log limits: a short list of nodes demands too much heap, and one with removed nodes too little.
+
+**A flaw of that fix,** which a model found by reading. It estimated the replicas from the nodes in the node's file. With 12 nodes and 512 groups, 1,024 MiB suffice, but a joining node that
+listed one peer demanded 2,144 MiB. A file with removed nodes reserved too little, and so did a node that zones give more than an even share.
+The start now checks the logs in the data directory, and the budget follows each replica that is opened or deleted. A node refuses a replica with which it could not start again.
+
+Stopping the node instead was rejected without a run: one `node remove` could stop all others. The check now follows the opening of the storage, which renews its marker but changes no group.
+The log limits of a replica are still fixed when it is opened, by the larger of the estimate and the count, so earlier replicas keep theirs until a restart.
 
 **Test.** `HeapLayoutTest`.
-
-**Open.** With 12 nodes and 512 groups, 1,024 MiB suffice, but a joining node that lists one peer demands 2,144 MiB. Expected to fail: `HeapLayoutTest#joiningNodeStartsWithTheHeapOfItsPeers`.
-The case of removed nodes was only read, and has no test: `HeapLayout` receives no membership that a test could vary.

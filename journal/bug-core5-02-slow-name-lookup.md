@@ -10,7 +10,7 @@ Nodes cache an address for one second, so their links also depended on the name 
 **Fix.** `HostAddressCache` runs one lookup per host at a time, which outlives the attempt. A connection waits for it for 100 ms, and then uses the host's last address. So does one whose lookup fails.
 
 The clients of a JVM first shared the addresses. A model that read the code noted that a new client could then discover another cluster at the last address of a deleted name, so each client has its own.
-That has no test, because the client's tests have no replaceable resolver.
+`NettyRuntimeTest.newClientDoesNotUseTheLastAddressOfADeletedName` fails with shared addresses.
 
 **Cost.** A thread per lookup. The first connection to each host still waits for its lookup. With slow lookups, a node that has moved is first tried at its old address.
 

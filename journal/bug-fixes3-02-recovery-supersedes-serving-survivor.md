@@ -15,4 +15,7 @@ Cost: a survivor that served before the second recovery halts it too, if it retu
 the second command, a loss that the operator accepted, or after it. Halting in both cases would let any returning survivor stop a majority. No rule keeps both sides' commits, since they may have granted one lock twice. Nor can the survivor refuse to serve: it has the same
 input as if no second recovery had run, and then it must serve. So a loss is unavoidable; only a halt could be added, from a comparison of wall clocks, and it would stop a majority on the word of one wrong clock.
 
+**Failed attempt.** A later model made only the survivor halt, without stopping the majority, if it had a command in its own epoch. The expected failure then passed, but no commit was saved that the archive lacks.
+A survivor that had served only before the second recovery, as the manual allows, stayed halted instead of rejoining, and `RandomRecoveryTest` failed because a node never voted again. It was not kept.
+
 **Tests.** `ForcedRecoveryTest.laterRecoveryHaltsServingSurvivorUntilOperatorChooses`; `survivorThatServedAfterConfirmedRecoveryHalts` is expected to fail.

@@ -14,13 +14,19 @@ lacked it, as after a restart. Plans replace members that the cluster has forgot
 
 **Rejected.** A stored "draining" flag in the node list would outlive an abandoned removal, and gossip would not bring it to an unreachable node either.
 
-**Cost.** Two more rounds to all nodes. The fence is a lease: it does not cover a command that is paused between its last renewal and the next request.
+**Cost.** Two more rounds to all nodes.
 
 **Regression.** A model found (fixes16/01) that the refused removal of an unknown id fenced it, so that `node add` failed for 2 minutes. Only a listed node is
 fenced now (`#refusedRemovalOfAnUnknownNodeDoesNotPreventItsAddition`).
 
 **Test.** `MembershipTest#nodeGetsNoReplicaBetweenTheLastCheckOfAGroupAndItsRemoval`, `#rebalanceReplacesAVoterThatTheClusterHasForgotten`.
 
-**Open.** A node accepts `ForgetNode` for a voter, so a removal that is paused for over 2 minutes before that request still races with a rebalance. Expected to fail:
-`MembershipTest#lastRequestOfARemovalIsRefusedAfterARebalanceHasUsedTheNode`. It sends that request itself; no test pauses the command. A fix must also change
-`#rebalanceReplacesAVoterThatTheClusterHasForgotten`, which uses the request for its setup.
+**A paused command.** A model that read the fix saw that the fence is a lease which only the command checked. After a pause of 2 minutes before `ForgetNode`, the race remained.
+The recipient now refuses that request unless the same command has renewed its fence within 45 s, and a renewal counts only within that time too.
+Two pauses, within the last round of renewals and after it, thus leave every other node 30 s of its fence to learn of the removal. A command that finds a fence missing also drains the node again.
+The cost is that a restart of the recipient at that moment fails the command, which can be repeated.
+
+Checking the members in the recipient's routes was rejected without a run: they are gossip, and can lack the latest addition.
+A leader that is cut off from the command, or from the recipient for those 30 s, still has no fence; the next rebalance replaces a forgotten voter.
+
+Tests: `NodeFencesTest` and `MembershipTest#lastRequestOfARemovalIsRefusedAfterARebalanceHasUsedTheNode`.

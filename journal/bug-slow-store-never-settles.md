@@ -10,6 +10,6 @@
 
 **Rejected without a run.** Remembering a late result: it could be reported for a store that has been restored since, and a long backlog would evict it first.
 
-**Cost.** After a stalled query, that one batch waits longer for slow callbacks.
+**Cost.** A batch waits longer for slow callbacks. That had no bound until [a later fix](bug-stalled-query-stops-orders.md).
 
 **Test.** `TccParticipantTest.orderSettlesAlthoughTheQueriesOfItsBatchOutlastTheReportTimeout`.

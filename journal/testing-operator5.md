@@ -65,3 +65,6 @@ Chromium showed the right health, problems, conflicts and events in seven states
 - Find 03 probably applies to PostgreSQL schemas, to `recover resolve`, and to a second schema that is copied with the home schema.
 - Two concurrent `node remove` commands probably race as in find 05.
 - An instance that was paused during `resources retire` may be refused until its restart, because it does not claim its database again.
+
+A later model refuted the last lead: the leader asks such an instance for a claim (`DatabaseBindingTest.instanceThatMissedTheRetirementIsAskedToClaimItsDatabaseAgain`).
+Observation 7 is [fixed](bug-balancer-returns-group-to-removed-leader.md).
