@@ -10,5 +10,6 @@ With open-in-view, a connection that has run a statement while read-only stays u
 rejected: a later write uses the same connection. The same check closes a lead of that tester: a write on a read-only connection whose pool accepts writes survived the rollback.
 
 **Limit.** The replica has no catalog, so a function's body is unknown. A query with a function passes while the connection is marked read-only, as before, and may be refused afterwards unless its pool is read-only.
+The database now refuses its writes (bug-replica-accepts-select-into.md).
 
 **Test.** `LifecycleTest.transactionAwareProxyUsesTheGuardOfItsTarget`, `replicaIsReadableAfterReadOnlyTransaction` and `unwrappedReplicaRefusesWrites`

@@ -9,6 +9,6 @@
 **Cost.** A proxy for each such statement, also outside transactions. A reading procedure is refused in a global transaction until the pool is declared read-only.
 
 **Regression.** The first version refused every verb that it did not know, and so `{? = call f()}`, `EXPLAIN`, `DECLARE` and `RESET`. Another model found that on the real system (fixes13/08).
-The second accepted `COPY` and `EXPLAIN ANALYZE CREATE TABLE` (fixes17/04), which now need a read-only pool too. `SELECT ... INTO` is still accepted (bug-replica-accepts-select-into.md).
+The second accepted `COPY` and `EXPLAIN ANALYZE CREATE TABLE` (fixes17/04), which now need a read-only pool too. `SELECT ... INTO` and functions that write followed later (bug-replica-accepts-select-into.md).
 
 **Test.** `LifecycleTest.unwrappedReplicaRefusesWrites` and `replicaIsReadableAfterReadOnlyTransaction`

@@ -1,11 +1,27 @@
-# `SELECT ... INTO` on an unwrapped replica survives the rollback (open)
+# A query that writes on an unwrapped replica survives the rollback
 
-**Found by** a model, testing the fix of the replica's reads (fixes17/04).
+**Found by** a model, testing the fix of the replica's reads (fixes17/04). Another found the routines while it fixed that.
 
-**Symptom.** A lazy proxy's unwrapped `readOnlyDataSource` reaches a writable PostgreSQL. In autocommit mode, `SELECT ... INTO` creates a table that stays after the global rollback.
+**Symptom.** A lazy proxy's unwrapped `readOnlyDataSource` reaches a database that accepts writes. These stayed after the global rollback:
 
-**Cause.** `ReplicaStatements.isRead` accepts the statement as a query.
+| Statement | Pool | Databases |
+|---|---|---|
+| `SELECT ... INTO` | In autocommit mode | PostgreSQL |
+| A query whose function writes | Not read-only | PostgreSQL, MariaDB, MySQL |
+| That, or `CALL` | Read-only, in autocommit mode | PostgreSQL |
 
-**Fix.** None was attempted, for lack of time.
+**Cause.** The guard judged the text, and trusted `setReadOnly` for the rest. Spring does not pass that call to a `readOnlyDataSource`, and PostgreSQL's driver ignores it in autocommit mode.
 
-**Test.** `LifecycleTest.unwrappedReplicaRefusesSelectInto`, expected to fail. It shows the missing refusal on SQLite; the surviving table was seen by the tester on PostgreSQL.
+**Fix.** `ReplicaStatements` refuses `SELECT ... INTO`. In a global transaction, `ReplicaSession` makes the database refuse any other write.
+PostgreSQL runs each statement in a read-only transaction. MariaDB and MySQL get a read-only session until the connection is closed, or used outside the global transaction.
+
+| Rejected without a run | Why |
+|---|---|
+| Refuse each function, or each volatile one | Functions that only read are volatile by default, and refusing them was a regression before (fixes13/08) |
+| A read-only session on PostgreSQL | PgBouncer would pass it to other clients |
+| A transaction around each statement on MySQL | Its commit cannot run while a result streams |
+
+**Cost.** Only for such a connection in a global transaction: one more round trip for each statement on PostgreSQL, or two in autocommit mode; four for each use of a connection on MariaDB and MySQL, or one if the pool is read-only.
+Those two cannot make an active local transaction read-only, so a query with a function is refused in one that precedes the global transaction, unless the pool is read-only.
+
+**Test.** `LifecycleTest.unwrappedReplicaRefusesSelectInto` and `ReplicaWriteTest`

@@ -25,7 +25,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.InitializingBean;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -339,7 +338,6 @@ class LifecycleTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void unwrappedReplicaRefusesSelectInto() throws Exception {
     try (var service = Applications.startWithEntryTable(Service.class, directory, "into")) {
       var lazySource = new LazyConnectionDataSourceProxy(service.getBean(DataSource.class));

@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.jdbc;
 
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.internal.sql.SqlEffects;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import java.sql.Connection;
@@ -35,7 +36,9 @@ final class ReplicaStatements {
             ? MYSQL_SYNTAX
             : DEFAULT_SYNTAX;
     SqlEffects effects = SqlEffects.findEffects(sql, syntax);
-    if (!effects.writtenRelations().isEmpty() || StatementParser.isAdministration(sql, syntax)) {
+    if (!effects.writtenRelations().isEmpty()
+        || StatementParser.isAdministration(sql, syntax)
+        || isSelectInto(sql, syntax)) {
       return false;
     }
     if (isReadOnly) {
@@ -47,5 +50,14 @@ final class ReplicaStatements {
     return SqlEffects.hasOnlyKnownVerbs(sql, syntax)
         && effects.procedureNames().isEmpty()
         && (effects.calls().isEmpty() || replica.isReadOnly());
+  }
+
+  private static boolean isSelectInto(String sql, SqlSyntax syntax) {
+    try {
+      return StatementParser.parseStatement(sql, syntax) instanceof Unsupported statement
+          && statement.construct().equals("SELECT INTO");
+    } catch (SQLException unknownSyntax) {
+      return false;
+    }
   }
 }

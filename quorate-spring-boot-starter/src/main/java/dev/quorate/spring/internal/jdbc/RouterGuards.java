@@ -97,6 +97,7 @@ final class RouterGuards {
       Connection connection, boolean isLazy, String beanName) {
     AtomicBoolean isReadOnly = new AtomicBoolean();
     AtomicBoolean isReplica = new AtomicBoolean();
+    ReplicaSession session = new ReplicaSession(connection);
     ProxyFactory factory = new ProxyFactory(connection);
     factory.setInterfaces(
         connection instanceof ConnectionProxy ? ConnectionProxy.class : Connection.class);
@@ -107,6 +108,8 @@ final class RouterGuards {
             call -> {
               if (isLazy && call.getMethod().getName().equals("setReadOnly")) {
                 isReadOnly.set(Boolean.TRUE.equals(call.getArguments()[0]));
+              } else if (call.getMethod().getName().equals("close")) {
+                session.restoreAccessMode();
               }
               if (!Statement.class.isAssignableFrom(call.getMethod().getReturnType())) {
                 return call.proceed();
@@ -123,7 +126,10 @@ final class RouterGuards {
                     if (context != null
                         && !(isReplica.get()
                             && (sql == null
-                                || ReplicaStatements.isRead(sql, connection, isReadOnly.get())))) {
+                                || ReplicaStatements.isRead(
+                                    sql,
+                                    connection,
+                                    session.tryPreventWrites() && isReadOnly.get())))) {
                       throw recordRefusal(context, beanName);
                     }
                   };
@@ -133,14 +139,19 @@ final class RouterGuards {
                   requireNonNull(call.proceed()),
                   call.getMethod().getReturnType(),
                   preparedSql,
-                  guard);
+                  guard,
+                  session);
             });
     return (Connection) factory.getProxy(RouterGuards.class.getClassLoader());
   }
 
   /** A statement may be older than the global transaction, so each execution is verified. */
   private static Object guardStatement(
-      Object statement, Class<?> type, @Nullable String preparedSql, SqlGuard guard) {
+      Object statement,
+      Class<?> type,
+      @Nullable String preparedSql,
+      SqlGuard guard,
+      ReplicaSession session) {
     List<String> batch = new ArrayList<>();
     ProxyFactory factory = new ProxyFactory(statement);
     factory.setInterfaces(type);
@@ -162,7 +173,9 @@ final class RouterGuards {
               } else if (name.equals("clearBatch")) {
                 batch.clear();
               }
-              return call.proceed();
+              return name.startsWith("execute")
+                  ? session.runStatement((Statement) statement, call::proceed)
+                  : call.proceed();
             });
     return factory.getProxy(RouterGuards.class.getClassLoader());
   }

@@ -1,0 +1,175 @@
+package dev.quorate.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
+import dev.quorate.testdatabases.DatabaseProduct;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
+
+/** A lazy proxy's unwrapped {@code readOnlyDataSource} reaches a database that accepts writes. */
+class ReplicaWriteTest {
+  private static final String WRITE = "SELECT add_debit()";
+  private static final String READ = "SELECT count(*) FROM debit";
+
+  private static ConfigurableApplicationContext application;
+  private static Transactions transactions;
+
+  private final HikariDataSource pool = new HikariDataSource();
+
+  @BeforeAll
+  static void startService(@TempDir Path directory) {
+    application =
+        Applications.startWithEntryTable(LifecycleTest.Service.class, directory, "replica-write");
+    transactions = application.getBean(Transactions.class);
+  }
+
+  @AfterAll
+  static void stopService() {
+    application.close();
+  }
+
+  @AfterEach
+  void closePool() {
+    pool.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource(DatabaseServers.PRODUCTS)
+  void functionWritesOnlyOutsideGlobalTransaction(DatabaseProduct product) throws Exception {
+    DataSource proxy = createProxy(product, "replica_function");
+
+    for (boolean isAutoCommit : List.of(true, false)) {
+      transactions.runAndRollBack(
+          () -> {
+            try (Connection replica = openReplica(proxy, isAutoCommit)) {
+              for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(queryInt(replica, READ)).isZero();
+                assertDatabaseRefuses(replica, WRITE);
+                if (!isAutoCommit) {
+                  replica.rollback();
+                }
+              }
+            }
+          });
+
+      try (Connection replica = openReplica(proxy, true)) {
+        assertThat(queryInt(replica, WRITE)).isOne();
+        transactions.runGlobal(() -> assertThat(queryInt(replica, "SELECT 1")).isOne());
+        assertThat(replica.createStatement().executeUpdate("DELETE FROM debit")).isOne();
+      }
+    }
+  }
+
+  /** PostgreSQL's driver ignores {@code setReadOnly} in autocommit mode. */
+  @ParameterizedTest
+  @MethodSource(DatabaseServers.PRODUCTS)
+  void procedureOfReadOnlyPoolDoesNotWrite(DatabaseProduct product) throws Exception {
+    pool.setReadOnly(true);
+    DataSource proxy = createProxy(product, "replica_procedure");
+
+    try (Connection replica = openReplica(proxy, true)) {
+      transactions.runAndRollBack(() -> assertDatabaseRefuses(replica, "CALL insert_debit()"));
+      if (product != DatabaseProduct.POSTGRESQL) {
+        assertDatabaseRefuses(replica, WRITE);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(DatabaseServers.PRODUCTS)
+  void functionDoesNotWriteInEarlierLocalTransaction(DatabaseProduct product) throws Exception {
+    try (Connection replica = openReplica(createProxy(product, "replica_earlier"), false)) {
+      assertThat(queryInt(replica, READ)).isZero();
+
+      transactions.runAndRollBack(
+          () -> {
+            assertThat(queryInt(replica, "SELECT 1")).isOne();
+            assertThatThrownBy(() -> queryInt(replica, WRITE)).isInstanceOf(SQLException.class);
+          });
+    }
+  }
+
+  @Test
+  void transactionThatSqlBeginsStaysOpen() throws Exception {
+    pool.setReadOnly(true);
+    DataSource proxy = createProxy(DatabaseProduct.POSTGRESQL, "replica_cursor");
+
+    try (Connection replica = openReplica(proxy, true);
+        Statement statement = replica.createStatement()) {
+      transactions.runGlobal(
+          () -> {
+            statement.execute("BEGIN");
+            statement.execute("DECLARE debits CURSOR FOR " + READ);
+            assertThat(queryInt(replica, "FETCH debits")).isZero();
+            assertDatabaseRefuses(replica, WRITE);
+            statement.execute("ROLLBACK");
+            assertThat(queryInt(replica, READ)).isZero();
+          });
+    }
+  }
+
+  private DataSource createProxy(DatabaseProduct product, String databaseName) throws Exception {
+    String url = DatabaseServers.createDatabase(product, databaseName);
+    JdbcTemplate jdbc = new JdbcTemplate(new DriverManagerDataSource(url));
+    String insert = "INSERT INTO debit VALUES (1)";
+    jdbc.execute("CREATE TABLE debit (cents int)");
+    if (product == DatabaseProduct.POSTGRESQL) {
+      jdbc.execute("CREATE PROCEDURE insert_debit() LANGUAGE sql AS '" + insert + "'");
+      jdbc.execute(
+          "CREATE FUNCTION add_debit() RETURNS int LANGUAGE sql AS '" + insert + "; SELECT 1'");
+    } else {
+      jdbc.execute("CREATE PROCEDURE insert_debit() " + insert);
+      jdbc.execute(
+          "CREATE FUNCTION add_debit() RETURNS int DETERMINISTIC BEGIN %s; RETURN 1; END"
+              .formatted(insert));
+    }
+    pool.setJdbcUrl(url);
+    pool.setMaximumPoolSize(1);
+    var lazySource = new LazyConnectionDataSourceProxy(application.getBean(DataSource.class));
+    lazySource.setReadOnlyDataSource(pool);
+    return (DataSource)
+        application
+            .getBean(DataSourcePostProcessor.class)
+            .postProcessAfterInitialization(lazySource, "proxy");
+  }
+
+  private static Connection openReplica(DataSource proxy, boolean isAutoCommit)
+      throws SQLException {
+    Connection replica = proxy.getConnection();
+    replica.setReadOnly(true);
+    replica.setAutoCommit(isAutoCommit);
+    return replica;
+  }
+
+  private static int queryInt(Connection replica, String sql) throws SQLException {
+    try (ResultSet rows = replica.prepareStatement(sql).executeQuery()) {
+      rows.next();
+      return rows.getInt(1);
+    }
+  }
+
+  private static void assertDatabaseRefuses(Connection replica, String sql) {
+    assertThatThrownBy(() -> replica.createStatement().execute(sql))
+        .isInstanceOfSatisfying(
+            SQLException.class, refusal -> assertThat(refusal.getSQLState()).isEqualTo("25006"));
+  }
+}
