@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.Transactions.IntendedFailure;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -18,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -36,6 +39,7 @@ import org.springframework.cloud.openfeign.FeignClient;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.util.ClassUtils;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
@@ -173,6 +177,32 @@ class HttpPropagationTest {
 
     assertThat(readSettledEntries(database)).contains(committed).doesNotContain("undone");
     assertThat(sender.sendRequest(baseUrl + "/context")).isEqualTo("null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void templateBuilderPropagatesWithoutCustomizers(boolean isApplicationBean) throws Exception {
+    Class<?> builderType = ClassUtils.getUserClass(caller.getBean("restTemplateBuilder"));
+    Object builder =
+        isApplicationBean
+            ? caller
+                .getAutowireCapableBeanFactory()
+                .initializeBean(createTemplateBuilder(builderType), "applicationBuilder")
+            : builderType
+                .getMethod("customizers", Collection.class)
+                .invoke(caller.getBean("restTemplateBuilder"), List.of());
+    var template = (RestTemplate) builderType.getMethod("build").invoke(builder);
+
+    transactions.runGlobal(
+        () ->
+            assertThat(template.getForObject(baseUrl + "/context", String.class))
+                .contains(String.valueOf(TransactionContext.getCurrent())));
+  }
+
+  private static Object createTemplateBuilder(Class<?> type) throws ReflectiveOperationException {
+    Constructor<?> constructor = type.getConstructors()[0];
+    return constructor.newInstance(
+        Array.newInstance(constructor.getParameterTypes()[0].getComponentType(), 0));
   }
 
   @ParameterizedTest

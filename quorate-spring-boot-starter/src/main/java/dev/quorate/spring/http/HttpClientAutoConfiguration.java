@@ -47,6 +47,9 @@ public final class HttpClientAutoConfiguration {
           return new TransactionRequestInterceptor(hosts.getObject()).enlistBuilder(builder);
         } else if (bean instanceof RestTemplate template) {
           new TransactionRequestInterceptor(hosts.getObject()).enlistTemplate(template);
+        } else if (TemplateBuilderProxies.isBuilder(bean)) {
+          return TemplateBuilderProxies.wrapBuilder(
+              bean, new TransactionRequestInterceptor(hosts.getObject()));
         }
         return bean;
       };
@@ -82,7 +85,7 @@ public final class HttpClientAutoConfiguration {
     }
   }
 
-  /** A RestTemplateBuilder is immutable, and takes only customizers. */
+  /** A RestTemplateBuilder that is not a bean can get the customizers from a configurer. */
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass({
     RestTemplate.class,
