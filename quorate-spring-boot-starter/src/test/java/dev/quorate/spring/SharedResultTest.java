@@ -285,7 +285,6 @@ class SharedResultTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void transactionThatWaitsBehindSlowStageDoesNotDecideTheResult() throws Exception {
     assertWaiterDoesNotDecideResult(
         (waiter, waitEnd) ->
@@ -343,8 +342,10 @@ class SharedResultTest {
     future.thenRun(callback);
   }
 
-  @Test
-  void futureThatOwnTaskCompletesBehindSlowStageFollowsTheOutcome() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void futureThatOwnTaskCompletesBehindSlowStageFollowsTheOutcome(boolean isStage)
+      throws Exception {
     Handler waitingHandler =
         unused -> {
           registry.addJob("job");
@@ -372,7 +373,7 @@ class SharedResultTest {
                 future.join();
                 waitEnd.countDown();
               });
-          return futures.get(0);
+          return isStage ? futures.get(0).thenApply(String::trim) : futures.get(0);
         };
 
     assertThat(fetchResponse("result", waitingHandler).statusCode()).isEqualTo(500);
@@ -540,6 +541,69 @@ class SharedResultTest {
         };
 
     assertThat(fetchResponse("result", retryingHandler).statusCode()).isEqualTo(200);
+  }
+
+  /** The starter gets the same events as in the two tests that expect 200 after a rollback. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void valueOfEarlierTransactionFollowsItsRollback(boolean isOnWorker) throws Exception {
+    Job earlier = registry.addJob("other");
+    Transactions.Work rollback =
+        () -> transactions.runAndRollBack(() -> registry.completeJob("other"));
+    Handler copyingHandler =
+        unused -> {
+          Job job = registry.addJob("job");
+          if (!isOnWorker) {
+            rollback.run();
+            transactions.runGlobal(() -> registry.completeJob("job"));
+            return selectResult(earlier, "stage");
+          }
+          CountDownLatch requestEnd = handlerReturn;
+          Transactions.Work jobs =
+              () -> {
+                waitForLatch(requestEnd);
+                rollback.run();
+                String value = earlier.future.join();
+                transactions.runGlobal(
+                    () ->
+                        requireNonNull(registry.jobsByName.remove("job"))
+                            .get(0)
+                            .future
+                            .complete(value));
+              };
+          new Thread(() -> assertThatCode(jobs::run).doesNotThrowAnyException()).start();
+          return job.future;
+        };
+
+    assertThat(fetchResponse("result", copyingHandler).statusCode()).isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void transactionBesideSlowStageDoesNotDecideTheResult() throws Exception {
+    Semaphore stageEnd = new Semaphore(0);
+    Handler readingHandler =
+        unused -> {
+          CompletableFuture<String> input = new CompletableFuture<>();
+          CountDownLatch stageStart = new CountDownLatch(1);
+          transactions.runAndRollBack(
+              () -> {
+                input.thenRun(
+                    () -> {
+                      stageStart.countDown();
+                      stageEnd.acquireUninterruptibly();
+                    });
+                workers.submit(() -> input.complete(BODY));
+                waitForLatch(stageStart);
+              });
+          return input.thenApply(String::trim);
+        };
+
+    try {
+      assertThat(fetchResponse("result", readingHandler).statusCode()).isEqualTo(200);
+    } finally {
+      stageEnd.release();
+    }
   }
 
   private static Handler createHandler(String kind, String thread, String timing, String outcome) {

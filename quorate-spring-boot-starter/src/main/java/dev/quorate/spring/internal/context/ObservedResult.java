@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.context;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.client.TransactionContext;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +42,8 @@ final class ObservedResult {
           "run",
           "exec");
 
+  private static final Set<String> WAITING_METHODS = Set.of("waitingGet", "timedGet");
+
   private static final Field RESULT_HANDLER_FIELD =
       requireNonNull(ReflectionUtils.findField(DeferredResult.class, "resultHandler"));
   private static final WeakIdentityMap<ObservedResult> OBSERVATION_BY_RESULT =
@@ -57,6 +60,9 @@ final class ObservedResult {
   private final Map<DecisionListeners, Boolean> candidates = new ConcurrentHashMap<>();
 
   private final CompletableFuture<List<DecisionListeners>> completers = new CompletableFuture<>();
+
+  /** The transactions whose only thread was waiting while another completed the result. */
+  private final Set<DecisionListeners> waiters = ConcurrentHashMap.newKeySet();
 
   private ObservedResult() {}
 
@@ -131,6 +137,12 @@ final class ObservedResult {
             List.copyOf(candidates.keySet()), CALLBACK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
+  /** Like {@link #findCompleters}, for the source of a stage, whose owners do not count. */
+  CompletableFuture<Boolean> isCompletedBy(DecisionListeners transaction) {
+    return findCompleters()
+        .thenApply(known -> known.contains(transaction) && !waiters.contains(transaction));
+  }
+
   private void recordCompletingThread() {
     completers.complete(DecisionListeners.listUndecided());
   }
@@ -142,6 +154,10 @@ final class ObservedResult {
     if (isOnCompletingThread()) {
       recordCompletingThread();
       return;
+    }
+    if (isOnWaitingThread()) {
+      waiters.addAll(
+          DecisionListeners.listUndecided(TransactionContext::isConfinedToCallingThread));
     }
     // Pausing here leaves the next callback to the completing thread.
     if (!candidates.isEmpty()) {
@@ -166,6 +182,24 @@ final class ObservedResult {
                     .dropWhile(frame -> !isFutureFrame(frame))
                     .takeWhile(ObservedResult::isFutureFrame)
                     .anyMatch(frame -> COMPLETING_METHODS.contains(frame.getMethodName())));
+  }
+
+  /**
+   * A thread that waits inside a stage does not count: it can have completed that stage's source.
+   */
+  private static boolean isOnWaitingThread() {
+    List<String> methodNames =
+        StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames
+                        .filter(ObservedResult::isFutureFrame)
+                        .map(StackWalker.StackFrame::getMethodName)
+                        .toList());
+    int index = methodNames.indexOf("postComplete");
+    return index >= 0
+        && index == methodNames.lastIndexOf("postComplete")
+        && methodNames.stream().skip(index + 1L).limit(1).anyMatch(WAITING_METHODS::contains);
   }
 
   private static boolean isFutureFrame(StackWalker.StackFrame frame) {
