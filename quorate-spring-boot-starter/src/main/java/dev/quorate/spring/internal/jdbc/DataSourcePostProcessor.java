@@ -24,6 +24,7 @@ import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.beans.factory.config.DestructionAwareBeanPostProcessor;
 import org.springframework.boot.sql.init.dependency.DatabaseInitializerDetector;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.util.StringUtils;
 
@@ -61,7 +62,13 @@ public final class DataSourcePostProcessor
   public Object postProcessAfterInitialization(Object bean, String beanName) {
     pendingInitializerNames.remove(beanName);
     if (bean instanceof DataSource pool && !isWrapped(pool)) {
-      return wrapPool(pool, beanName);
+      // Below the wrapper, this proxy would lend the connection of an open branch to other work.
+      DelegatingDataSource proxy = findTransactionAwareProxy(pool);
+      if (proxy == null) {
+        return wrapPool(pool, beanName);
+      }
+      proxy.setTargetDataSource(
+          wrapPool(Objects.requireNonNull(proxy.getTargetDataSource()), beanName));
     }
     return bean instanceof DataSource source && !isDisabled(findSettings(beanName))
         ? RouterGuards.addGuard(source, beanName)
@@ -224,6 +231,16 @@ public final class DataSourcePostProcessor
     String prefix = "quorate.data-sources." + beanName;
     return "Data source bean '%s' has no resource name. Set %s.resource-name, or set %s.enabled to false"
         .formatted(beanName, isDefaultBean(beanName) ? "quorate" : prefix, prefix);
+  }
+
+  /** Returns the innermost one among {@code source} and its targets. */
+  private static @Nullable DelegatingDataSource findTransactionAwareProxy(
+      @Nullable DataSource source) {
+    if (!(source instanceof DelegatingDataSource proxy)) {
+      return null;
+    }
+    DelegatingDataSource inner = findTransactionAwareProxy(proxy.getTargetDataSource());
+    return inner == null && proxy instanceof TransactionAwareDataSourceProxy ? proxy : inner;
   }
 
   static boolean isWrapped(@Nullable DataSource source) {

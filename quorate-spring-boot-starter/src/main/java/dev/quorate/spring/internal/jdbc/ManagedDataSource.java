@@ -85,6 +85,10 @@ public final class ManagedDataSource extends DelegatingDataSource {
     }
   }
 
+  static boolean isCallUnwrapped() {
+    return IS_UNWRAPPED.get();
+  }
+
   @Override
   public Connection getConnection() throws SQLException {
     return openConnection(DataSource::getConnection);

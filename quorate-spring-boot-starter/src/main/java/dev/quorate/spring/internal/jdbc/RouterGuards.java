@@ -43,7 +43,9 @@ final class RouterGuards {
 
   /** Returns {@code source}, whose targets are wrapped now, or its replacement. */
   static DataSource addGuard(DataSource source, String beanName) {
-    if (source instanceof DelegatingDataSource && !(source instanceof ManagedDataSource)) {
+    if (source instanceof DelegatingDataSource
+        && !(source instanceof ManagedDataSource)
+        && !needsOwnGuard(source)) {
       return createGuard(guardRouters(source, beanName), beanName);
     }
     return guardRouters(source, beanName);
@@ -56,7 +58,13 @@ final class RouterGuards {
         proxy.setTargetDataSource(guardRouters(target, beanName));
       }
     }
-    return source instanceof AbstractRoutingDataSource ? createGuard(source, beanName) : source;
+    return needsOwnGuard(source) ? createGuard(source, beanName) : source;
+  }
+
+  /** Returns whether {@code source} needs a guard even as the target of another data source. */
+  private static boolean needsOwnGuard(DataSource source) {
+    return source instanceof AbstractRoutingDataSource
+        || source instanceof TransactionAwareDataSourceProxy;
   }
 
   private static DataSource createGuard(DataSource router, String beanName) {
@@ -72,6 +80,15 @@ final class RouterGuards {
             call -> {
               if (!call.getMethod().getName().equals("getConnection")) {
                 return call.proceed();
+              }
+              if (router instanceof TransactionAwareDataSourceProxy proxy
+                  && ManagedDataSource.isCallUnwrapped()) {
+                // The caller commits its connection, so it must not share one with a branch.
+                return AopUtils.invokeJoinpointUsingReflection(
+                    proxy.getTargetDataSource(),
+                    DataSource.class.getMethod(
+                        "getConnection", call.getMethod().getParameterTypes()),
+                    call.getArguments());
               }
               TransactionContext context = TransactionContext.getCurrent();
               if (context != null && !DataSourcePostProcessor.isWrapped(router)) {
