@@ -6,6 +6,9 @@
 
 **Cause.** A future does not expose its source, so `EarlyResults.findCompleters` counts each transaction of the request that has completed a future, unless the result is an argument of its completer.
 
-**Fix.** None was attempted, for lack of time. Counting only the last transaction would send a combined stage after the rollback of its first source.
+**Failed attempt.** A committed transaction that had completed a future removed the request's earlier ones. The test passed, but three others got 200 after a rollback, so it was reverted.
+
+**Why no rule can work.** A stage of a complete future is created without a callback, and keeps no reference to its source. A handler that returns a stage of the failed attempt's future therefore
+gives the starter the same events, and must get 500 (`valueOfEarlierTransactionFollowsItsRollback`).
 
 **Test.** `SharedResultTest.committedRetryIgnoresFutureOfEarlierAttempt`, expected to fail.

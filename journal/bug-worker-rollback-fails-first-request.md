@@ -7,6 +7,7 @@
 **Cause.** `RequestTransactions.findCurrent` keeps an inherited binding on a thread outside a JDK pool, so each transaction of the worker counts for the first request.
 `EarlyResults.findCompleters` adds them unless the result is an argument of its completer.
 
-**Fix.** None was attempted, for lack of time. The inherited binding prevents a 200 after a rollback on a thread that a handler starts, which is the worse bug.
+**Failed attempt.** A returned future with a known completer depended only on that one. The test passed, but `valueOfEarlierTransactionFollowsItsRollback` got 200, so it was reverted.
+There, the second transaction of the thread passes on the value of the first, which gives the starter the same events. The inherited binding prevents a 200 after a rollback on a thread that a handler starts, which is the worse bug.
 
 **Test.** `SharedResultTest.requestThatStartsWorkerIgnoresRollbackOfAnotherJob`, expected to fail. Its control is `requestIgnoresRollbackOfAnotherJobOnIndependentWorker`.
