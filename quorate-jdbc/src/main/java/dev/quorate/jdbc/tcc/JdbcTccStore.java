@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.ServerInspector;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.dialect.support.Queries.RowMapper;
 import dev.quorate.jdbc.internal.session.BranchPredicate;
@@ -27,6 +28,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ public final class JdbcTccStore implements TccStore {
 
   private static final long MAX_CLOCK_SAMPLE_AGE_MS = 1_000;
 
+  private static final Pattern TABLE_NAME = Pattern.compile("quorate_tcc_\\w+");
   private static final String DELETE_BARRIERS_SQL =
       "DELETE FROM quorate_tcc_branch WHERE resource_name = ? AND try_state = 'BARRIER' AND ";
   private static final String SELECT_SQL =
@@ -339,7 +343,7 @@ public final class JdbcTccStore implements TccStore {
             current.verifyConnection(connection);
           }
           T result;
-          try (PreparedStatement statement = connection.prepareStatement(sql)) {
+          try (PreparedStatement statement = connection.prepareStatement(qualifyTables(sql))) {
             for (int index = 0; index < parameters.size(); index++) {
               statement.setObject(index + 1, parameters.get(index));
             }
@@ -351,6 +355,16 @@ public final class JdbcTccStore implements TccStore {
           }
           return result;
         });
+  }
+
+  /** The pool may select another default schema on each borrow. */
+  private String qualifyTables(String sql) {
+    return TABLE_NAME
+        .matcher(sql)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    dialect.quoteTable(new TableName(dialect.getHomeSchema(), match.group()))));
   }
 
   private <T> T useConnection(SqlFunction<Connection, T> work) {

@@ -7,19 +7,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A driver that replaces its server session never lets a part of a transaction commit. */
 final class DriverFailoverTest {
@@ -50,6 +54,15 @@ final class DriverFailoverTest {
                         Arguments.of(engine, "sequential://$1", ""),
                         Arguments.of(engine, "loadbalance://$1,$1", ""),
                         Arguments.of(engine, "replication://$1,$1", "")));
+  }
+
+  static Stream<Arguments> listPoolModes() {
+    return Stream.of(
+            listModes(),
+            listProducts().map(engine -> Arguments.of(engine, "//$1", "")),
+            Stream.of(
+                Arguments.of(Engine.MARIADB_WITH_CONNECTOR_J, "loadbalance://$1,localhost:$2", "")))
+        .flatMap(modes -> modes);
   }
 
   static Stream<Engine> listProducts() {
@@ -123,6 +136,65 @@ final class DriverFailoverTest {
       pausePoint.resume();
       assertThatThrownBy(work::join).hasCauseInstanceOf(SQLException.class);
       assertThat(wrapped.getDatabase().queryRows("SELECT * FROM wallet")).containsExactly("1,100");
+    }
+  }
+
+  /** Another timeout and another table leave the reset of the timeout as the only stale probe. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM purchase WHERE id > 0", "INSERT INTO purchase VALUES (2)"})
+  void branchAfterSilentReconnectCommits(String sql) throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase(Engine.MARIADB, "sequential://$1", "");
+        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute(
+          "CREATE TABLE purchase (id INT PRIMARY KEY)", "INSERT INTO purchase VALUES (1)");
+      QuorateClient client = wrapped.getInstance().getClient();
+      try (GlobalTransaction transaction = client.begin(TestCluster.TIMEOUT)) {
+        executeSql(connection, DEBIT);
+        transaction.commit();
+      }
+      killSession(database, queryString(connection, "SELECT CONNECTION_ID()"));
+      assertThat(connection.isValid(10)).isTrue();
+
+      try (GlobalTransaction transaction = client.begin(TestCluster.TIMEOUT.multipliedBy(4))) {
+        UndecidedWriteTest.inTransaction(same -> executeSql(same, sql)).runAction(connection);
+        assertThat(database.queryRows("SELECT * FROM purchase")).isNotEqualTo(List.of("1"));
+        wrapped.rollBack(transaction);
+      }
+      assertThat(database.queryRows("SELECT * FROM purchase")).containsExactly("1");
+      assertThat(queryString(connection, "SELECT @@wait_timeout = @@global.wait_timeout"))
+          .isEqualTo("1");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPoolModes")
+  void killedIdleSessionsAreNoOutage(Engine engine, String hosts, String urlOptions)
+      throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase(engine, hosts, urlOptions)) {
+      wrapped.assertUndone("wallet", DEBIT);
+      DataSource pool = wrapped.getInstance().getPool();
+      try (Connection first = pool.getConnection();
+          Connection second = pool.getConnection();
+          Connection third = pool.getConnection()) {
+        for (Connection connection : List.of(first, second, third)) {
+          killSession(wrapped.getDatabase(), queryString(connection, "SELECT CONNECTION_ID()"));
+        }
+      }
+      List<String> failures = new ArrayList<>();
+      for (int attemptCount = 0; attemptCount < 10; attemptCount++) {
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        try {
+          wrapped.execute(transaction, DEBIT);
+        } catch (SQLException failure) {
+          failures.add(failure.getMessage());
+        }
+        transaction.rollback();
+      }
+      wrapped.waitUntilSettled();
+      assertThat(failures)
+          .noneMatch(message -> message.contains("unreachable"))
+          .hasSizeLessThanOrEqualTo(3);
     }
   }
 

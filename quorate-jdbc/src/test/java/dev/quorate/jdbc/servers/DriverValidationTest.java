@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import java.sql.Connection;
@@ -18,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The wrapper rejects a surplus parameter or a read-only write exactly if the driver does. */
 final class DriverValidationTest {
@@ -56,7 +57,6 @@ final class DriverValidationTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void sqlCommitAfterFailedReadOnlyWriteHasResultOfBareDriver() throws Exception {
     String urlOptions = "&readOnlyMode=always";
     try (WrappedDatabase wrapped =
@@ -65,6 +65,27 @@ final class DriverValidationTest {
       database.execute(CREATE_TABLE, INSERT);
       assertThat(runReadOnlySqlTransaction(wrapped.getInstance().getDataSource()))
           .isEqualTo(runReadOnlySqlTransaction(database.createDataSource(urlOptions)));
+    }
+  }
+
+  @Test
+  void commitAfterFailedFirstWriteSucceedsOnlyOutsideAGlobalTransaction() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
+      wrapped.getDatabase().execute(CREATE_TABLE, INSERT);
+      WrappedDatabase.ConnectionAction action =
+          UndecidedWriteTest.inTransaction(
+              connection ->
+                  assertThatThrownBy(() -> UndecidedWriteTest.executeUpdate(connection, INSERT))
+                      .hasFieldOrPropertyWithValue("SQLState", "23505"));
+      try (Connection bare = wrapped.getDatabase().createDataSource("").getConnection();
+          Connection local = wrapped.getInstance().getDataSource().getConnection()) {
+        action.runAction(bare);
+        action.runAction(local);
+      }
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      assertThatThrownBy(() -> wrapped.runInTransaction(transaction, action))
+          .hasFieldOrPropertyWithValue("SQLState", "25P02");
+      assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
     }
   }
 

@@ -28,6 +28,21 @@ final class MysqlValidStatementTest extends EngineTest {
   }
 
   @Test
+  void keyThatRefersToAnotherColumnIsUndoneOrRefused() throws Exception {
+    database.execute("CREATE TABLE pair (amount INT, id INT PRIMARY KEY)");
+    String sql = "INSERT INTO pair VALUES (5, amount + 1)";
+    if (engine.isMysql()) {
+      wrapped.assertRefused("pair", sql, "a key that refers to a column");
+    } else {
+      wrapped.assertUndone("pair", sql);
+    }
+    try (Connection local = wrapped.getInstance().getDataSource().getConnection()) {
+      assertThat(UndecidedWriteTest.executeUpdate(local, sql)).isOne();
+    }
+    assertThat(database.queryRows("SELECT * FROM pair")).containsExactly("5,6");
+  }
+
+  @Test
   void lockingReadWithASubqueryMayBeTheFirstStatement() throws Exception {
     createStock();
     database.execute("CREATE VIEW supply AS SELECT * FROM stock");

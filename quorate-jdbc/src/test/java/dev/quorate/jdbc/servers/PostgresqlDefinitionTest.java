@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
@@ -296,6 +297,37 @@ final class PostgresqlDefinitionTest extends EngineTest {
         });
     wrapped.rollBack(transaction);
     assertThat(database.dumpTable("ledger")).isEmpty();
+  }
+
+  /** No rollback reverts {@code nextval}, so the sequence shows whether the trigger has run. */
+  @Test
+  void triggerOfPartitionThatCommitsWhileWriteWaitsDoesNotRun() throws Exception {
+    database.execute(
+        "CREATE TABLE event (id INT PRIMARY KEY) PARTITION BY RANGE (id)",
+        "CREATE TABLE event_0 PARTITION OF event FOR VALUES FROM (0) TO (10)",
+        "CREATE SEQUENCE call_count",
+        "CREATE FUNCTION count_call() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN"
+            + " UPDATE stock SET quantity = nextval('call_count'); RETURN NEW; END $$");
+    wrapped.assertUndone("event", "INSERT INTO event VALUES (1)");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try (Connection migration = DriverManager.getConnection(database.getUrl())) {
+      migration.setAutoCommit(false);
+      Queries.executeSql(
+          migration,
+          "CREATE TRIGGER count_call BEFORE INSERT ON event_0 FOR EACH ROW EXECUTE FUNCTION count_call()");
+      CompletableFuture<Void> write =
+          wrapped.executeAsync(transaction, "INSERT INTO event VALUES (1)");
+      String waitQuery =
+          "SELECT 1 FROM pg_locks WHERE relation = 'event_0'::regclass AND NOT granted";
+      createWait().until(() -> !database.queryRows(waitQuery).isEmpty());
+      migration.commit();
+      Throwable failure = catchThrowable(write::join);
+      wrapped.rollBack(transaction);
+      assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1"))
+          .containsExactly("10");
+      assertThat(database.queryRows("SELECT 1 FROM call_count WHERE is_called")).isEmpty();
+      assertThat(failure).hasMessageContaining("its triggers [count_call]");
+    }
   }
 
   @Test

@@ -79,6 +79,25 @@ final class ReservationTest extends EngineTest {
     assertThat(readCents()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id = 1", "owner = 7"})
+  void debitOfNullLeavesNullAndKeepsTheOtherBound(String predicate) throws Exception {
+    database.execute(
+        "CREATE TABLE quota (id INT PRIMARY KEY, owner INT UNIQUE, used INT, held INT)",
+        "INSERT INTO quota VALUES (1, 7, NULL, 5)");
+    String sql = "UPDATE quota SET used = used - 1, held = held - %d WHERE " + predicate;
+    GlobalTransaction transaction = executeInNewTransaction(sql.formatted(2));
+    assertThat(database.queryRows("SELECT held FROM quota WHERE used IS NULL"))
+        .containsExactly("3");
+    wrapped.rollBack(transaction);
+
+    assertThatThrownBy(() -> executeInNewTransaction(sql.formatted(6)))
+        .extracting("SQLState")
+        .isEqualTo("23514");
+    assertThat(database.queryRows("SELECT held FROM quota WHERE used IS NULL"))
+        .containsExactly("5");
+  }
+
   @Test
   void failedGuardAndMissingRowCountZero() throws Exception {
     GlobalTransaction transaction = wrapped.beginTransaction();

@@ -78,6 +78,32 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void insertDoesNotWaitForLockOfOtherPartition() throws Exception {
+    database.execute(
+        "CREATE TABLE event (id INT PRIMARY KEY) PARTITION BY RANGE (id)",
+        "CREATE TABLE event_old PARTITION OF event FOR VALUES FROM (0) TO (10)",
+        "CREATE TABLE event_new PARTITION OF event FOR VALUES FROM (10) TO (20)");
+    wrapped.assertUndone("event", "INSERT INTO event VALUES (11)");
+    try (Connection maintenance = database.createDataSource("").getConnection()) {
+      maintenance.setAutoCommit(false);
+      executeSql(maintenance, "LOCK TABLE event_old");
+      database.execute("INSERT INTO event VALUES (12)");
+      CompletableFuture<Void> insert =
+          startReader(
+              Scope.GLOBAL, connection -> executeSql(connection, "INSERT INTO event VALUES (11)"));
+      String waitQuery =
+          "SELECT 1 FROM pg_locks WHERE relation = 'event_old'::regclass AND NOT granted";
+      WrappedDatabase.createWait()
+          .until(() -> insert.isDone() || !database.queryRows(waitQuery).isEmpty());
+      boolean hasWaited = !insert.isDone();
+      maintenance.rollback();
+      insert.join();
+      assertThat(hasWaited).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void saveOfUndoneInsertOnAnotherThreadMatchesNoLaterRow() throws Exception {
     database.execute("CREATE TABLE wallet (id INT PRIMARY KEY, cents INT, version INT)");
     GlobalTransaction writer = beginWriter("INSERT INTO wallet VALUES (1, 500, 0)");

@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.Parameters;
@@ -22,6 +23,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * RETURNING, or else from a query whose result must have as many rows as the insert has counted.
  */
 final class InsertPlan implements Plan.Write {
+  private static final Pattern QUOTED_COLUMN = Pattern.compile("'(?:[^']*\\.)?([^'.]+)'");
+
   private final Insert statement;
   private final Table table;
   private final Dialect dialect;
@@ -202,7 +207,21 @@ final class InsertPlan implements Plan.Write {
         }
       }
     }
-    return createRewriter().evaluateKeys(session, parameters, currentDefaults);
+    try {
+      return createRewriter().evaluateKeys(session, parameters, currentDefaults);
+    } catch (SQLException failure) {
+      throw lacksColumnOfTable(failure)
+          ? SqlErrors.createRefusal(
+              "an insert into " + table + " with a key that refers to a column of the new row")
+          : failure;
+    }
+  }
+
+  private boolean lacksColumnOfTable(SQLException failure) {
+    Matcher matcher = QUOTED_COLUMN.matcher(String.valueOf(failure.getMessage()));
+    return "42S22".equals(failure.getSQLState())
+        && matcher.find()
+        && table.findColumn(new Identifier(matcher.group(1), false)) >= 0;
   }
 
   Outcome executeReturning(

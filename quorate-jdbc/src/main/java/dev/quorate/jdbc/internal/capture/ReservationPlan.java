@@ -214,6 +214,16 @@ final class ReservationPlan implements Plan.Write {
         : limit;
   }
 
+  /** NULL is below no bound, but fails the comparison with one. */
+  private static boolean debitsNull(Tuple image, List<Amount> amounts) {
+    return amounts.stream()
+        .anyMatch(
+            amount ->
+                amount.counter().lowerBound() != null
+                    && amount.value().signum() < 0
+                    && image.getValue(amount.counter().columnIndex()) == null);
+  }
+
   /** The negation of an amount would not restore a value whose sum was clamped. */
   private boolean exceedsClampLimit(Tuple image, List<Amount> amounts) {
     for (Amount amount : amounts) {
@@ -391,7 +401,8 @@ final class ReservationPlan implements Plan.Write {
       List<Tuple> images = hasGuard ? selector.lockRows(capture, parameters) : List.of();
       if (images.isEmpty()) {
         return result;
-      } else if (exceedsClampLimit(images.get(0), reservation.amounts)) {
+      } else if (exceedsClampLimit(images.get(0), reservation.amounts)
+          || debitsNull(images.get(0), reservation.amounts)) {
         return executeExclusively(capture, parameters, keyRequest);
       } else if (namesKey) {
         // An undo or a credit may have replenished the row before it was locked.

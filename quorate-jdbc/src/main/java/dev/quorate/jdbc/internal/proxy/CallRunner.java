@@ -111,7 +111,7 @@ record CallRunner(StatementRouter router) {
     try {
       execution = executeCommands(router, commands, isBatch);
     } catch (SQLException failure) {
-      findDiagnostics().ifPresent(Diagnostics::recordFailure);
+      findDiagnostics().ifPresent(diagnostics -> diagnostics.recordFailure(failure));
       throw failure;
     }
     Diagnostics diagnostics = findDiagnostics().orElse(null);

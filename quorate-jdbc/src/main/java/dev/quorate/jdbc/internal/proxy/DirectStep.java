@@ -269,6 +269,9 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     } catch (SQLException | RuntimeException failure) {
       try (opened) {
         if (failure instanceof SQLException rejection) {
+          session
+              .getDiagnostics()
+              .recordError(session.getConnectionForSettings(), request.sql, rejection);
           throw leading.translateFailure(rejection);
         }
         throw failure;

@@ -311,7 +311,10 @@ public final class LogicalConnection extends JdbcProxy {
           LogicalStatement.createStatement(this, proxy, method, arguments);
       case "getAutoCommit" -> isAutoCommit || resumesAutoCommit;
       case "isReadOnly" -> isReadOnly;
-      case "getTransactionIsolation" -> holder.getIsolationLevel();
+      case "getTransactionIsolation" ->
+          participant.hasSqlSetIsolation().get()
+              ? readIsolationLevel()
+              : holder.getIsolationLevel();
       case "setSavepoint" ->
           getManualTransaction("setSavepoint")
               .setSavepoint(
@@ -371,14 +374,21 @@ public final class LogicalConnection extends JdbcProxy {
     runPostponedDebit();
     String name = method.getName();
     holder.applySetting(
-        arguments.size() > 1 ? name + arguments.getValue(0) : name,
-        connection -> callDelegate(connection, method, arguments));
+        arguments.size() > 1 && arguments.getValue(0) instanceof String key ? name + key : name,
+        new ConnectionSetting(method, arguments, participant.poolDefaults()));
     if (name.equals("setReadOnly")) {
       isReadOnly = arguments.getRequired(0, Boolean.class);
     } else if (name.equals("setTransactionIsolation")
         && holder.recordIsolationLevel(arguments.getInt(0))) {
       getTransaction().getLog().discardSteps("it changed the isolation level");
     }
+  }
+
+  /** No pool resets a level that SQL has set. */
+  private int readIsolationLevel() throws SQLException {
+    Session session = holder.getSession();
+    session.getDiagnostics().recordInternalQuery();
+    return session.getConnectionForSettings().getTransactionIsolation();
   }
 
   private void runPostponedDebit() throws SQLException {

@@ -51,6 +51,9 @@ public final class MigrationConnection extends JdbcProxy {
   /** Set during a statement on MariaDB and MySQL, where the lock would commit {@code delegate}. */
   private @Nullable Connection lockConnection;
 
+  /** Null unless this class has changed the level of {@code delegate}. */
+  private @Nullable Integer poolIsolationLevel;
+
   private boolean holdsTableLocks;
   private boolean hasBegunWithSql;
   private boolean hasDroppedObject;
@@ -114,13 +117,29 @@ public final class MigrationConnection extends JdbcProxy {
       Dialect dialect,
       Duration timeout)
       throws SQLException {
+    MigrationConnection migration =
+        new MigrationConnection(pool, recordPool, connection, dialect, timeout);
     // A snapshot from before a guard could show a write that has been undone since.
-    if (dialect.getSingleWriter().isEmpty()
-        && connection.getTransactionIsolation() != Connection.TRANSACTION_READ_COMMITTED) {
+    int level = connection.getTransactionIsolation();
+    if (dialect.getSingleWriter().isEmpty() && level != Connection.TRANSACTION_READ_COMMITTED) {
       connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      migration.poolIsolationLevel = level;
     }
-    return new MigrationConnection(pool, recordPool, connection, dialect, timeout)
-        .createProxy(Connection.class);
+    return migration.createProxy(Connection.class);
+  }
+
+  /** Not every pool resets the isolation level. */
+  private void closeDelegate() throws SQLException {
+    try (delegate) {
+      if (poolIsolationLevel != null && !delegate.isClosed()) {
+        if (!delegate.getAutoCommit()) {
+          delegate.rollback();
+        } else if (hasBegunWithSql) {
+          Queries.executeSql(delegate, "ROLLBACK");
+        }
+        delegate.setTransactionIsolation(poolIsolationLevel);
+      }
+    }
   }
 
   @Override
@@ -131,7 +150,10 @@ public final class MigrationConnection extends JdbcProxy {
   @Override
   @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
       throws SQLException {
-    if (method.getName().matches("commit|rollback|releaseSavepoint|set.*")) {
+    if (method.getName().equals("close")) {
+      closeDelegate();
+      return null;
+    } else if (method.getName().matches("commit|rollback|releaseSavepoint|set.*")) {
       ddlLog = null;
     }
     Object result = callDelegate(delegate, method, arguments);

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.session;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
@@ -15,6 +16,7 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +33,9 @@ public final class Diagnostics {
   private static final String ASSIGNMENT_WARNING_TEXT = "Setting user variables within expressions";
 
   private static final Pattern SHOW_WARNINGS =
-      Pattern.compile("(?i)\\s*SHOW\\s+WARNINGS(?:\\s+LIMIT\\s+(\\d{1,9}))?[\\s;]*");
+      Pattern.compile("(?i)\\s*SHOW\\s+(WARNINGS|ERRORS)(?:\\s+LIMIT\\s+(\\d{1,9}))?[\\s;]*");
   private static final Pattern SHOW_WARNING_COUNT =
-      Pattern.compile("(?i)\\s*SHOW\\s+COUNT[\\s(*)]+WARNINGS[\\s;]*");
+      Pattern.compile("(?i)\\s*SHOW\\s+COUNT[\\s(*)]+(WARNING|ERROR)S[\\s;]*");
 
   private static final int MAX_LATER_STATEMENT_COUNT = 16;
 
@@ -45,6 +47,10 @@ public final class Diagnostics {
   private final Dialect dialect;
   private @Nullable SQLWarning warnings;
   private @Nullable BufferedRows warningRows;
+
+  /** The error among {@link #warningRows}, or 0. */
+  private int errorCode;
+
   private @Nullable Long rowCount;
   private @Nullable Long foundRowCount;
 
@@ -67,20 +73,9 @@ public final class Diagnostics {
     if (!dialect.hasDiagnosticsArea()) {
       return;
     }
-    warningRows = null;
+    clearConditions();
     if (warnings != null) {
-      try (Statement query = statement.getConnection().createStatement()) {
-        warningRows = BufferedRows.readAll(query.executeQuery("SHOW WARNINGS"));
-      }
-      if (sql.contains(COUNTER_VARIABLE)) {
-        warnings = removeAssignmentWarning(warnings);
-        List<List<BufferedRows.Cell>> rows = warningRows.rows();
-        rows.stream()
-            .filter(row -> String.valueOf(row.get(2).text()).contains(ASSIGNMENT_WARNING_TEXT))
-            .findFirst()
-            .ifPresent(rows::remove);
-        warningRows = rows.isEmpty() ? null : warningRows;
-      }
+      readConditions(statement.getConnection(), sql);
     }
     if (isQuery) {
       recordQuery();
@@ -89,6 +84,49 @@ public final class Diagnostics {
               ? Long.valueOf(Queries.queryString(statement.getConnection(), "SELECT FOUND_ROWS()"))
               : null;
     }
+  }
+
+  /** Directly follows the {@code failure} of {@code sql}, whose conditions a rollback clears. */
+  public void recordError(Connection connection, String sql, SQLException failure)
+      throws SQLException {
+    clearConditions();
+    if (!dialect.hasDiagnosticsArea()
+        || failure.getErrorCode() <= 0
+        || dialect.classifyFailure(failure) == FailureKind.CONNECTION) {
+      return;
+    }
+    try {
+      recordInternalQuery();
+      readConditions(connection, sql);
+      errorCode = failure.getErrorCode();
+    } catch (SQLException queryFailure) {
+      if (dialect.classifyFailure(queryFailure) == FailureKind.CONNECTION
+          && !connection.isClosed()) {
+        queryFailure.addSuppressed(failure);
+        throw queryFailure; // The driver may have replaced the session.
+      }
+      failure.addSuppressed(queryFailure);
+    }
+  }
+
+  private void readConditions(Connection connection, String sql) throws SQLException {
+    try (Statement query = connection.createStatement()) {
+      warningRows = BufferedRows.readAll(query.executeQuery("SHOW WARNINGS"));
+    }
+    if (sql.contains(COUNTER_VARIABLE)) {
+      warnings = removeAssignmentWarning(warnings);
+      List<List<BufferedRows.Cell>> rows = warningRows.rows();
+      rows.stream()
+          .filter(row -> String.valueOf(row.get(2).text()).contains(ASSIGNMENT_WARNING_TEXT))
+          .findFirst()
+          .ifPresent(rows::remove);
+      warningRows = rows.isEmpty() ? null : warningRows;
+    }
+  }
+
+  private void clearConditions() {
+    warningRows = null;
+    errorCode = 0;
   }
 
   /** Follows a query of the application, also one whose result is streamed. */
@@ -152,9 +190,12 @@ public final class Diagnostics {
     hasGeneratedKey = false;
   }
 
-  /** {@code count} is -1 after a query or an error. */
+  /** Follows a successful call. {@code count} is -1 after a query. */
   public void recordRowCount(long count) {
     rowCount = count;
+    if (errorCode != 0) {
+      clearConditions();
+    }
   }
 
   /**
@@ -169,12 +210,14 @@ public final class Diagnostics {
     }
   }
 
-  /** Follows a failed statement, whose error and warnings the server still has. */
-  public void recordFailure() {
+  /** Follows a call that reports {@code failure} to the application. */
+  public void recordFailure(SQLException failure) {
     hasServerFoundRowCount = false;
     rowCount = -1L;
     warnings = null;
-    warningRows = null;
+    if (errorCode == 0 || errorCode != failure.getErrorCode()) {
+      clearConditions();
+    }
   }
 
   /** Returns the warnings of the last statement, once. */
@@ -184,25 +227,40 @@ public final class Diagnostics {
     return taken;
   }
 
-  /** Returns the result of {@code sql} if it is SHOW WARNINGS and there are any. */
+  /** Returns the result of {@code sql} if it shows or counts the conditions, and there are any. */
   public @Nullable BufferedRows findResult(String sql) {
     if (warningRows == null) {
       return null;
     }
-    Matcher matcher = SHOW_WARNINGS.matcher(sql);
+    Matcher matcher = SHOW_WARNING_COUNT.matcher(sql);
+    if (matcher.matches()) {
+      String level = matcher.group(1).toLowerCase(Locale.ROOT);
+      long conditionCount = selectConditions(level.equals("error")).rows().size();
+      return BufferedRows.createKeys("@@session." + level + "_count", List.of(conditionCount));
+    }
+    matcher = SHOW_WARNINGS.matcher(sql);
     if (!matcher.matches()) {
       return null;
     }
-    long limit = matcher.group(1) == null ? Long.MAX_VALUE : Long.parseLong(matcher.group(1));
+    long limit = matcher.group(2) == null ? Long.MAX_VALUE : Long.parseLong(matcher.group(2));
+    return selectConditions(matcher.group(1).equalsIgnoreCase("ERRORS")).selectRows(0, limit);
+  }
+
+  private BufferedRows selectConditions(boolean selectsOnlyErrors) {
+    BufferedRows conditions = requireNonNull(warningRows);
     return new BufferedRows(
-        warningRows.columns(), warningRows.rows().stream().limit(limit).toList());
+        conditions.columns(),
+        conditions.rows().stream()
+            .filter(row -> !selectsOnlyErrors || "Error".equals(row.get(0).text()))
+            .toList());
   }
 
   /** Returns {@code sql} with the values of {@code ROW_COUNT()} and the like in their place. */
   public String substituteValues(String sql, Connection connection) throws SQLException {
     String text = sql;
     if (warningRows != null) {
-      text = SHOW_WARNING_COUNT.matcher(sql).matches() ? "SELECT @@session.warning_count" : sql;
+      long errorCount = selectConditions(/* selectsOnlyErrors= */ true).rows().size();
+      text = substituteValue(text, DiagnosticCalls.ERROR_COUNT, errorCount);
       text = substituteValue(text, DiagnosticCalls.WARNING_COUNT, (long) warningRows.rows().size());
     }
     text = substituteFoundRowCount(text, connection);

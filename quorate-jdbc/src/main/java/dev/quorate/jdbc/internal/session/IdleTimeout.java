@@ -69,11 +69,18 @@ final class IdleTimeout {
   /** Runs the undo insert, which commits and so also resets the timeout. */
   void runUndoInsert(WrittenTables.CheckedStatement undoInsert, Checks checks) throws SQLException {
     unsentTimeout = null;
-    undoInsert.runStatement(
-        isInForce
-            ? addStatement(checks, session.getPreparedProbes().getTimeoutReset(), null)
-            : checks);
+    Probe reset = session.getPreparedProbes().getTimeoutReset();
+    try {
+      undoInsert.runStatement(isInForce ? addStatement(checks, reset, null) : checks);
+    } catch (SQLException failure) {
+      reset.signature = null; // A reconnect or a pool's reset may have deallocated it.
+      throw failure;
+    }
     isInForce = false;
+  }
+
+  boolean isInForce() {
+    return isInForce;
   }
 
   /** Sends the scheduled setting of a session variable in a round trip of its own. */

@@ -14,7 +14,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +59,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private final Duration phaseTwoIdleTimeout;
   private final WrittenTables writtenTables;
   private final DefinitionLocks definitionLocks;
+  private final Map<String, Dialect.SessionReset> resets = new LinkedHashMap<>();
   private final boolean isPoolAutoCommit;
   private boolean commitsByAutoCommit;
   private boolean needsExplicitCommit;
@@ -346,7 +351,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     }
   }
 
-  private void verifyMarker() throws SQLException {
+  void verifyMarker() throws SQLException {
     if (marker != null && state == State.WRITING) {
       diagnostics.recordInternalQuery();
       marker.verifyValue();
@@ -497,12 +502,34 @@ public final class Session implements SqlExecutor, AutoCloseable {
     }
   }
 
+  /** Returns the modifiable map of what {@link #close} restores, since not every pool does. */
+  public Map<String, Dialect.SessionReset> getResets() {
+    return resets;
+  }
+
   /** Rolls back and returns the connection to its pool. */
   @Override
   public void close() throws SQLException {
     try (connection) {
       rollback();
+      restoreProperties();
+    }
+  }
+
+  private void restoreProperties() throws SQLException {
+    try {
       setAutoCommit(isPoolAutoCommit);
+      List<Dialect.SessionReset> latestFirst = new ArrayList<>(resets.values());
+      Collections.reverse(latestFirst);
+      resets.clear();
+      for (Dialect.SessionReset reset : latestFirst) {
+        if (!connection.isClosed()) {
+          reset.resetSession();
+        }
+      }
+    } catch (SQLException failure) {
+      abortConnection();
+      throw failure;
     }
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.session;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.protocol.Timeouts;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -22,6 +23,7 @@ public final class SessionSource {
   private static final long OUTAGE_ASSUMPTION_NANOS =
       Duration.ofMillis(Timeouts.OUTAGE_MS).toNanos();
   private static final int PROBE_TIMEOUT_SECONDS = 2;
+  private static final int MAX_PROBED_CONNECTION_COUNT = 64;
   private static final int MAX_KNOWN_CONNECTION_COUNT = 4_096;
 
   /**
@@ -106,10 +108,14 @@ public final class SessionSource {
    * <p>The caller must hold no connection of the pool, because the probe may wait for that one.
    */
   public void checkAvailable() throws SQLException {
-    if (connectionFailure != null && tryStartProbe()) {
+    if (connectionFailure == null) {
+      return;
+    }
+    if (tryStartProbe()) {
       try {
-        if (connectionFailure != null && System.nanoTime() - nextProbeNanos >= 0) {
-          probeDatabase();
+        if (connectionFailure == null
+            || (System.nanoTime() - nextProbeNanos >= 0 && probeDatabase())) {
+          return; // A later failure of another connection is no outage until its own probe.
         }
       } finally {
         probeLock.unlock();
@@ -152,21 +158,49 @@ public final class SessionSource {
     outageAssumedUntilNanos = System.nanoTime();
   }
 
-  private void probeDatabase() {
-    try (Connection connection = pool.getConnection()) {
-      if (connection.isValid(PROBE_TIMEOUT_SECONDS)) {
+  /** Returns whether the database is reachable. */
+  private boolean probeDatabase() {
+    try {
+      if (hasValidConnection()) {
         endOutage();
-        return;
+        return true;
       }
     } catch (SQLException failure) {
       if (isPoolExhausted(failure)) {
         endOutage();
-        return;
+        return true;
       }
       connectionFailure = failure;
     }
     assumeOutage();
     nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
+    return false;
+  }
+
+  /** A running server can have ended several idle sessions, which the pool evicts one by one. */
+  private boolean hasValidConnection() throws SQLException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(PROBE_TIMEOUT_SECONDS);
+    for (int attemptCount = 0;
+        attemptCount < MAX_PROBED_CONNECTION_COUNT && System.nanoTime() - deadlineNanos < 0;
+        attemptCount++) {
+      if (validateAndReturn(pool.getConnection())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean validateAndReturn(Connection connection) {
+    try (connection) {
+      if (connection.isValid(PROBE_TIMEOUT_SECONDS)) {
+        return true;
+      }
+      connection.unwrap(Connection.class).close();
+      Queries.executeSql(connection, "SELECT 1"); // Its failure makes the pool evict it.
+      return false;
+    } catch (SQLException closed) {
+      return false;
+    }
   }
 
   private Optional<StatementCache> initializeOnce(Connection connection) throws SQLException {

@@ -106,9 +106,11 @@ public final class WrittenTables {
           probes.runChecks(session, checks);
         }
       } catch (SQLException failure) {
-        if (checks.isEmpty() || !probes.isCheckFailure(failure)) {
+        boolean hasRunProbe = !checks.isEmpty() || session.getIdleTimeout().isInForce();
+        if (!hasRunProbe || !probes.isCheckFailure(failure)) {
           throw failure;
         }
+        session.verifyMarker(); // A new session has no probes, and none of the writes either.
         for (Entry entry : entries) {
           renewProbe(probes, entry.table, outsideReader);
         }

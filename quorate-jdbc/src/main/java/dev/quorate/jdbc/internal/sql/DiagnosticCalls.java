@@ -8,6 +8,7 @@ public final class DiagnosticCalls {
   public static final String ROW_COUNT = "row_count";
   public static final String FOUND_ROWS = "found_rows";
   public static final String WARNING_COUNT = "warning_count";
+  public static final String ERROR_COUNT = "error_count";
 
   /** How a statement without a result set affects {@code FOUND_ROWS()}. */
   public enum FoundRowsEffect {

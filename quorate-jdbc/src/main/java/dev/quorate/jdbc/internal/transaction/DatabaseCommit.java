@@ -154,6 +154,13 @@ final class DatabaseCommit {
         transaction.getReads().verifyTableNames(/* precedesCommit= */ true);
         verifyCalls();
         scheduleWriteCount();
+      } catch (SQLException failure) {
+        if (locks instanceof BranchLocks) {
+          throw failure;
+        }
+        throwUnlessAborted(failure);
+        holder.getSession().rollback();
+        return;
       }
     }
   }

@@ -25,9 +25,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionHolder implements SessionSupplier, CatalogReader {
   /** A property that the application set, applied to every physical connection. */
-  @FunctionalInterface
   public interface Setting {
     void applyTo(Connection connection) throws SQLException;
+
+    /** Returns whether it sets the value that the pool's connections are known to have. */
+    boolean isPoolDefault() throws SQLException;
+
+    /** Precedes {@link #applyTo}. Returns null if the property cannot be restored. */
+    Dialect.@Nullable SessionReset createReset(Connection connection) throws SQLException;
   }
 
   /** A statement or result that lives on the physical connection. */
@@ -135,8 +140,8 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       } else if (!namespace.equals(borrowedNamespace)) {
         dialect.restoreNamespace(connection, namespace);
       }
-      for (Setting setting : settings.values()) {
-        setting.applyTo(connection);
+      for (Map.Entry<String, Setting> entry : settings.entrySet()) {
+        applySetting(borrowed, entry.getKey(), entry.getValue());
       }
     } catch (SQLException failure) {
       participant.sessions().recordFailure(failure);
@@ -297,9 +302,21 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   public void applySetting(String name, Setting setting) throws SQLException {
     Session current = session;
     if (current != null) {
-      setting.applyTo(current.getConnectionForSettings());
+      applySetting(current, name, setting);
     }
     settings.put(name, setting);
+  }
+
+  private static void applySetting(Session target, String name, Setting setting)
+      throws SQLException {
+    Connection connection = target.getConnectionForSettings();
+    Dialect.SessionReset reset = setting.createReset(connection);
+    setting.applyTo(connection);
+    if (setting.isPoolDefault()) {
+      target.getResets().remove(name);
+    } else if (reset != null) {
+      target.getResets().putIfAbsent(name, reset);
+    }
   }
 
   /** Keeps the physical connection until the logical one closes, and reads its namespace again. */

@@ -1,0 +1,15 @@
+# `SHOW WARNINGS` was empty after a failed statement
+
+**Found by** a model, comparing the wrapper with the bare driver on MySQL (testing-fixes18.md).
+
+**Symptom.** After a duplicate key in autocommit mode, `SHOW WARNINGS` and `SHOW ERRORS` were empty, and their counts 0. So they were after a failed query of a global transaction.
+
+**Cause.** The wrapper left a failed statement's conditions to the server. MySQL clears them at the wrapper's rollback; MariaDB does not.
+
+**Fix.** `Diagnostics` copies them directly after the error, as it does after a warning, and keeps them if the application gets that error.
+
+**Cost.** One round trip for each error of MariaDB and MySQL.
+
+**Limit.** `GET DIAGNOSTICS` and a `LIMIT` with an offset still reach the server.
+
+**Test.** `FailureDiagnosticsTest`.

@@ -1,0 +1,87 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The conditions of a failed statement outlast the wrapper's rollback and its queries. */
+@MethodSource("listEngines")
+final class FailureDiagnosticsTest extends UndecidedWriteTest {
+  private static final List<String> FAILING_STATEMENTS =
+      List.of(
+          "INSERT INTO stock VALUES (1, 0, 0)",
+          "INSERT INTO stock VALUES (7, 0, 0), (1, 0, 0)",
+          "INSERT INTO price VALUES (1, 1.234)",
+          "UPDATE stock SET id = 2 WHERE id = 1",
+          "UPDATE stock SET quantity = 'none' WHERE depot = 2",
+          "SELECT (SELECT id FROM stock)");
+
+  private static final List<String> QUERIES =
+      List.of(
+          "SHOW WARNINGS",
+          "SHOW COUNT(*) WARNINGS",
+          "SHOW ERRORS",
+          "SHOW COUNT(*) ERRORS",
+          "SHOW WARNINGS LIMIT 1",
+          "SELECT @@warning_count, @@error_count");
+
+  static Stream<Engine> listEngines() {
+    return Engine.listAll().filter(Engine::isMysqlFamily);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void conditionsEqualThoseOfBareDriver(boolean isAutoCommit) throws Exception {
+    createStock();
+    database.execute(
+        "CREATE TABLE price (id INT PRIMARY KEY, amount DECIMAL(6, 2))",
+        "INSERT INTO price VALUES (1, 0)");
+    SoftAssertions assertions = new SoftAssertions();
+    for (String sql : FAILING_STATEMENTS) {
+      try (Connection bare = database.createDataSource("").getConnection();
+          Connection local = wrapped.getInstance().getDataSource().getConnection()) {
+        List<List<String>> expected = readConditions(bare, sql, isAutoCommit);
+        assertThat(expected.get(0)).isNotEmpty();
+        assertions
+            .assertThat(readConditions(local, sql, isAutoCommit))
+            .as("local: " + sql)
+            .isEqualTo(expected);
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        wrapped.runInTransaction(
+            transaction,
+            connection ->
+                assertions
+                    .assertThat(readConditions(connection, sql, isAutoCommit))
+                    .as("global: " + sql)
+                    .isEqualTo(expected));
+        wrapped.rollBack(transaction);
+      }
+    }
+    assertions.assertAll();
+  }
+
+  private static List<List<String>> readConditions(
+      Connection connection, String sql, boolean isAutoCommit) throws SQLException {
+    connection.setAutoCommit(isAutoCommit);
+    var unused = catchSqlFailure(() -> executeSql(connection, sql));
+    List<List<String>> results = new ArrayList<>();
+    for (String query : QUERIES) {
+      results.add(Queries.queryRows(connection, query, ScratchDatabase::formatRow));
+    }
+    if (!isAutoCommit) {
+      connection.rollback();
+    }
+    return results;
+  }
+}
