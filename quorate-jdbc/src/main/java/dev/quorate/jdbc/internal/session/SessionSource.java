@@ -80,7 +80,7 @@ public final class SessionSource {
       return new Session(
           connection, dialect, initializeOnce(connection).orElse(null), idleTransactionTimeout);
     } catch (SQLException failure) {
-      if (!isPoolExhausted(failure)) {
+      if (mayBeOutage(failure)) {
         connectionFailure = failure;
       }
       closeAfterFailure(connection, failure);
@@ -94,10 +94,17 @@ public final class SessionSource {
     if (kind == FailureKind.CONNECTION
         && !"25P03".equals(failure.getSQLState()) // A running server ended an idle transaction.
         && !(failure instanceof KnownOutageException)
-        && !isPoolExhausted(failure)) {
+        && mayBeOutage(failure)) {
       connectionFailure = failure;
     }
     return kind;
+  }
+
+  /** Notes that the database is reachable, which a probe that waits for a busy pool cannot tell. */
+  public void recordSuccess() {
+    if (connectionFailure != null) {
+      endOutage();
+    }
   }
 
   /**
@@ -136,6 +143,16 @@ public final class SessionSource {
         && failure.getSQLState() == null;
   }
 
+  private static boolean mayBeOutage(SQLException failure) {
+    return !isPoolExhausted(failure) && !isInterruption(failure);
+  }
+
+  /** An interrupt ends the wait for the pool, and closes the socket of a virtual thread. */
+  private static boolean isInterruption(SQLException failure) {
+    return Thread.currentThread().isInterrupted()
+        || failure.getCause() instanceof InterruptedException;
+  }
+
   private boolean tryStartProbe() {
     try {
       boolean isOutageAssumed = System.nanoTime() - outageAssumedUntilNanos < 0;
@@ -159,7 +176,7 @@ public final class SessionSource {
   }
 
   /** Returns whether the database is reachable. */
-  private boolean probeDatabase() {
+  private boolean probeDatabase() throws SQLException {
     try {
       if (hasValidConnection()) {
         endOutage();
@@ -169,6 +186,8 @@ public final class SessionSource {
       if (isPoolExhausted(failure)) {
         endOutage();
         return true;
+      } else if (isInterruption(failure)) {
+        throw failure;
       }
       connectionFailure = failure;
     }
@@ -185,6 +204,8 @@ public final class SessionSource {
         attemptCount++) {
       if (validateAndReturn(pool.getConnection())) {
         return true;
+      } else if (Thread.currentThread().isInterrupted()) {
+        throw new SQLException("The thread was interrupted while it validated a connection");
       }
     }
     return false;
@@ -211,6 +232,7 @@ public final class SessionSource {
     }
 
     dialect.prepareNewConnection(connection);
+    recordSuccess();
     if (knownConnections.size() >= MAX_KNOWN_CONNECTION_COUNT) {
       knownConnections.clear();
     }

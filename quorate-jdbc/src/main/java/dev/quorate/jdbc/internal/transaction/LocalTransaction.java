@@ -221,6 +221,9 @@ public final class LocalTransaction {
         applyFollowers();
         databaseCommit = new DatabaseCommit(participant, this, holder, locks);
         databaseCommit.runCommit(hasAttemptedWrite, hasChangedSchema);
+        if (hasAttemptedWrite) {
+          participant.sessions().recordSuccess();
+        }
       }
     } catch (SQLException | RuntimeException | Error failure) {
       if (debitOutcome != Outcome.NOT_APPLIED) {

@@ -36,6 +36,47 @@ class SessionSourceTest {
   }
 
   @Test
+  void interruptedWaitForThePoolIsNoOutage() throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL)) {
+      HikariDataSource pool = new HikariDataSource();
+      SessionSource sessions = createSessions(database, pool);
+      try (pool;
+          Session unused = sessions.openSession()) {
+        Thread.currentThread().interrupt();
+        Throwable failure = catchThrowable(sessions::openSession);
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(failure).hasCauseInstanceOf(InterruptedException.class);
+      }
+
+      // A probe of the closed pool would fail.
+      assertThat(catchThrowable(sessions::checkAvailable)).isNull();
+    }
+  }
+
+  @Test
+  void newConnectionOfAnotherCallerEndsTheOutage() throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL)) {
+      HikariDataSource pool = new HikariDataSource();
+      SessionSource sessions = createSessions(database, pool);
+      try (pool) {
+        sessions.recordFailure(new SQLException("Connection reset", "08006"));
+        sessions.openSession().close();
+      }
+
+      assertThat(catchThrowable(sessions::checkAvailable)).isNull();
+    }
+  }
+
+  private static SessionSource createSessions(ScratchDatabase database, HikariDataSource pool)
+      throws SQLException {
+    pool.setJdbcUrl(database.getUrl());
+    pool.setMaximumPoolSize(1);
+    Connection connection = database.getConnection();
+    Dialect dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
+    return new SessionSource(pool, dialect, Duration.ofSeconds(10));
+  }
+
+  @Test
   void poolExhaustionAndIdleTimeoutAreNoOutage() throws Exception {
     try (ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL)) {
       Connection connection = database.getConnection();
