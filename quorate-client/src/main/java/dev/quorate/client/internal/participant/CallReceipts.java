@@ -103,7 +103,7 @@ public final class CallReceipts {
 
   /** Returns {@link TransactionHeader#callerExecutionIds} for an outgoing call. */
   public synchronized List<Long> listExecutionIds() {
-    return isReceipted || incomingCallId == 0
+    return incomingCallId == 0
         ? List.of()
         : Stream.concat(callerExecutionIds.stream(), Stream.of(createTaggedId(0))).toList();
   }
@@ -123,8 +123,9 @@ public final class CallReceipts {
     return markerEnlistment;
   }
 
+  /** The commit counts the branches of a receipted call, which only passes its callers on. */
   public boolean needsMarkers() {
-    return !callerExecutionIds.isEmpty();
+    return !isReceipted && !callerExecutionIds.isEmpty();
   }
 
   private long createTaggedId(int branchIndex) {

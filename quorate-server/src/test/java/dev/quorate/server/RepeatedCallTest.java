@@ -1,0 +1,137 @@
+package dev.quorate.server;
+
+import static dev.quorate.server.CheckoutDriver.TIMEOUT;
+import static dev.quorate.server.CheckoutDriver.configureClient;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.Branch;
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.Outcome;
+import dev.quorate.client.OutgoingCall;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.ResourceName;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Repetitions of a call that has a receipt, and whose callees have none (R13). */
+class RepeatedCallTest {
+  private static EmbeddedCluster cluster;
+  private static QuorateClient client;
+  private static Resource wallet;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = EmbeddedCluster.start(directory, 1, 2);
+    client = QuorateClient.connect(configureClient(cluster.getSeeds()).build());
+    wallet =
+        client.openResource(
+            new ResourceName("wallet"),
+            _ -> CompletableFuture.completedFuture(PhaseTwoReport.ALL_APPLIED));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void executionsWithDifferentCallsRollBack() {
+    assertRepetitionRollsBack(
+        prependCall(RepeatedCallTest::debitWithoutReceipt), RepeatedCallTest::debitWithoutReceipt);
+  }
+
+  @Test
+  void executionsWithDifferentCallsRollBackBehindARelayWithAReceipt() {
+    assertRepetitionRollsBack(
+        prependCall(RepeatedCallTest::debitThroughRelay), RepeatedCallTest::debitThroughRelay);
+  }
+
+  /** Only the first execution has a marker, and only the second one a counted branch. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void executionsThatWriteOnlyWithoutAndOnlyWithAReceiptRollBack() {
+    assertRepetitionRollsBack(RepeatedCallTest::debitWithoutReceipt, RepeatedCallTest::debitWallet);
+  }
+
+  @Test
+  void repetitionCommitsIfOnlyOneExecutionWrites() {
+    Consumer<TransactionContext> writer =
+        context -> {
+          debitWallet(context);
+          debitWithoutReceipt(context);
+          debitWithoutReceipt(context);
+          debitThroughRelay(context);
+        };
+    try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
+      runCall(transaction.getContext(), List.of(prependCall(_ -> {}), writer));
+      runCall(transaction.getContext(), List.of(writer));
+
+      transaction.commit();
+
+      assertThat(client.queryOutcome(transaction.getId())).isEqualTo(Outcome.COMMITTED);
+    }
+  }
+
+  private static void assertRepetitionRollsBack(
+      Consumer<TransactionContext> first, Consumer<TransactionContext> second) {
+    try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
+      runCall(transaction.getContext(), List.of(first, second));
+
+      assertThatThrownBy(transaction::commit).hasMessageContaining("RECEIPT_MISMATCH");
+    }
+  }
+
+  /** The caller receives only the receipt of the last execution. */
+  private static void runCall(
+      TransactionContext caller, List<Consumer<TransactionContext>> executions) {
+    try (OutgoingCall call = caller.beginCall()) {
+      String header = call.getHeaderValue();
+      String receipt = null;
+      for (Consumer<TransactionContext> execution : executions) {
+        TransactionContext callee = TransactionContext.fromHeader(header);
+        execution.accept(callee);
+        receipt = callee.createReceipt();
+      }
+      call.recordReceipt(receipt);
+    }
+  }
+
+  /** Like a cache miss, it changes the index of the later calls. */
+  private static Consumer<TransactionContext> prependCall(Consumer<TransactionContext> execution) {
+    return context -> {
+      var _ = context.getHeaderValue();
+      execution.accept(context);
+    };
+  }
+
+  private static void debitThroughRelay(TransactionContext context) {
+    runCall(context, List.of(RepeatedCallTest::debitWithoutReceipt));
+  }
+
+  private static void debitWithoutReceipt(TransactionContext context) {
+    debitWallet(TransactionContext.fromHeader(context.getHeaderValue()));
+  }
+
+  private static void debitWallet(TransactionContext context) {
+    Branch branch = wallet.openBranch(context);
+    branch.acquire(
+        List.of(LockKey.inNamespace("wallet").addInteger(context.getTransactionId()).build()),
+        List.of());
+    branch.vote(BranchVote.PREPARED);
+  }
+}
