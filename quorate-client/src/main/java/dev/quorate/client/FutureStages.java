@@ -1,12 +1,14 @@
 package dev.quorate.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.regex.Pattern;
 
 /**
  * Detects the dependent stages of a {@link CompletableFuture}. The thread that completes a future
  * runs or submits them, whichever thread has registered them. So does a thread that emits from one
- * of Reactor's shared publishers with the operators of all subscribers.
+ * of Reactor's shared publishers with the operators of all subscribers, and a worker of a {@link
+ * ForkJoinPool} with its queued tasks while it waits for a future.
  */
 final class FutureStages {
   private static final StackWalker WALKER =
@@ -29,6 +31,9 @@ final class FutureStages {
   }
 
   private static boolean runsStages(StackWalker.StackFrame frame) {
+    if (frame.getDeclaringClass() == ForkJoinPool.class) {
+      return frame.getMethodName().equals("helpAsyncBlocker");
+    }
     String className = frame.getDeclaringClass().getName();
     return className.startsWith(REACTOR_PACKAGE)
         ? SHARED_EMITTER.matcher(className + '#' + frame.getMethodName()).matches()

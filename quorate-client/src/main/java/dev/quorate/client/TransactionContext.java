@@ -211,7 +211,7 @@ public final class TransactionContext {
       markRollbackOnly("a write or call in a dependent stage of a CompletableFuture");
       throw new QuorateException(
           ErrorCode.INVALID_REQUEST,
-          "A dependent stage of a CompletableFuture cannot use transaction %s of the thread that completed the future, because another request may have registered the stage. Use the stage's Async form with TransactionContext.getCurrent().bindExecutor(executor). After a shared Reactor publisher, block for its value first"
+          "A dependent stage of a CompletableFuture cannot use transaction %s of the thread that completed the future, because another request may have registered the stage. Use the stage's Async form with TransactionContext.getCurrent().bindExecutor(executor). After a shared Reactor publisher, block for its value first. The same holds for an unwrapped task that a ForkJoinPool worker runs while it joins a future in this transaction; run such a transaction on another executor"
               .formatted(this));
     }
   }

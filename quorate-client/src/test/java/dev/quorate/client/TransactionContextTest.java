@@ -3,6 +3,7 @@ package dev.quorate.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +21,30 @@ class TransactionContextTest {
   @AfterEach
   void assertThreadIsUnbound() {
     assertThat(TransactionContext.getCurrent()).isNull();
+  }
+
+  /** The only worker runs its queued task while it joins. */
+  @Test
+  void taskThatAJoiningWorkerRunsCanWriteOnlyIfItIsWrapped() throws Exception {
+    ForkJoinPool pool = new ForkJoinPool(1);
+    CompletableFuture<Void> result =
+        CompletableFuture.runAsync(
+            () -> {
+              try (TransactionContext.Scope ignored = context.bind()) {
+                CompletableFuture.runAsync(TransactionContext.wrap(context::verifyBinding), pool)
+                    .join();
+                assertThatThrownBy(CompletableFuture.runAsync(context::verifyBinding, pool)::join)
+                    .hasMessageContaining("ForkJoinPool");
+              }
+            },
+            pool);
+    try {
+      result.get();
+    } finally {
+      pool.shutdown();
+    }
+
+    assertThat(context.isRollbackOnly()).isTrue();
   }
 
   @Test

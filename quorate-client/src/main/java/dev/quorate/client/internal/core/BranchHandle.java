@@ -14,6 +14,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
@@ -354,10 +355,10 @@ final class BranchHandle implements Branch {
    */
   private void waitForRollback() {
     if (!receipts.reachesInitiator() && !dispatcher.getEnvironment().isEventLoopThread()) {
-      rollbackResult
-          .handle((ignored, failure) -> true)
-          .completeOnTimeout(false, dispatcher.getRequestTimeoutNanos(), TimeUnit.NANOSECONDS)
-          .join();
+      FutureWaits.joinResult(
+          rollbackResult
+              .handle((ignored, failure) -> true)
+              .completeOnTimeout(false, dispatcher.getRequestTimeoutNanos(), TimeUnit.NANOSECONDS));
     }
   }
 

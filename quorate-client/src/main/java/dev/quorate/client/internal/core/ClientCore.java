@@ -10,6 +10,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
@@ -176,7 +177,7 @@ public final class ClientCore implements QuorateClient {
 
   private void awaitTermination() {
     if (!dispatcher.getEnvironment().isEventLoopThread()) {
-      getTermination().join();
+      FutureWaits.joinResult(getTermination());
     }
   }
 }

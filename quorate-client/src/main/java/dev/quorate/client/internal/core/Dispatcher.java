@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.internal.participant.FutureWaits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,7 +134,7 @@ final class Dispatcher {
           "A blocking call on the client's event loop would deadlock; use the asynchronous form");
     }
     try {
-      return operation.get().get();
+      return FutureWaits.getResult(operation.get());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new QuorateException(ErrorCode.INTERRUPTED, "The waiting thread was interrupted", e);

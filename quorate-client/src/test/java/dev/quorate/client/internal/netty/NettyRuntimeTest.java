@@ -28,7 +28,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -122,6 +124,36 @@ class NettyRuntimeTest {
       assertThatThrownBy(
               () -> runtime.connect(config.setConnectTimeout(Duration.ofSeconds(2)).build()))
           .isInstanceOf(QuorateException.class);
+    }
+  }
+
+  @Test
+  void blockingCallRunsNoQueuedTaskOfItsForkJoinWorker() {
+    node.script.acquireStatus = null;
+    ForkJoinPool pool = new ForkJoinPool(1);
+    try (QuorateClient client = QuorateClient.connect(node.createConfig().build())) {
+      Resource resource = openResource(client);
+      CompletableFuture<Boolean> taskHasContext = new CompletableFuture<>();
+      CompletableFuture<Thread> worker = new CompletableFuture<>();
+      pool.execute(
+          () -> {
+            try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
+              var unused =
+                  taskHasContext.completeAsync(() -> TransactionContext.getCurrent() != null, pool);
+              Branch branch = resource.openBranch(transaction.getContext());
+              worker.complete(Thread.currentThread());
+              assertThatThrownBy(() -> branch.acquire(List.of(KEY), List.of()))
+                  .isInstanceOf(QuorateException.class);
+            }
+          });
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> worker.isDone() && LockSupport.getBlocker(worker.join()) != null);
+      client.abort();
+
+      assertThat(taskHasContext).succeedsWithin(TIMEOUT).isEqualTo(false);
+    } finally {
+      pool.shutdown();
     }
   }
 

@@ -1,0 +1,15 @@
+# A blocking call ran other tasks inside the caller's transaction
+
+**Found by** a model, testing the real system (core6/01).
+
+**Symptom.** A parallel stream ran one transaction per order, and each started an unwrapped audit task. Of 200 confirmed audit inserts, over 70 were deleted by the undo of a transaction.
+
+**Cause.** On a worker of a `ForkJoinPool`, `CompletableFuture.get` and `join` run that worker's queued asynchronous tasks, which see its thread-local context.
+
+**Fix.** The library waits through `FutureWaits`, which blocks such a worker on a latch. It cannot change the application's own `join`, so a task that runs there counts as a dependent stage: its write or call is refused.
+
+**Rejected without a run.** Hiding the context from such a task: it would still see the framework's bound connection. Overriding `defaultExecutor`: JDK 25 uses the worker's own pool.
+
+**Cost.** A transaction that joins its own futures on such a worker can roll back for another task's write. The detection depends on the name of a JDK method, which the test checks.
+
+**Tests.** `NettyRuntimeTest.blockingCallRunsNoQueuedTaskOfItsForkJoinWorker`, `TransactionContextTest.taskThatAJoiningWorkerRunsCanWriteOnlyIfItIsWrapped`.

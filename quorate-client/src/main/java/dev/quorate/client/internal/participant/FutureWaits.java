@@ -1,0 +1,80 @@
+package dev.quorate.client.internal.participant;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits for a future on an application's thread. On a worker of a {@link ForkJoinPool}, the
+ * future's own methods would run other queued tasks inside the caller's transaction.
+ */
+public final class FutureWaits {
+  private FutureWaits() {}
+
+  /** Like {@link CompletableFuture#get()}. */
+  public static <T extends @Nullable Object> T getResult(CompletableFuture<T> future)
+      throws InterruptedException, ExecutionException {
+    if (mayRunOtherTasks(future)) {
+      waitForCompletion(future, Long.MAX_VALUE);
+    }
+    return future.get();
+  }
+
+  /** Like {@link CompletableFuture#get(long, TimeUnit)}. */
+  public static <T extends @Nullable Object> T getResult(
+      CompletableFuture<T> future, long timeout, TimeUnit unit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (mayRunOtherTasks(future)) {
+      waitForCompletion(future, unit.toNanos(timeout));
+      if (!future.isDone()) {
+        throw new TimeoutException();
+      }
+    }
+    return future.get(timeout, unit);
+  }
+
+  /** Like {@link CompletableFuture#join}, which keeps an interrupt pending. */
+  public static <T extends @Nullable Object> T joinResult(CompletableFuture<T> future) {
+    boolean wasInterrupted = false;
+    while (mayRunOtherTasks(future)) {
+      try {
+        waitForCompletion(future, Long.MAX_VALUE);
+      } catch (InterruptedException interruption) {
+        wasInterrupted = true;
+      }
+    }
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+    return future.join();
+  }
+
+  private static boolean mayRunOtherTasks(CompletableFuture<?> future) {
+    return !future.isDone() && Thread.currentThread() instanceof ForkJoinWorkerThread;
+  }
+
+  /** The pool may start another worker meanwhile, as it does for the future's own methods. */
+  private static void waitForCompletion(CompletableFuture<?> future, long timeoutNanos)
+      throws InterruptedException {
+    CountDownLatch completion = new CountDownLatch(1);
+    var unused = future.whenComplete((result, failure) -> completion.countDown());
+    ForkJoinPool.managedBlock(
+        new ForkJoinPool.ManagedBlocker() {
+          @Override
+          public boolean block() throws InterruptedException {
+            completion.await(timeoutNanos, TimeUnit.NANOSECONDS);
+            return true;
+          }
+
+          @Override
+          public boolean isReleasable() {
+            return future.isDone();
+          }
+        });
+  }
+}
