@@ -8,6 +8,6 @@
 
 **Fix.** The wrapper now replaces the proxy's target, as if the pool were a bean. Work in `callUnwrapped` bypasses such a proxy; it would otherwise commit the local transaction early, or leave an unwrapped connection bound to the thread.
 
-**Cost.** Such a proxy's class must not be final. One behind a third-party wrapper, which exposes no target, is not found.
+**Cost.** Such a proxy's class must not be final. One behind a third-party wrapper, whose target cannot be replaced, stops the startup.
 
 **Test.** `TransactionAwareProxyTest`

@@ -1,9 +1,14 @@
 package dev.quorate.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.testdatabases.DatabaseProduct;
+import java.nio.file.Path;
 import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.beans.factory.annotation.Value;
@@ -24,6 +29,31 @@ class TransactionAwareProxyTest {
       DataSource proxy = new TransactionAwareDataSourceProxy(new DriverManagerDataSource(url));
       return isNested ? new LazyConnectionDataSourceProxy(proxy) : proxy;
     }
+  }
+
+  @Import(LifecycleTest.Service.class)
+  static class DecoratedService {
+    @Bean
+    DataSource dataSource(@Value("${url}") String url) {
+      return InterfaceProxies.createProxy(
+          DataSource.class,
+          new TransactionAwareDataSourceProxy(new DriverManagerDataSource(url)),
+          (method, target) -> target.proceed());
+    }
+  }
+
+  @Test
+  void proxyBehindAnotherWrapperStopsTheStartup(@TempDir Path directory) {
+    String url = Applications.formatUrl(directory.resolve("decorated.db"));
+
+    assertThatThrownBy(
+            () ->
+                Applications.startApplication(
+                        DecoratedService.class,
+                        "url=" + url,
+                        "quorate.resource-name=aware-decorated")
+                    .close())
+        .hasStackTraceContaining("make that proxy the outermost");
   }
 
   @ParameterizedTest

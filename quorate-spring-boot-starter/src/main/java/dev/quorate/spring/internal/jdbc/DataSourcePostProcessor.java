@@ -192,6 +192,11 @@ public final class DataSourcePostProcessor
           "Data source bean '%s' routes to several databases; declare each target as a bean"
               .formatted(beanName));
     }
+    if (hidesTransactionAwareProxy(pool)) {
+      throw new IllegalArgumentException(
+          "Data source bean '%s' hides a TransactionAwareDataSourceProxy, which would share a branch's connection; make that proxy the outermost wrapper"
+              .formatted(beanName));
+    }
     if (settings.strict() == null) {
       throw new IllegalArgumentException(
           "Set %s.strict to true if this service writes resource %s only in global transactions, or to false if it also makes local writes. See the upgrade steps in CHANGELOG.md"
@@ -241,6 +246,14 @@ public final class DataSourcePostProcessor
     }
     DelegatingDataSource inner = findTransactionAwareProxy(proxy.getTargetDataSource());
     return inner == null && proxy instanceof TransactionAwareDataSourceProxy ? proxy : inner;
+  }
+
+  private static boolean hidesTransactionAwareProxy(DataSource pool) {
+    try {
+      return pool.isWrapperFor(TransactionAwareDataSourceProxy.class);
+    } catch (SQLException | UnsupportedOperationException opaqueSource) {
+      return false;
+    }
   }
 
   static boolean isWrapped(@Nullable DataSource source) {
