@@ -193,6 +193,27 @@ final class RenamedSchemaTest {
     }
   }
 
+  /** The other resource has its own global locks, so its writes do not wait for the decision. */
+  @Test
+  void undoKeepsWritesOfTheResourceThatItsSecondSchemaHasBecome() throws Exception {
+    try (AccountService first = new AccountService(resourceName, previous.getUrl())) {
+      GlobalTransaction transaction = first.prepareWrite(DEBIT_SQL.formatted(copy.getName()));
+      try (AccountService other = new AccountService(copy.getName(), copy.getUrl())) {
+        other.prepareWrite("UPDATE account SET balance = 0").commit();
+        other.prepareWrite("UPDATE account SET balance = 90").commit();
+        TestCluster.waitUntilIdle(copy.getName());
+      }
+
+      transaction.rollback();
+      WrappedDatabase.createWait()
+          .until(
+              () -> TestCluster.readStatus(resourceName),
+              status -> status.conflictCount() > 0 || status.lockCount() == 0);
+
+      assertThat(readBalance(copy.getUrl())).isEqualTo(90);
+    }
+  }
+
   /** The undo of a debit adds its amount without a comparison, so it succeeds in any schema. */
   private AccountService startService(ScratchDatabase database) throws SQLException {
     return new AccountService(
