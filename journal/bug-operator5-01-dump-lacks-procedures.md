@@ -11,7 +11,7 @@ it defines. The catalog hides both objects from an account without a privilege o
 server's "does not exist" error counts.
 
 **Failed attempt.** `SETVAL` after the creation left a moment in which another instance could draw a low number, and was not repeated after a
-failure. The sequence now has a `START WITH`. The output of `quorate schema mariadb` still starts it at 1.
+failure. The sequence now has a `START WITH`. The output of `quorate schema mariadb` [got one later](bug-printed-schema-restarts-sequence.md).
 
 **Cost.** One more query in `wrap`.
 

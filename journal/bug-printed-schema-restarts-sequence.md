@@ -7,6 +7,9 @@ and rolls back. Its records are undone in the wrong order, and the undo is parke
 
 **Cause.** The printed statement has no `START WITH`. Only `wrap` computes one, and only for a missing sequence.
 
-**Open.** No fix was tried. A service that may create the sequence avoids the bug, if it starts first.
+**Fix.** The statements compute `START WITH` in SQL, and `wrap` runs the same ones. They use a user variable, because a compound statement would need a delimiter in each script.
+The same mistake arose if the schema was created before the tables were restored. So an instance also advances the sequence past the stored records before its first write to a server.
 
-**Test.** Expected to fail: `DatabaseMoveTest#printedSchemaStartsAMissingSequenceAfterThePendingRecords`, which drops the sequence and runs the statements that the command prints. It passes if `wrap` creates the sequence.
+**Cost.** The account that runs the statements needs `SELECT` on `quorate_undo`. An instance runs up to two more statements for each server.
+
+**Test.** `DatabaseMoveTest#printedSchemaStartsAMissingSequenceAfterThePendingRecords`, `#existingSequenceAdvancesPastRestoredRecords`.

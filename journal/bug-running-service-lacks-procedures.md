@@ -6,6 +6,10 @@
 
 **Cause.** Only `wrap` looks for missing routines.
 
-**Open.** No fix was tried. The start of any instance creates them, and the running ones then work again.
+**Fix.** After an undo insert has missed an object, the next `getConnection()` creates the missing procedures, or MariaDB's sequence (`FunctionRepair`). It creates nothing with
+`skipTableCreation()`, in a database that is not the bound one, or while a `quorate_` table is missing, as during a restore. The DDL now selects the home schema, because a running
+service's pool can lend a tenant's connection.
 
-**Test.** Expected to fail: `DatabaseMoveTest#runningInstanceCreatesMissingProceduresAgain`. It passes if a second instance starts after the first failure.
+**Rejected.** A repair inside the failed write: DDL on its connection would commit it without an undo record, and the pool may have no second one. So the writes that detect the loss still fail.
+
+**Test.** `DatabaseMoveTest#runningInstanceCreatesMissingProceduresAgain` and the three tests after it.

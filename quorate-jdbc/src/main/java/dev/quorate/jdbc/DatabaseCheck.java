@@ -135,7 +135,10 @@ final class DatabaseCheck implements CatalogReader {
 
   /** In a database without any of them, the wrapper creates Quorate's tables and routines. */
   private void checkOwnObjects(Set<String> routines) throws SQLException {
-    List<String> statements = Dialects.findProvider(connection.getMetaData()).getSchemaStatements();
+    List<String> statements =
+        Dialects.findProvider(connection.getMetaData()).getSchemaStatements().stream()
+            .filter(sql -> sql.contains("CREATE "))
+            .toList();
     List<String> missing = new ArrayList<>();
     for (String sql : statements) {
       String name = OWN_OBJECT.matcher(sql).results().findFirst().orElseThrow().group();

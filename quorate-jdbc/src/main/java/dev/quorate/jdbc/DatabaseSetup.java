@@ -20,6 +20,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import javax.sql.DataSource;
@@ -85,6 +86,18 @@ record DatabaseSetup(
           resourceTable,
           poolDefaults,
           resourceTable.registerResource(session));
+    }
+  }
+
+  /**
+   * Creates the missing routines and sequences, unless a table is missing too: a restore may be in
+   * progress. {@code connection} is in autocommit mode.
+   */
+  static void createMissingFunctions(Connection connection, Dialect dialect) throws SQLException {
+    DialectProvider provider = Dialects.findProvider(connection.getMetaData());
+    if (!provider.listMissingFunctions(connection, dialect.getHomeSchema()).isEmpty()
+        && Collections.disjoint(listMissingObjects(connection, provider, dialect), TABLE_NAMES)) {
+      ensureTables(connection, provider, dialect, /* createsTables= */ true);
     }
   }
 

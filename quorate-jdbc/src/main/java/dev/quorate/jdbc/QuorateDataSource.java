@@ -31,6 +31,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a database take part in global transactions. While a thread has a {@link
@@ -48,17 +49,20 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
   private final Participant participant;
   private final PhaseTwoSession phaseTwoSession;
   private final FormerRecordCheck formerRecords;
+  private final @Nullable FunctionRepair functionRepair;
   private volatile boolean isClosed;
 
   private QuorateDataSource(
       DataSource pool,
       Participant participant,
       PhaseTwoSession phaseTwoSession,
-      FormerRecordCheck formerRecords) {
+      FormerRecordCheck formerRecords,
+      boolean createsTables) {
     this.pool = pool;
     this.participant = participant;
     this.phaseTwoSession = phaseTwoSession;
     this.formerRecords = formerRecords;
+    functionRepair = createsTables ? new FunctionRepair(pool, participant) : null;
   }
 
   /** Wraps {@code pool} with {@link DataSourceOptions#DEFAULTS}. */
@@ -131,7 +135,8 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               options.lockWaitTimeout(),
               options.isStrict()),
           phaseTwoSession,
-          formerRecords);
+          formerRecords,
+          options.createsTables());
     } catch (SQLException | RuntimeException failure) {
       phaseTwoSession.close();
       throw failure;
@@ -155,6 +160,9 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
       throw new SQLException("The data source is closed", "08003");
     }
     formerRecords.checkDatabase();
+    if (functionRepair != null) {
+      functionRepair.repairFunctions();
+    }
     return LogicalConnection.openConnection(participant);
   }
 

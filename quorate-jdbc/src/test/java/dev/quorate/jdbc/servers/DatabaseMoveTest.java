@@ -23,6 +23,7 @@ import dev.quorate.testdatabases.DatabaseServer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.concurrent.FutureTask;
@@ -171,7 +172,6 @@ final class DatabaseMoveTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void printedSchemaStartsAMissingSequenceAfterThePendingRecords() throws Exception {
     try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MARIADB)) {
       ScratchDatabase database = wrapped.getDatabase();
@@ -195,7 +195,6 @@ final class DatabaseMoveTest {
 
   @Test
   @DisabledIfSystemProperty(named = "quorate.test.mysql", matches = "false")
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void runningInstanceCreatesMissingProceduresAgain() throws Exception {
     try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MYSQL)) {
       ScratchDatabase database = wrapped.getDatabase();
@@ -213,6 +212,85 @@ final class DatabaseMoveTest {
       Throwable failure = catchThrowable(() -> wrapped.execute(second, debitSql));
       second.rollback();
       assertThat(failure).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
+  void runningInstanceCreatesNothingWithoutPermission(Engine engine) throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(engine)) {
+      database.execute(QuorateSchema.getStatements(engine.getDialectName()).toArray(String[]::new));
+      createAccount(database.getUrl());
+      var options = DataSourceOptions.builder().skipTableCreation();
+      try (AccountService service =
+          new AccountService(database.getName(), database.getUrl(), options)) {
+        dropUndoFunction(engine, database);
+
+        assertThatThrownBy(service::debitAccount).hasMessageContaining("quorate_");
+        assertThatThrownBy(service::debitAccount).hasMessageContaining("quorate_");
+      }
+    }
+  }
+
+  /** A restore that has dropped the table may be about to create it. */
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
+  void runningInstanceCreatesFunctionsOnlyWhileAllTablesExist(Engine engine) throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(engine);
+        AccountService service = new AccountService(database.getName(), database.getUrl())) {
+      createAccount(database.getUrl());
+      dropUndoFunction(engine, database);
+      database.execute("RENAME TABLE quorate_undo TO restored_undo");
+      String insertSql = "INSERT INTO account VALUES (%d, 0)";
+
+      for (int id : List.of(2, 3)) {
+        assertThatThrownBy(() -> service.prepareWrite(insertSql.formatted(id)))
+            .hasMessageContaining("quorate_");
+      }
+      database.execute("RENAME TABLE restored_undo TO quorate_undo");
+
+      service.prepareWrite(insertSql.formatted(4)).commit();
+      assertThat(database.queryRows("SELECT id FROM account")).containsExactly("1", "4");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
+  void connectionOfATenantCreatesObjectsInTheHomeSchema(Engine engine) throws Exception {
+    try (ScratchDatabase home = new ScratchDatabase(engine);
+        ScratchDatabase tenant = new ScratchDatabase(engine)) {
+      Connection connection = tenant.getConnection();
+      var provider = Dialects.findProvider(connection.getMetaData());
+
+      provider.createObjects(
+          connection, home.getName(), QuorateSchema.getStatements(engine.getDialectName()));
+
+      assertThat(provider.listMissingFunctions(connection, home.getName())).isEmpty();
+      assertThat(tenant.queryRows("SHOW TABLES")).isEmpty();
+    }
+  }
+
+  /** The schema was created before the restore of the tables. */
+  @ParameterizedTest
+  @EnumSource(names = {"MARIADB", "MARIADB_WITH_CONNECTOR_J"})
+  void existingSequenceAdvancesPastRestoredRecords(Engine engine) throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(engine)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      createAccount(database.getUrl());
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "UPDATE account SET balance = 90");
+      database.execute("UPDATE quorate_undo SET sequence_number = 500");
+
+      ServiceInstance restarted = wrapped.startInstance();
+      try (var ignored = transaction.getContext().bind();
+          Connection connection = restarted.getDataSource().getConnection()) {
+        Queries.executeSql(connection, "UPDATE account SET balance = 80");
+      }
+
+      assertThat(database.queryRows("SELECT sequence_number FROM quorate_undo"))
+          .containsExactlyInAnyOrder("500", "501");
+      wrapped.rollBack(transaction);
+      assertThat(readBalance(database.getUrl())).isEqualTo(100);
     }
   }
 
@@ -461,5 +539,13 @@ final class DatabaseMoveTest {
           .hasMessageContaining("WRONG_DATABASE");
       assertThat(readBalance(database.getUrl())).isEqualTo(90);
     }
+  }
+
+  private static void dropUndoFunction(Engine engine, ScratchDatabase database)
+      throws SQLException {
+    database.execute(
+        engine.isMysql()
+            ? "DROP PROCEDURE quorate_insert_undo"
+            : "DROP SEQUENCE quorate_undo_sequence");
   }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -202,21 +203,47 @@ final class MigrationOverlapTest {
   }
 
   /** The DDL copies the child table, and locks each parent on its way. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void cascadingDeleteDoesNotDeadlockWithCopyOfItsChildTable() throws Exception {
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
+  void cascadingDeleteDoesNotDeadlockWithCopyOfItsChildTable(Engine engine) throws Exception {
+    assertNoDeadlockWithCopyOfChildTable(
+        engine, "ON DELETE CASCADE", "DELETE FROM stock WHERE id = 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ON DELETE CASCADE | REPLACE INTO stock VALUES (2, 21)",
+        "ON DELETE CASCADE | DELETE stock, note FROM stock LEFT JOIN note USING (id) WHERE stock.id = 2",
+        "ON DELETE CASCADE | UPDATE stock SET quantity = 21 WHERE id = 2",
+        "ON DELETE RESTRICT | UPDATE stock SET quantity = 21 WHERE id = 2",
+        "ON UPDATE CASCADE | UPDATE stock SET quantity = 21 WHERE id = 2",
+        "ON UPDATE CASCADE | INSERT INTO stock VALUES (2, 0) ON DUPLICATE KEY UPDATE quantity = 21"
+      })
+  void writeOfParentDoesNotDeadlockWithCopyOfItsChildTable(String action, String writeSql)
+      throws Exception {
     assumeTrue(Engine.listProducts().anyMatch(Engine::isMysql), "MySQL is not installed");
-    try (WrappedDatabase wrapped = createDatabase(Engine.MYSQL, TestCluster.TIMEOUT);
+    assertNoDeadlockWithCopyOfChildTable(Engine.MYSQL, action, writeSql);
+  }
+
+  private static void assertNoDeadlockWithCopyOfChildTable(
+      Engine engine, String action, String writeSql) throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(engine, TestCluster.TIMEOUT);
         Connection migrator = DriverManager.getConnection(wrapped.getDatabase().getUrl())) {
       ScratchDatabase database = wrapped.getDatabase();
       database.execute(
           "INSERT INTO stock VALUES (2, 20)",
-          "CREATE TABLE line (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES stock (id) ON DELETE CASCADE)",
+          "CREATE TABLE line (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES stock (id) %s)"
+              .formatted(action),
           "INSERT INTO line VALUES (1), (2)");
-      String delete = "DELETE FROM stock WHERE id = 2";
-      wrapped.assertUndone("stock", delete); // Loads the definitions.
-      String waitersSql =
-          "SELECT 1 FROM performance_schema.%s WHERE object_schema = database() AND lock_status = '%s'";
+      wrapped.assertUndone("stock", writeSql); // Loads the definitions.
+      String rowWaitersSql =
+          engine.isMysql()
+              ? "SELECT 1 FROM performance_schema.data_locks WHERE object_schema = database() AND lock_status = 'WAITING'"
+              : "SHOW STATUS WHERE variable_name = 'Innodb_row_lock_current_waits' AND value > 0";
+      String tableWaitersSql =
+          "SELECT 1 FROM information_schema.processlist WHERE db = database() AND state LIKE '%metadata lock'";
       executeSql(migrator, "SET innodb_lock_wait_timeout = 3");
       database.execute("BEGIN", "SELECT * FROM stock WHERE id = 1 FOR UPDATE");
       FutureTask<Boolean> migration =
@@ -226,21 +253,14 @@ final class MigrationOverlapTest {
                       .createStatement()
                       .execute("ALTER TABLE line ADD n INT, ALGORITHM = COPY"));
       new Thread(migration).start();
+      createWait().until(() -> migration.isDone() || !database.queryRows(rowWaitersSql).isEmpty());
+      CompletableFuture<Void> write = wrapped.executeAsync(wrapped.beginTransaction(), writeSql);
       createWait()
           .until(
               () ->
                   migration.isDone()
-                      || !database
-                          .queryRows(waitersSql.formatted("data_locks", "WAITING"))
-                          .isEmpty());
-      CompletableFuture<Void> write = wrapped.executeAsync(wrapped.beginTransaction(), delete);
-      createWait()
-          .until(
-              () ->
-                  migration.isDone()
-                      || !database
-                          .queryRows(waitersSql.formatted("metadata_locks", "PENDING"))
-                          .isEmpty());
+                      || write.isDone()
+                      || !database.queryRows(tableWaitersSql).isEmpty());
 
       database.execute("COMMIT");
       Throwable failure = catchThrowable(migration::get);

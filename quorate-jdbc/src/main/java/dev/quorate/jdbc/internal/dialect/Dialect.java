@@ -241,6 +241,14 @@ public interface Dialect {
   /** Returns the schema that holds {@code quorate_undo} and {@code quorate_resource}. */
   String getHomeSchema();
 
+  /** Returns whether DDL that copies a child table can wait for the rows of its parent. */
+  default boolean locksParentRowsInDdl() {
+    return false;
+  }
+
+  /** Makes new undo records follow restored ones, if a restore can omit their sequence's value. */
+  default void advanceUndoSequence(Connection connection) throws SQLException {}
+
   /**
    * Returns whether {@code schema} names a resource too. Only the server knows whether its case
    * matters.

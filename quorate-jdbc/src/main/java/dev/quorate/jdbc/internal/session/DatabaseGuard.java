@@ -42,6 +42,8 @@ public final class DatabaseGuard {
   private final QuorateClient client;
   private final ResourceName resourceName;
   private final String contentName;
+  private final Dialect dialect;
+  private final boolean hasUndoTable;
   private final @Nullable SequenceRebase sequenceRebase;
   private final ServerInspector inspector;
   private final CheckpointTable checkpoints;
@@ -64,6 +66,8 @@ public final class DatabaseGuard {
       throws SQLException {
     this.client = client;
     this.resourceName = resourceName;
+    this.dialect = dialect;
+    hasUndoTable = tableName.equals(UndoTable.NAME);
     contentName = dialect.getHomeSchema() + "." + tableName + " in ";
 
     inspector = Dialects.findProvider(database).getServerInspector();
@@ -71,7 +75,7 @@ public final class DatabaseGuard {
     sequenceRebase =
         inspector
             .findSequenceSourceSql()
-            .filter(source -> tableName.equals(UndoTable.NAME))
+            .filter(source -> hasUndoTable)
             .map(source -> new SequenceRebase(sqlName, source))
             .orElse(null);
     checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
@@ -240,8 +244,11 @@ public final class DatabaseGuard {
               checkpoints.readPosition(connection));
       try {
         client.claimDatabase(resourceName, identity);
-        if (sequenceRebase != null && !route.server.equals(acceptedServer)) {
-          sequenceRebase.rebaseRecords(connection);
+        if (hasUndoTable && !route.server.equals(acceptedServer)) {
+          dialect.advanceUndoSequence(connection);
+          if (sequenceRebase != null) {
+            sequenceRebase.rebaseRecords(connection);
+          }
         }
         acceptedServersByEndpoint.put(route.endpoint, route.server);
         acceptedServer = identity.server();

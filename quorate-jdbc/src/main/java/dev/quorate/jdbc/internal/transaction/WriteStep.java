@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.capture.ChildTableLocks;
 import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
 import dev.quorate.jdbc.internal.capture.Plan;
@@ -300,6 +301,7 @@ public final class WriteStep implements Step {
           session.getDefinitionLocks().setTarget(table, new Spelling(namespace, name));
         }
         capture.prepareWrite(plan.getTable());
+        ChildTableLocks.lockChildTables(session, plan, planned.statement());
         int startIndex = newResults.size();
         List<WriteResult> previous =
             isReplay ? results.subList(startIndex, startIndex + group.entries.size()) : List.of();

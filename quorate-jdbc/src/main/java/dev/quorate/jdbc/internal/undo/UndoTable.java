@@ -7,6 +7,7 @@ import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
@@ -42,6 +43,7 @@ public final class UndoTable {
 
   private final String sqlName;
   private final List<String> listPredicates;
+  private volatile boolean hasSchemaFailure;
 
   public UndoTable(Dialect dialect) {
     this.dialect = dialect;
@@ -90,10 +92,22 @@ public final class UndoTable {
                   .addBinding((statement, index) -> statement.setBytes(index, payload)));
       session.recordUndoInsert();
     } catch (SQLException failure) {
+      if (dialect.classifyFailure(failure) == FailureKind.SCHEMA) {
+        hasSchemaFailure = true;
+      }
       throw write != null && precedesCommit(failure)
           ? new DeferredWriteException(failure)
           : failure;
     }
+  }
+
+  /** Returns whether {@link #insertRecord} has missed an object since the last reset. */
+  public boolean hasSchemaFailure() {
+    return hasSchemaFailure;
+  }
+
+  public void resetSchemaFailure() {
+    hasSchemaFailure = false;
   }
 
   public boolean canInsertRecords() {

@@ -25,9 +25,6 @@ final class CascadeCounter {
       "(SELECT SUM(variable_value) FROM information_schema.session_status"
           + " WHERE variable_name IN ('Table_open_cache_hits', 'Table_open_cache_misses'))";
 
-  /** The account or the session may not run the write, so its actions cannot fire either. */
-  private static final Set<Integer> DENIAL_ERRORS = Set.of(1142, 1143, 1290, 1792);
-
   private record Write(String prepareSql, Function<Constraint, ForeignKey.Action> getAction) {}
 
   private final ServerSettings settings;
@@ -105,8 +102,8 @@ final class CascadeCounter {
   }
 
   /**
-   * Returns false if the write is denied. Also warms the table cache, whose first load of a table
-   * opens the statistics tables too.
+   * Returns false if the write is denied, so that its actions cannot fire either. Also warms the
+   * table cache, whose first load of a table opens the statistics tables too.
    */
   private boolean addWrite(
       Connection connection, String sql, Function<Constraint, ForeignKey.Action> getAction)
@@ -118,7 +115,7 @@ final class CascadeCounter {
       writes.add(new Write(prepareSql, getAction));
       return true;
     } catch (SQLException failure) {
-      if (!DENIAL_ERRORS.contains(failure.getErrorCode())) {
+      if (!MysqlErrors.isDenial(failure)) {
         throw failure;
       }
       return false;

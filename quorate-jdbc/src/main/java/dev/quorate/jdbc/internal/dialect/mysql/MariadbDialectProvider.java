@@ -8,8 +8,6 @@ import java.util.List;
 /** Provides the MariaDB dialect. */
 public final class MariadbDialectProvider extends MysqlFamilyProvider {
   private static final String SEQUENCE_NAME = "quorate_undo_sequence";
-  private static final String SEQUENCE_SQL =
-      "CREATE SEQUENCE IF NOT EXISTS quorate_undo_sequence CACHE 100000 ENGINE = InnoDB";
   private static final int MISSING_TABLE_ERROR = 1146;
   private static final int TABLE_ACCESS_ERROR = 1142;
 
@@ -17,10 +15,10 @@ public final class MariadbDialectProvider extends MysqlFamilyProvider {
     super(ServerProduct.MARIADB);
   }
 
+  /** A missing sequence starts after the restored records, before an instance can use it. */
   @Override
   public List<String> getSchemaStatements() {
     return List.of(
-        SEQUENCE_SQL,
         """
         CREATE TABLE IF NOT EXISTS quorate_undo (
           transaction_id BIGINT NOT NULL,
@@ -30,7 +28,13 @@ public final class MariadbDialectProvider extends MysqlFamilyProvider {
           PRIMARY KEY (transaction_id, branch_id)
         ) ENGINE = InnoDB\
         """,
-        RESOURCE_TABLE_SQL);
+        RESOURCE_TABLE_SQL,
+        """
+        SELECT CONCAT('CREATE SEQUENCE IF NOT EXISTS quorate_undo_sequence START WITH ',
+          COALESCE(MAX(sequence_number), 0) + 1, ' CACHE 100000 ENGINE = InnoDB')
+        INTO @quorate_sequence_sql FROM quorate_undo WHERE sequence_number > 0\
+        """,
+        "EXECUTE IMMEDIATE @quorate_sequence_sql");
   }
 
   /** The catalog would also omit a sequence on which the account has no privilege. */
@@ -49,19 +53,5 @@ public final class MariadbDialectProvider extends MysqlFamilyProvider {
       }
     }
     return List.of();
-  }
-
-  /** Starts a missing sequence after the restored records, before another instance can use it. */
-  @Override
-  public void createObjects(Connection connection, String homeSchema, List<String> statements)
-      throws SQLException {
-    super.createObjects(
-        connection,
-        homeSchema,
-        statements.stream().filter(sql -> !sql.equals(SEQUENCE_SQL)).toList());
-    String startSql = "SELECT COALESCE(MAX(sequence_number), 0) + 1 FROM quorate_undo";
-    long startValue = Math.max(1, Long.parseLong(Queries.queryString(connection, startSql)));
-    Queries.executeSql(
-        connection, SEQUENCE_SQL.replace(" CACHE", " START WITH " + startValue + " CACHE"));
   }
 }

@@ -335,6 +335,33 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public boolean locksParentRowsInDdl() {
+    return !settings.isMariadb();
+  }
+
+  /** SETVAL never lowers a sequence. A session that is denied it cannot call NEXTVAL either. */
+  @Override
+  public void advanceUndoSequence(Connection connection) throws SQLException {
+    if (!settings.isMariadb()) {
+      return;
+    }
+    try {
+      // As a subquery of DO, this would lock the records.
+      String maximumSql = "SELECT MAX(sequence_number) FROM " + quoteHomeObject("quorate_undo");
+      long maximum = Queries.queryRows(connection, maximumSql, row -> row.getLong(1)).get(0);
+      if (maximum > 0) {
+        Queries.executeSql(
+            connection,
+            "DO SETVAL(" + quoteHomeObject("quorate_undo_sequence") + ", " + maximum + ")");
+      }
+    } catch (SQLException failure) {
+      if (!MysqlErrors.isDenial(failure) && failure.getErrorCode() != MysqlErrors.NO_SUCH_TABLE) {
+        throw failure;
+      }
+    }
+  }
+
+  @Override
   public String getInsertUndoSql(Checks checks, UndoCommit commit) {
     if (!settings.isMariadb()) {
       return insertUndoPrefix + MysqlProbes.computeMask(checks) + ", '" + commit + "')";

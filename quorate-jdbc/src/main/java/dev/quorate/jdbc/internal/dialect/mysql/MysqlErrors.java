@@ -33,7 +33,14 @@ final class MysqlErrors {
   /** A cancellation, and the statement timeouts of MariaDB and MySQL. */
   private static final Set<Integer> INTERRUPTIONS = Set.of(1317, 1969, 3024);
 
+  /** A missing table or column privilege, a read-only server, and a read-only transaction. */
+  private static final Set<Integer> DENIALS = Set.of(1142, 1143, 1290, 1792);
+
   private MysqlErrors() {}
+
+  static boolean isDenial(SQLException failure) {
+    return DENIALS.contains(failure.getErrorCode());
+  }
 
   /** Connector/J reports its own timeout or cancellation without an error number. */
   static boolean isInterruption(SQLException failure) {

@@ -38,6 +38,23 @@ abstract class MysqlFamilyProvider implements DialectProvider {
     return product.matchesDatabase(database);
   }
 
+  /**
+   * A pool that selects a schema for each tenant can lend a connection outside {@code homeSchema}.
+   */
+  @Override
+  public void createObjects(Connection connection, String homeSchema, List<String> statements)
+      throws SQLException {
+    String previousSchema = Queries.queryString(connection, "SELECT COALESCE(DATABASE(), '')");
+    Queries.executeSql(connection, "USE " + MysqlDialect.quoteName(homeSchema));
+    try {
+      DialectProvider.super.createObjects(connection, homeSchema, statements);
+    } finally {
+      if (!previousSchema.isEmpty()) {
+        Queries.executeSql(connection, "USE " + MysqlDialect.quoteName(previousSchema));
+      }
+    }
+  }
+
   @Override
   public ServerInspector getServerInspector() {
     return new MysqlInspector(product);
