@@ -22,7 +22,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -258,6 +260,28 @@ class PhaseTwoTest {
     assertThat(batchCount).isLessThan(15);
     assertThat(cluster.timeMs - startMs).isLessThan(63_000);
     assertThat(stock.getStatistics().delivery().oldestOrderAgeMs()).isZero();
+  }
+
+  /**
+   * After the outage, an order's first delivery starts a slow callback, and its next one settles.
+   */
+  @Test
+  void onlyInstanceDrainsABacklogOfSlowCallbacksUnderLoad() {
+    Set<Long> startedIds = new HashSet<>();
+    int row = 0;
+    for (int batchIndex = 0; batchIndex < 100; batchIndex++) {
+      OrderBatch batch = stock.receiveOrders();
+      for (int count = 0; count < 50; count++) {
+        cluster.rollBack(stock.prepare(row++));
+      }
+      boolean isOutage = batchIndex < 40;
+      cluster.runFor(isOutage ? 10 : 750);
+      List<Long> blockedIds =
+          listUndoIds(batch).stream().filter(id -> isOutage || startedIds.add(id)).toList();
+      stock.report(batch, OrderReport.newBuilder().addAllBlockedTransactionIds(blockedIds));
+    }
+
+    assertThat(stock.getStatistics().backlogCount()).isLessThan(500);
   }
 
   @Test
