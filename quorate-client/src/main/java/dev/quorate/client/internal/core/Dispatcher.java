@@ -42,6 +42,7 @@ final class Dispatcher {
   private final long initiatorToken;
   private final long requestTimeoutNanos;
   private final HomeGroupSelector homeGroupSelector;
+  private final TopologyRefresher topologyRefresher;
   private final @Nullable GroupSession[] sessionsByGroupId;
   private final List<GroupSession> sessions = new ArrayList<>();
   private final Queue<GroupSession> sessionsToFlush = new ArrayDeque<>();
@@ -70,6 +71,7 @@ final class Dispatcher {
     homeGroupSelector =
         new HomeGroupSelector(
             environment, this::getSession, view, clientIndex, config.beginTimeout().toNanos());
+    topologyRefresher = new TopologyRefresher(config, environment, view, clientIndex);
     environment.schedule(TICK_INTERVAL_NANOS, this::tick);
   }
 
@@ -244,6 +246,9 @@ final class Dispatcher {
       session.tick(nowNanos);
       homeGroupSelector.rerouteBegins(session, nowNanos);
     }
+    if (topologyRefresher.isDue(nowNanos)) {
+      topologyRefresher.handleDeadline(nowNanos, sessions.stream().allMatch(GroupSession::isIdle));
+    }
     if (closeDeadlineNanos != Call.NO_TIMEOUT) {
       terminateIfDrained(nowNanos);
     }
@@ -266,6 +271,7 @@ final class Dispatcher {
 
   private void finishClosing() {
     isClosed = true;
+    topologyRefresher.closeConnection();
     for (GroupSession session : sessions) {
       session.getTracker().disconnect();
       session.getBranchWindow().removeCalls().forEach(Dispatcher::failAsClosed);

@@ -209,6 +209,11 @@ final class GroupSession implements LeaderTracker.Listener {
     }
   }
 
+  /** Returns whether this session has no leader connection and needs none. */
+  boolean isIdle() {
+    return getPendingCount() == 0 && !tracker.isAvailable();
+  }
+
   void tick(long nowNanos) {
     tracker.tick(nowNanos);
     if (hasSendableAcknowledgements()

@@ -40,6 +40,7 @@ final class MockCluster implements ClientEnvironment {
   final List<MockConnection> connections = new ArrayList<>();
   final List<RequestBatch> leaderFrames = new ArrayList<>();
   final Set<Integer> unreachableNodeIds = new HashSet<>();
+  List<Integer> nodeIds = List.of(1, 2, 3);
   long oneWayDelayNanos = 200_000;
   long handshakeNanos;
 
@@ -220,7 +221,6 @@ final class MockCluster implements ClientEnvironment {
 
   private Topology createTopology() {
     Topology.Builder topology = Topology.newBuilder();
-    List<Integer> nodeIds = List.of(1, 2, 3);
     for (int nodeId : nodeIds) {
       topology.addNodes(NodeAddress.newBuilder().setNodeId(nodeId).setHost("node").setPort(nodeId));
     }

@@ -163,6 +163,30 @@ class RoutingTest extends ClientFixture {
   }
 
   @Test
+  void idleClientFollowsTheReplacementOfAllNodes() {
+    for (int oldNodeId = 1; oldNodeId <= 3; oldNodeId++) {
+      cluster.nodeIds = List.of(oldNodeId + 1, oldNodeId + 2, oldNodeId + 3);
+      cluster.crashNode(oldNodeId);
+      for (int groupId = 0; groupId < MockCluster.GROUP_COUNT; groupId++) {
+        cluster.setLeader(groupId, oldNodeId + 3);
+      }
+      cluster.runFor(10_000);
+    }
+
+    assertThat(beginAndGetGroupId()).isZero();
+  }
+
+  @Test
+  void idleClientIgnoresTheTopologyOfAnotherCluster() {
+    cluster.welcome.setClusterId("other");
+    cluster.nodeIds = List.of(4, 5, 6);
+
+    cluster.runFor(120_000);
+
+    assertThat(cluster.connections).allMatch(connection -> connection.nodeId <= 3);
+  }
+
+  @Test
   void callsOfOneTurnShareOneFrame() {
     beginTransaction();
     cluster.leaderFrames.clear();
