@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -57,7 +58,7 @@ final class ResourcesCommand {
         "Make another database the resource's only one.",
         "Its pending orders go there, and the previous database is refused from now on."
       })
-  static final class Rebind extends Subcommand {
+  static final class Rebind extends ReportingSubcommand {
     @Mixin private final ClusterOptions cluster = new ClusterOptions();
 
     @Parameters(index = "0", paramLabel = "RESOURCE", description = "The resource's name.")
@@ -77,13 +78,15 @@ final class ResourcesCommand {
       }
       new ResourceAdmin(cluster.createAdminClient(), LEADER_TIMEOUT)
           .rebindResource(new ResourceName(resourceName), HexFormat.fromHexDigitsToLong(serverId));
-      getOutput().println(resourceName + " is bound to server " + serverId + ".");
+      printResult(
+          Map.of("resource", resourceName),
+          () -> getOutput().println(resourceName + " is bound to server " + serverId + "."));
       return ExitCode.OK;
     }
   }
 
   @Command(name = "retire", description = "Remove a resource whose service is stopped.")
-  static final class Retire extends Subcommand {
+  static final class Retire extends ReportingSubcommand {
     @Mixin private final ClusterOptions cluster = new ClusterOptions();
 
     @Parameters(index = "0", paramLabel = "RESOURCE", description = "The resource's name.")
@@ -103,7 +106,8 @@ final class ResourcesCommand {
             "the cluster has no resource " + name + "; see 'quorate resources list'");
       }
       admin.retireResource(name, discardsOrders);
-      getOutput().println(name + " is retired.");
+      printResult(
+          Map.of("resource", resourceName), () -> getOutput().println(name + " is retired."));
       return ExitCode.OK;
     }
   }

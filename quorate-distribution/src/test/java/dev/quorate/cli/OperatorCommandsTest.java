@@ -155,12 +155,16 @@ class OperatorCommandsTest {
       assertThat(runOnCluster(1, "resources", "rebind", "stock-2", copyId))
           .contains("no resource stock-2");
       runOnCluster(0, "resources", "rebind", name, copyId);
+      assertThat(readJson("resources", "rebind", name.value(), copyId).get("resource").asText())
+          .isEqualTo("stock-1");
       client.claimDatabase(name, copy);
       assertThat(runOnCluster(1, "resources", "retire", name)).contains("stop its service");
       assertThat(runOnCluster(0, "resources", "list")).contains("stock-1");
     }
 
-    await().atMost(TIMEOUT).untilAsserted(() -> runOnCluster(0, "resources", "retire", name));
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> runOnCluster(0, "resources", "retire", name, "--json"));
     assertThat(readJson("resources", "list")).isEmpty();
   }
 
