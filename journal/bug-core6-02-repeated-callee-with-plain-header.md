@@ -11,7 +11,8 @@
 **Cost.** 17 bytes of header for each level of calls below the first. Behind a plain header, one marker for each caller with a receipt too.
 
 **What remains.** One execution writes only behind plain headers, and the one whose receipt arrives writes only counted branches. Those have random ids, so nothing contradicts the marker.
-Two fixes were only reasoned about, and are left to try. Markers for every counted branch would add a round trip and a member to every call, though most never use a plain header.
-A receipt that lists its executions would change the receipt, the commit request and the log.
+
+**Failed attempt.** Markers for every counted branch made that test pass. But every call then took another round trip and member, and a transaction of 1,000 calls, which commits today, failed at the 501st with `LIMIT_EXCEEDED`.
+A receipt that lists its executions is untried: it would change the receipt, the commit request, the log and the snapshot.
 
 **Test.** `RepeatedCallTest`; `executionsThatWriteOnlyWithoutAndOnlyWithAReceiptRollBack` is expected to fail.
