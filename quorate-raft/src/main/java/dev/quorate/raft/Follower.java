@@ -24,6 +24,7 @@ final class Follower {
   /** The log is known to equal the leader's up to here, though maybe only in memory. */
   private long matchIndex;
 
+  private boolean hasReachedLeader;
   private long acknowledgedIndex;
   private long releasableIndex;
   private long round;
@@ -43,6 +44,10 @@ final class Follower {
 
   int getLeaderNodeId() {
     return leaderNodeId;
+  }
+
+  boolean hasReachedLeader() {
+    return hasReachedLeader;
   }
 
   long getReleasableIndex() {
@@ -66,6 +71,7 @@ final class Follower {
   void handleAppendRequest(AppendRequest request) {
     round = Math.max(round, request.round());
     context.groupClock().adoptLeaderOffset(request.clockOffset());
+    hasReachedLeader |= context.groupClock().isForThisClock(request.clockOffset());
     LogPosition previous = request.previous();
     if (log.containsEntry(previous.index(), previous.term())) {
       appendEntries(request);

@@ -235,6 +235,11 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean hasReachedLeader() {
+    return roles.getFollower() instanceof Follower follower && follower.hasReachedLeader();
+  }
+
+  @Override
   public ReplicaStatus getStatus() {
     Leader leader = roles.getLeader();
     List<Replicator> replicators =

@@ -138,6 +138,9 @@ public interface Replica {
   /** Returns 0 if no leader is known. */
   int getLeaderNodeId();
 
+  /** Returns whether this replica follows a leader that has received one of its responses. */
+  boolean hasReachedLeader();
+
   ReplicaStatus getStatus();
 
   /**

@@ -3,6 +3,7 @@ package dev.quorate.server;
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.CheckoutDriver.configureClient;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.Branch;
@@ -15,9 +16,17 @@ import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.MembershipAdmin;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.RuntimeConfig;
+import dev.quorate.server.transport.ChannelCustomizer;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.MatchResult;
@@ -64,6 +73,64 @@ class MonitoringTest {
 
     cluster.startNode(2);
     await().atMost(TIMEOUT).until(() -> getPage(4, "/ready").startsWith("HTTP/1.1 200"));
+  }
+
+  @Test
+  void followerThatHearsItsLeaderButCannotAnswerIsNeitherHealthyNorReady() throws IOException {
+    cluster.close();
+    RuntimeConfig runtime = new RuntimeConfig(null, 0, 20_000, 256, /* balanceLeaders= */ false);
+    cluster =
+        EmbeddedCluster.start(
+            directory.resolve("one-way"), 3, 1, node -> node.withRuntime(runtime), null);
+    cluster.waitUntil(ClusterStatus::isFullyReplicated);
+    cluster.stopNode(1);
+    ChannelCustomizer firewall =
+        channel ->
+            channel
+                .pipeline()
+                .addFirst(
+                    new ChannelOutboundHandlerAdapter() {
+                      @Override
+                      public void connect(
+                          ChannelHandlerContext context,
+                          SocketAddress remote,
+                          SocketAddress local,
+                          ChannelPromise promise) {
+                        var _ =
+                            promise.setFailure(
+                                new ConnectException("Outgoing connections are blocked"));
+                      }
+                    });
+
+    try (QuorateServer _ =
+        QuorateServer.start(
+            cluster.getConfig(1), new NodeEnvironment(NodeEnvironment.SYSTEM.disk(), firewall))) {
+      ClusterStatus status =
+          cluster.waitUntil(
+              current ->
+                  current.isAvailable()
+                      && current.nodes().getFirst().replicas().stream()
+                          .anyMatch(replica -> replica.leaderNodeId() != 0));
+
+      assertSoftly(
+          softly -> {
+            softly.assertThat(status.describeHealth()).isEqualTo("degraded");
+            softly.check(() -> assertThat(getPage(1, "/ready")).startsWith("HTTP/1.1 503"));
+          });
+    }
+  }
+
+  @Test
+  void restartedNodeCopiesTheHistoryBeforeItsFirstSample() throws IOException {
+    await().atMost(TIMEOUT).until(() -> hasHistorySample(2));
+    cluster.stopNode(1);
+    cluster.startNode(1);
+
+    await().atMost(Duration.ofMillis(4_500)).until(() -> hasHistorySample(1));
+  }
+
+  private boolean hasHistorySample(int nodeId) throws IOException {
+    return getPage(nodeId, "/api/history").contains("\"samples\":[{");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.quorate.server.admin;
 import dev.quorate.coordinator.GroupStatistics;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.raft.Member;
+import dev.quorate.raft.Role;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
@@ -209,7 +210,9 @@ public final class AdminService {
         statistics.resolvingTransactionCount() + statistics.getBacklogCount(),
         statistics.resources().stream().map(ResourceStatus::describeResource).toList(),
         raft.isDiskStalled()
-            || raft.followers().stream().anyMatch(follower -> follower.isReceivingSnapshot()),
+            || (raft.role() == Role.FOLLOWER && !group.getReplica().hasReachedLeader())
+            || raft.followers().stream()
+                .anyMatch(follower -> follower.isReceivingSnapshot() || !follower.isReachable()),
         raft.haltReason().orElse(null),
         statistics.counters(),
         statistics.commitCountsByDurationMs());

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param openTransactionCount undecided transactions whose home is this group
  * @param unsettledTransactionCount decided transactions whose outcome a resource group still lacks,
  *     plus the backlogs of this group's resources
- * @param isReplicationDelayed whether its disk stalls, or it leads a member that needs a snapshot
+ * @param isReplicationDelayed whether its disk stalls, its leader has not heard it, or it leads a
+ *     member that needs a snapshot or does not respond
  * @param haltReason why the role is {@code HALTED}, or null
  * @param commitCountsByDurationMs see {@link dev.quorate.coordinator.GroupStatistics}
  */

@@ -7,6 +7,8 @@ import dev.quorate.server.admin.AdminRequest;
 import dev.quorate.server.admin.ClusterHistory;
 import dev.quorate.server.admin.ClusterStatus;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class HistoryRecorder implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryRecorder.class);
   private static final long MIN_INTERVAL_MS = 5_000;
+  private static final long COPY_RETRY_DELAY_MS = 500;
 
   /** Limits the status requests that a node sends, and answers, in a large cluster. */
   private static final long INTERVAL_PER_NODE_MS = 1_000;
@@ -43,16 +46,48 @@ public final class HistoryRecorder implements AutoCloseable {
   }
 
   private void sampleRepeatedly() {
-    while (true) {
-      try {
-        Thread.sleep(Math.max(MIN_INTERVAL_MS, nodeCount * INTERVAL_PER_NODE_MS));
-        recordSample();
-      } catch (IOException e) {
-        LOGGER.debug("The console's history lacks a sample", e);
-      } catch (InterruptedException closed) {
-        return;
+    try {
+      // A rolling restart can stop every other node before the first sample.
+      long delayMs = MIN_INTERVAL_MS;
+      do {
+        Thread.sleep(COPY_RETRY_DELAY_MS);
+        delayMs -= COPY_RETRY_DELAY_MS;
+      } while (delayMs > 0 && !tryCopyHistory());
+      while (true) {
+        Thread.sleep(delayMs);
+        try {
+          recordSample();
+        } catch (IOException e) {
+          LOGGER.debug("The console's history lacks a sample", e);
+        }
+        delayMs = Math.max(MIN_INTERVAL_MS, nodeCount * INTERVAL_PER_NODE_MS);
       }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
     }
+  }
+
+  /** Returns whether a peer has answered, or the cluster has none. */
+  private boolean tryCopyHistory() {
+    try {
+      AdminClient client = node.createAdminClient();
+      ClusterStatus status = client.getClusterStatus();
+      return copyLongestHistory(client, status) >= Math.min(2, status.nodes().size());
+    } catch (IOException e) {
+      LOGGER.debug("The console's history was not copied", e);
+      return false;
+    }
+  }
+
+  /** Returns the number of nodes that have answered, which can include this one. */
+  private int copyLongestHistory(AdminClient client, ClusterStatus status) throws IOException {
+    List<ClusterHistory> histories =
+        client.callReachableNodes(status, new AdminRequest.GetHistory(), ClusterHistory.class);
+    history =
+        Stream.concat(histories.stream(), Stream.of(history))
+            .max(comparingInt(other -> other.samples().size()))
+            .orElseThrow();
+    return histories.size();
   }
 
   private void recordSample() throws IOException {
@@ -62,13 +97,8 @@ public final class HistoryRecorder implements AutoCloseable {
     ClusterStatus status = client.getClusterStatus();
     nodeCount = status.nodes().size();
     if (builder == null) {
-      builder =
-          new HistoryBuilder(
-              client
-                  .callReachableNodes(status, new AdminRequest.GetHistory(), ClusterHistory.class)
-                  .stream()
-                  .max(comparingInt(other -> other.samples().size()))
-                  .orElse(ClusterHistory.EMPTY));
+      copyLongestHistory(client, status);
+      builder = new HistoryBuilder(history);
     }
     history = builder.addStatus(status, timeMs);
   }

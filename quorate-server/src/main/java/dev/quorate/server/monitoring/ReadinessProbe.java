@@ -88,7 +88,8 @@ final class ReadinessProbe {
     boolean isVoting =
         status.leaderNodeId() != 0
             && !status.isDiskStalled()
-            && (status.role() == Role.LEADER || status.role() == Role.FOLLOWER);
+            && (status.role() == Role.LEADER
+                || (status.role() == Role.FOLLOWER && group.getReplica().hasReachedLeader()));
     return new GroupView(groupId, isVoting, List.of());
   }
 }
