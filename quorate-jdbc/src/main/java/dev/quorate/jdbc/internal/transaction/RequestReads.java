@@ -26,7 +26,8 @@ public final class RequestReads implements AutoCloseable {
     return request == null
         ? null
         : request.scopesByDatabase.computeIfAbsent(
-            confirmer, absent -> new ReadScope(confirmer, /* includesTableScans= */ false));
+            confirmer,
+            absent -> new ReadScope(confirmer, Boolean.getBoolean("quorate.validates.scans")));
   }
 
   @Override

@@ -47,7 +47,7 @@ final class ThreadQueries {
     this.confirmer = confirmer;
   }
 
-  void addQuery(EarlierQuery query) throws SQLException {
+  synchronized void addQuery(EarlierQuery query) throws SQLException {
     rejectedQueriesByRow.forEach(
         (row, rejected) -> {
           if (rejected.isObsolete() || rejected.sharesTableWith(query)) {
@@ -60,7 +60,7 @@ final class ThreadQueries {
   }
 
   /** See {@link RecentQueries#recordWrite}. */
-  void recordWrite(
+  synchronized void recordWrite(
       ReadTracker tracker, SessionSupplier sessions, Set<TableName> tables, LockSet locks)
       throws SQLException {
     evictQueries();
