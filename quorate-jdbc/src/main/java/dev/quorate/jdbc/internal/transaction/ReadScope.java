@@ -109,9 +109,6 @@ final class ReadScope {
     for (EarlierQuery query : queries.keySet()) {
       if (query.getState() != EarlierQuery.TransactionState.OPEN) {
         ReadKeys keys = query.getResultKeys(sessions);
-        if (Boolean.getBoolean("quorate.validates.debits")) {
-          tracker.recordCounterAssignment(keys.getDebitKeys().keySet());
-        }
         // On a busy table, a scan that cannot be compared would fail every attempt.
         if (keys.getRemedy() == null
             || query.isMerged()

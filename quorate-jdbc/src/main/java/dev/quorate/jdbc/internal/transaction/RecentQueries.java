@@ -96,11 +96,7 @@ public final class RecentQueries {
       boolean assignsValues)
       throws SQLException {
     ThreadQueries queries = queriesByThread.getIfPresent(Thread.currentThread());
-    if (assignsValues && Boolean.getBoolean("quorate.validates.threads")) {
-      for (ThreadQueries each : queriesByThread.asMap().values()) {
-        each.recordWrite(tracker, sessions, tables, locks);
-      }
-    } else if (queries != null && assignsValues) {
+    if (queries != null && assignsValues) {
       queries.recordWrite(tracker, sessions, tables, locks);
     }
   }

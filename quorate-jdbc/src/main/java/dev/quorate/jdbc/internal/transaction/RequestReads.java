@@ -26,8 +26,7 @@ public final class RequestReads implements AutoCloseable {
     return request == null
         ? null
         : request.scopesByDatabase.computeIfAbsent(
-            confirmer,
-            absent -> new ReadScope(confirmer, Boolean.getBoolean("quorate.validates.scans")));
+            confirmer, absent -> new ReadScope(confirmer, /* includesTableScans= */ false));
   }
 
   @Override

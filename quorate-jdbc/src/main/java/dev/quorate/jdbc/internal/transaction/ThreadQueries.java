@@ -47,7 +47,7 @@ final class ThreadQueries {
     this.confirmer = confirmer;
   }
 
-  synchronized void addQuery(EarlierQuery query) throws SQLException {
+  void addQuery(EarlierQuery query) throws SQLException {
     rejectedQueriesByRow.forEach(
         (row, rejected) -> {
           if (rejected.isObsolete() || rejected.sharesTableWith(query)) {
@@ -60,7 +60,7 @@ final class ThreadQueries {
   }
 
   /** See {@link RecentQueries#recordWrite}. */
-  synchronized void recordWrite(
+  void recordWrite(
       ReadTracker tracker, SessionSupplier sessions, Set<TableName> tables, LockSet locks)
       throws SQLException {
     evictQueries();
