@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.transaction.RequestReads;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -38,6 +39,20 @@ final class EarlierReadTest extends UndecidedWriteTest {
       queryString(connection, READ + 3);
       assertThat(executeUpdate(connection, SAVE + 3)).isOne();
     }
+  }
+
+  @Test
+  void requestCannotCopyUndoneValueOfAScanOnAnotherConnection() throws Exception {
+    createStock();
+    String scan = "SELECT MIN(quantity) FROM stock";
+    try (RequestReads unused = RequestReads.beginRequest();
+        Connection reader = openConnection();
+        Connection writer = openConnection()) {
+      readUndoneValue(reader, scan);
+      assertSerializationFailure(() -> executeUpdate(writer, "INSERT INTO stock VALUES (4, 7, 0)"));
+      executeUpdate(writer, "INSERT INTO stock VALUES (4, " + queryString(reader, scan) + ", 0)");
+    }
+    assertThat(readQuantities()).containsExactly("10", "20", "30", "10");
   }
 
   @Test

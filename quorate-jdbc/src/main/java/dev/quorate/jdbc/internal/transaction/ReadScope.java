@@ -18,7 +18,6 @@ import java.util.Set;
  */
 final class ReadScope {
   private final QueryConfirmer confirmer;
-  private final boolean includesTableScans;
 
   /** Maps each query to its sequence number. */
   private final Map<EarlierQuery, Long> queries = new LinkedHashMap<>();
@@ -33,9 +32,8 @@ final class ReadScope {
 
   private boolean mayHaveRejectedQuery;
 
-  ReadScope(QueryConfirmer confirmer, boolean includesTableScans) {
+  ReadScope(QueryConfirmer confirmer) {
     this.confirmer = confirmer;
-    this.includesTableScans = includesTableScans;
   }
 
   void addQuery(EarlierQuery query) throws SQLException {
@@ -110,9 +108,7 @@ final class ReadScope {
       if (query.getState() != EarlierQuery.TransactionState.OPEN) {
         ReadKeys keys = query.getResultKeys(sessions);
         // On a busy table, a scan that cannot be compared would fail every attempt.
-        if (keys.getRemedy() == null
-            || query.isMerged()
-            || (includesTableScans && query.isRepeatable())) {
+        if (keys.getRemedy() == null || query.isMerged() || query.isRepeatable()) {
           tracker.addScopeRead(query, query.removeValidatedKeys(keys));
         }
       }

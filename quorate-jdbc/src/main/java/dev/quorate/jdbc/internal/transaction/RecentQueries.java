@@ -29,7 +29,7 @@ public final class RecentQueries {
   }
 
   ReadScope createConnectionScope() {
-    return new ReadScope(confirmer, /* includesTableScans= */ true);
+    return new ReadScope(confirmer);
   }
 
   /** Follows a successful query. {@code tracker} is null if the driver has committed it. */

@@ -22,11 +22,9 @@ public final class RequestReads implements AutoCloseable {
 
   static @Nullable ReadScope findScope(QueryConfirmer confirmer) {
     RequestReads request = CURRENT.get();
-    // A framework's write, as of an HTTP session, must not wait for every writer of a table.
     return request == null
         ? null
-        : request.scopesByDatabase.computeIfAbsent(
-            confirmer, absent -> new ReadScope(confirmer, /* includesTableScans= */ false));
+        : request.scopesByDatabase.computeIfAbsent(confirmer, absent -> new ReadScope(confirmer));
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.quorate.jdbc.internal.capture.Plan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.capture.WriteResult;
 import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
@@ -21,6 +22,7 @@ import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.Operand;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
@@ -36,11 +38,14 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A captured write, or a batch of them, whose locks are requested together. */
 public final class WriteStep implements Step {
+  private static final Pattern TIME_TYPE = Pattern.compile("(?i)timestamp|datetime");
+
   /** One execution of a statement. */
   public record Command(String sql, Parameters parameters) {}
 
@@ -192,7 +197,7 @@ public final class WriteStep implements Step {
         getPlan(capture, planned).predictLocks(capture, parameters, mayRead);
       }
       tracker.recordCounterAssignment(planReads(capture, group).getAssignedCounterTables());
-      isOverwrite |= isOverwrite(planned);
+      isOverwrite |= isOverwrite(planned, getPlan(capture, planned).getTable());
     }
     tracker.recordWrittenRows(capture.getLocks().getWriteKeys(), isOverwrite);
   }
@@ -276,7 +281,7 @@ public final class WriteStep implements Step {
         List<StatementRead> statementReads = new ArrayList<>(group.entries.size());
         group.entries.forEach(entry -> statementReads.add(read.addStatement(readPlan, entry)));
         tracker.recordCounterAssignment(readPlan.getAssignedCounterTables());
-        isOverwrite |= isOverwrite(planned);
+        isOverwrite |= isOverwrite(planned, getPlan(capture, planned).getTable());
         for (Parameters entry : group.entries) {
           if (plan.dependsOnDebits(entry)) {
             tracker.recordCounterAssignment(Set.of(plan.getTable().getName()));
@@ -397,10 +402,31 @@ public final class WriteStep implements Step {
             .anyMatch(assignment -> !(assignment.value() instanceof Operand.Delta));
   }
 
-  private static boolean isOverwrite(PlannedStatement planned) {
-    return planned.statement() instanceof Modification modification
-        && !modification.assignments().isEmpty()
-        && !addsToColumn(planned);
+  /** Like {@link #assignsValues}, but an increment may also set a modification time. */
+  private static boolean isOverwrite(PlannedStatement planned, Table table) {
+    List<Assignment> assignments =
+        planned.statement() instanceof Modification modification
+            ? modification.assignments()
+            : planned.statement() instanceof Insert insert
+                ? insert.conflictAssignments()
+                : List.of();
+    List<Assignment> others =
+        assignments.stream().filter(each -> !(each.value() instanceof Operand.Delta)).toList();
+    return others.size() == assignments.size()
+        ? assignsValues(planned)
+        : !others.stream().allMatch(assignment -> assignsTime(assignment, table));
+  }
+
+  private static boolean assignsTime(Assignment assignment, Table table) {
+    int columnIndex = table.findColumn(assignment.column().name());
+    return columnIndex >= 0
+        && TIME_TYPE
+            .matcher(
+                table
+                    .getMetadata()
+                    .typeNames()
+                    .getOrDefault(table.getColumn(columnIndex).name(), ""))
+            .lookingAt();
   }
 
   private ReadPlan planReads(Capture capture, Group group) throws SQLException {
