@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.transaction;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.Debit;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
@@ -233,12 +234,14 @@ public final class HotDebit {
   /** Once the leader has taken the debit, only its outcome ends the wait. */
   private Outcome awaitOutcome(HotRows.Group joined) {
     try {
-      return outcome.get(GROUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      return FutureWaits.getResult(outcome, GROUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     } catch (InterruptedException | ExecutionException | TimeoutException failure) {
       if (failure instanceof InterruptedException) {
         Thread.currentThread().interrupt();
       }
-      return participant.hotRows().leaveGroup(joined, this) ? Outcome.NOT_APPLIED : outcome.join();
+      return participant.hotRows().leaveGroup(joined, this)
+          ? Outcome.NOT_APPLIED
+          : FutureWaits.joinResult(outcome);
     }
   }
 

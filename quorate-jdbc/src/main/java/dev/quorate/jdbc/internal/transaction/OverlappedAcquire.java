@@ -6,6 +6,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.LockRequest;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.client.internal.participant.PendingAcquires;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.UndoTable;
@@ -53,7 +54,7 @@ final class OverlappedAcquire {
 
   /** Precedes another request of the branch. */
   void awaitGrant() {
-    if (!grant.join()) {
+    if (!FutureWaits.joinResult(grant)) {
       throw new QuorateException(
           ErrorCode.TRANSACTION_CLOSED, "An earlier acquire of " + branch + " has failed");
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
+import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import java.lang.ref.WeakReference;
@@ -206,7 +207,7 @@ final class PendingUndo {
       holder.releaseSession();
     }
     try {
-      completionNanos.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      FutureWaits.getResult(completionNanos, timeout.toNanos(), TimeUnit.NANOSECONDS);
       return true;
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();

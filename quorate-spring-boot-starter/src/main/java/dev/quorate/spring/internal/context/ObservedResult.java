@@ -3,6 +3,7 @@ package dev.quorate.spring.internal.context;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.FutureWaits;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
@@ -162,7 +163,8 @@ final class ObservedResult {
     // Pausing here leaves the next callback to the completing thread.
     if (!candidates.isEmpty()) {
       try {
-        completers.get(COMPLETING_THREAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        FutureWaits.getResult(
+            completers, COMPLETING_THREAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         return;
       } catch (InterruptedException interruption) {
         Thread.currentThread().interrupt();

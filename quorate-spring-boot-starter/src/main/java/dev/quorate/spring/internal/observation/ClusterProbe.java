@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
+import dev.quorate.client.internal.participant.FutureWaits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ final class ClusterProbe {
       replies.put("cluster", convertReply(client.getProxy().queryOutcomeAsync(1)));
     }
     Map<String, Boolean> results = new TreeMap<>();
-    replies.forEach((name, reply) -> results.put(name, reply.join()));
+    replies.forEach((name, reply) -> results.put(name, FutureWaits.joinResult(reply)));
     return results;
   }
 
