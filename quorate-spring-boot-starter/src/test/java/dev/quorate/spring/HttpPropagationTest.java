@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.Transactions.IntendedFailure;
+import dev.quorate.spring.http.TransactionRequestInterceptor;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.net.InetAddress;
@@ -39,6 +40,7 @@ import org.springframework.cloud.openfeign.FeignClient;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.http.client.BufferingClientHttpRequestFactory;
 import org.springframework.util.ClassUtils;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.client.RestClient;
@@ -197,6 +199,15 @@ class HttpPropagationTest {
         () ->
             assertThat(template.getForObject(baseUrl + "/context", String.class))
                 .contains(String.valueOf(TransactionContext.getCurrent())));
+  }
+
+  @Test
+  void templateThatWrapsItsOwnFactoryCommits() throws Exception {
+    RestTemplate template = new RestTemplate();
+    TransactionRequestInterceptor.addTo(template);
+    template.setRequestFactory(new BufferingClientHttpRequestFactory(template.getRequestFactory()));
+
+    remoteWriteFollowsTheOutcome(url -> template.getForObject(url, String.class));
   }
 
   private static Object createTemplateBuilder(Class<?> type) throws ReflectiveOperationException {

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import javax.sql.DataSource;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -125,6 +126,65 @@ class ReplicaWriteTest {
             assertThat(queryInt(replica, READ)).isZero();
           });
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource(DatabaseServers.PRODUCTS)
+  void statementThatCanLeaveReadOnlyModeIsRefused(DatabaseProduct product) throws Exception {
+    DataSource proxy = createProxy(product, "replica_mode");
+    List<ThrowingConsumer<Connection>> statements =
+        List.of(
+            replica -> replica.createStatement().execute("CALL insert_debit()"),
+            replica -> replica.createStatement().execute("SET SESSION TRANSACTION READ WRITE"),
+            replica ->
+                replica
+                    .createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)
+                    .executeQuery("SELECT cents FROM debit"));
+
+    for (ThrowingConsumer<Connection> statement : statements) {
+      try (Connection replica = openReplica(proxy, true)) {
+        transactions.assertRollback(
+            () ->
+                assertThatThrownBy(() -> statement.accept(replica))
+                    .hasStackTraceContaining("cannot be undone"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(DatabaseServers.PRODUCTS)
+  void poolGetsWritableSessionAfterUnfinishedStream(DatabaseProduct product) throws Exception {
+    DataSource proxy = createProxy(product, "replica_stream");
+
+    transactions.runGlobal(
+        () -> {
+          Statement statement = openReplica(proxy, true).createStatement();
+          statement.setFetchSize(product == DatabaseProduct.MYSQL ? Integer.MIN_VALUE : 1);
+          statement.executeQuery("SELECT 1 UNION SELECT 2").next();
+          statement.getConnection().close();
+        });
+
+    assertThat(new JdbcTemplate(pool).queryForObject(WRITE, Integer.class)).isOne();
+  }
+
+  @Test
+  void preparedQuerySurvivesNewColumn() throws Exception {
+    DataSource proxy = createProxy(DatabaseProduct.POSTGRESQL, "replica_column");
+    Transactions.Work queries =
+        () -> {
+          try (Connection replica = openReplica(proxy, true)) {
+            // The driver prepares a statement on the server at its fifth execution.
+            for (int index = 0; index < 8; index++) {
+              try (var query = replica.prepareStatement("SELECT * FROM debit")) {
+                assertThat(query.execute()).isTrue();
+              }
+            }
+          }
+        };
+
+    transactions.runGlobal(queries);
+    new JdbcTemplate(pool).execute("ALTER TABLE debit ADD note text");
+    transactions.runGlobal(queries);
   }
 
   private DataSource createProxy(DatabaseProduct product, String databaseName) throws Exception {

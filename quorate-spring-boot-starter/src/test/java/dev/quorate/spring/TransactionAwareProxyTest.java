@@ -3,9 +3,14 @@ package dev.quorate.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.testdatabases.DatabaseProduct;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +20,7 @@ import org.springframework.beans.factory.annotation.Value;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
@@ -34,16 +40,56 @@ class TransactionAwareProxyTest {
   @Import(LifecycleTest.Service.class)
   static class DecoratedService {
     @Bean
+    DataSource dataSource(
+        @Value("${url}") String url, @Value("${wrapper}") String wrapper, QuorateClient client)
+        throws SQLException {
+      DataSource proxy = new TransactionAwareDataSourceProxy(new DriverManagerDataSource(url));
+      return wrapper.equals("manual")
+          ? QuorateDataSource.wrap(client, "aware-manual", proxy, DataSourceOptions.DEFAULTS)
+          : InterfaceProxies.createProxy(
+              DataSource.class,
+              proxy,
+              (method, target) ->
+                  wrapper.equals("opaque") && method.getName().equals("isWrapperFor")
+                      ? false
+                      : target.proceed());
+    }
+  }
+
+  @Import(LifecycleTest.Service.class)
+  static class SchemaService {
+    @Bean
     DataSource dataSource(@Value("${url}") String url) {
-      return InterfaceProxies.createProxy(
-          DataSource.class,
-          new TransactionAwareDataSourceProxy(new DriverManagerDataSource(url)),
-          (method, target) -> target.proceed());
+      DataSource pool = new DriverManagerDataSource(url);
+      new JdbcTemplate(pool).execute("CREATE SCHEMA sales");
+      return new DelegatingDataSource(new TransactionAwareDataSourceProxy(pool)) {
+        @Override
+        public Connection getConnection() throws SQLException {
+          Connection connection = super.getConnection();
+          connection.setSchema("sales");
+          return connection;
+        }
+      };
     }
   }
 
   @Test
-  void proxyBehindAnotherWrapperStopsTheStartup(@TempDir Path directory) {
+  void wrapperBorrowsThroughTheDataSourceAboveTheProxy() throws Exception {
+    try (var application =
+        Applications.startApplication(
+            SchemaService.class,
+            "url=" + DatabaseServers.createDatabase(DatabaseProduct.POSTGRESQL, "aware_schema"),
+            "quorate.resource-name=aware-schema")) {
+      String query = "SELECT schemaname FROM pg_tables WHERE tablename = 'quorate_undo'";
+
+      assertThat(application.getBean(JdbcTemplate.class).queryForList(query, String.class))
+          .containsExactly("sales");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"transparent", "opaque", "manual"})
+  void proxyBehindAnotherWrapperStopsTheStartup(String wrapper, @TempDir Path directory) {
     String url = Applications.formatUrl(directory.resolve("decorated.db"));
 
     assertThatThrownBy(
@@ -51,7 +97,9 @@ class TransactionAwareProxyTest {
                 Applications.startApplication(
                         DecoratedService.class,
                         "url=" + url,
-                        "quorate.resource-name=aware-decorated")
+                        "wrapper=" + wrapper,
+                        "quorate.data-source.strict" + (wrapper.equals("manual") ? "" : "=false"),
+                        "quorate.resource-name=aware-" + wrapper)
                     .close())
         .hasStackTraceContaining("make that proxy the outermost");
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.springframework.core.Ordered;
 import org.springframework.http.HttpRequest;
 import org.springframework.http.client.ClientHttpRequestExecution;
@@ -25,6 +26,9 @@ import org.springframework.web.client.RestTemplate;
 public final class TransactionRequestInterceptor implements ClientHttpRequestInterceptor, Ordered {
   private static final ClientHttpRequestInterceptor RESPONSE_OBSERVER =
       TransactionRequestInterceptor::observeResponse;
+
+  /** The request of the call that this thread is sending. */
+  private static final ThreadLocal<@Nullable HttpRequest> ACTIVE_REQUEST = new ThreadLocal<>();
 
   private final ParticipantHosts hosts;
 
@@ -85,19 +89,40 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
   @Override
   public ClientHttpResponse intercept(
       HttpRequest request, byte[] body, ClientHttpRequestExecution execution) throws IOException {
+    if (isCopyOfActiveRequest(request)) {
+      return execution.execute(request, body);
+    }
+    HttpRequest outerRequest = ACTIVE_REQUEST.get();
     try (RemoteCall call =
         hosts.beginCall(TransactionContext.getCurrent(), request.getURI().getRawAuthority())) {
       if (call == null) {
         return execution.execute(request, body);
       }
       addHeaders(request, call);
+      ACTIVE_REQUEST.set(request);
       request.getAttributes().put(RemoteCall.class.getName(), call);
       ClientHttpResponse response = execution.execute(request, body);
       call.recordHttpResponse(response.getStatusCode().value(), response.getHeaders()::getFirst);
       return request.getAttributes().containsKey(ObservedBodies.class.getName())
           ? response
           : observeBody(request, response, call);
+    } finally {
+      ACTIVE_REQUEST.set(outerRequest);
     }
+  }
+
+  /**
+   * A factory that wraps its template's {@code getRequestFactory()} runs each interceptor twice.
+   */
+  private static boolean isCopyOfActiveRequest(HttpRequest request) {
+    HttpRequest active = ACTIVE_REQUEST.get();
+    String headerValue = request.getHeaders().getFirst(TransactionContext.TRANSACTION_ID_HEADER);
+    return active != null
+        && headerValue != null
+        && headerValue.equals(
+            active.getHeaders().getFirst(TransactionContext.TRANSACTION_ID_HEADER))
+        && active.getMethod().equals(request.getMethod())
+        && active.getURI().equals(request.getURI());
   }
 
   /** A call to a participant that is closed without a response marks its transaction. */

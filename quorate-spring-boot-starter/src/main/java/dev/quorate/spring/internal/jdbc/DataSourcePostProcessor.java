@@ -24,7 +24,6 @@ import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.beans.factory.config.DestructionAwareBeanPostProcessor;
 import org.springframework.boot.sql.init.dependency.DatabaseInitializerDetector;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
-import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.util.StringUtils;
 
@@ -61,18 +60,17 @@ public final class DataSourcePostProcessor
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
     pendingInitializerNames.remove(beanName);
-    if (bean instanceof DataSource pool && !isWrapped(pool)) {
-      // Below the wrapper, this proxy would lend the connection of an open branch to other work.
-      DelegatingDataSource proxy = findTransactionAwareProxy(pool);
-      if (proxy == null) {
-        return wrapPool(pool, beanName);
-      }
-      proxy.setTargetDataSource(
-          wrapPool(Objects.requireNonNull(proxy.getTargetDataSource()), beanName));
+    if (!(bean instanceof DataSource source) || isDisabled(findSettings(beanName))) {
+      return bean;
     }
-    return bean instanceof DataSource source && !isDisabled(findSettings(beanName))
-        ? RouterGuards.addGuard(source, beanName)
-        : bean;
+    if (source instanceof QuorateDataSource) {
+      TransactionAwareProxies.verifyDataSource(source, beanName);
+    }
+    return RouterGuards.addGuard(
+        isWrapped(source)
+            ? source
+            : TransactionAwareProxies.insertWrapper(source, pool -> wrapPool(pool, beanName)),
+        beanName);
   }
 
   /** Returns whether the writes of the bean {@code source} would escape an undo unintentionally. */
@@ -91,6 +89,8 @@ public final class DataSourcePostProcessor
       ManagedDataSource source = entry.getValue();
       try {
         source.obtainWrapper();
+        TransactionAwareProxies.verifyConnection(
+            Objects.requireNonNull(source.getTargetDataSource()), entry.getKey());
         declareRemainingVersions(entry.getKey(), source);
       } catch (SQLException failure) {
         throw new BeanInitializationException(
@@ -177,9 +177,6 @@ public final class DataSourcePostProcessor
   private DataSource wrapPool(DataSource pool, String beanName) {
     QuorateProperties properties = beanFactory.getBean(QuorateProperties.class);
     DataSourceProperties settings = findSettings(beanName);
-    if (isDisabled(settings)) {
-      return pool;
-    }
     String resourceName = settings == null ? null : settings.resourceName();
     if (resourceName == null && isDefaultBean(beanName)) {
       resourceName = properties.resourceName();
@@ -192,11 +189,7 @@ public final class DataSourcePostProcessor
           "Data source bean '%s' routes to several databases; declare each target as a bean"
               .formatted(beanName));
     }
-    if (hidesTransactionAwareProxy(pool)) {
-      throw new IllegalArgumentException(
-          "Data source bean '%s' hides a TransactionAwareDataSourceProxy, which would share a branch's connection; make that proxy the outermost wrapper"
-              .formatted(beanName));
-    }
+    TransactionAwareProxies.verifyDataSource(pool, beanName);
     if (settings.strict() == null) {
       throw new IllegalArgumentException(
           "Set %s.strict to true if this service writes resource %s only in global transactions, or to false if it also makes local writes. See the upgrade steps in CHANGELOG.md"
@@ -236,24 +229,6 @@ public final class DataSourcePostProcessor
     String prefix = "quorate.data-sources." + beanName;
     return "Data source bean '%s' has no resource name. Set %s.resource-name, or set %s.enabled to false"
         .formatted(beanName, isDefaultBean(beanName) ? "quorate" : prefix, prefix);
-  }
-
-  /** Returns the innermost one among {@code source} and its targets. */
-  private static @Nullable DelegatingDataSource findTransactionAwareProxy(
-      @Nullable DataSource source) {
-    if (!(source instanceof DelegatingDataSource proxy)) {
-      return null;
-    }
-    DelegatingDataSource inner = findTransactionAwareProxy(proxy.getTargetDataSource());
-    return inner == null && proxy instanceof TransactionAwareDataSourceProxy ? proxy : inner;
-  }
-
-  private static boolean hidesTransactionAwareProxy(DataSource pool) {
-    try {
-      return pool.isWrapperFor(TransactionAwareDataSourceProxy.class);
-    } catch (SQLException | UnsupportedOperationException opaqueSource) {
-      return false;
-    }
   }
 
   static boolean isWrapped(@Nullable DataSource source) {

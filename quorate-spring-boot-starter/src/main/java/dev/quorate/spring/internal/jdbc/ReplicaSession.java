@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.jdbc;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.Invocation;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -21,6 +22,10 @@ final class ReplicaSession {
 
   private static final String ACTIVE_TRANSACTION_STATE = "25001";
   private static final String FAILED_TRANSACTION_STATE = "25P02";
+
+  /** PostgreSQL's driver prepares a statement again after these, but only outside a transaction. */
+  private static final Set<String> STALE_PLAN_STATES = Set.of("0A000", "26000");
+
   private static final Set<String> MYSQL_PRODUCTS = Set.of("MariaDB", "MySQL");
   private static final String READ_ONLY_SESSION_QUERY =
       "SHOW SESSION VARIABLES WHERE Variable_name IN ('transaction_read_only', 'tx_read_only') AND Value = 'ON'";
@@ -28,6 +33,7 @@ final class ReplicaSession {
   private final Connection connection;
   private boolean hasChangedAccessMode;
   private boolean isSessionReadOnly;
+  private @Nullable Statement latestStatement;
 
   ReplicaSession(Connection connection) {
     this.connection = connection;
@@ -55,25 +61,49 @@ final class ReplicaSession {
     return isSessionReadOnly;
   }
 
+  /** Connector/J reports the session's access mode, which this class may have changed. */
+  boolean isPoolReadOnly() throws SQLException {
+    return !hasChangedAccessMode && connection.isReadOnly();
+  }
+
   @Nullable Object runStatement(Statement statement, Invocation execution) throws Throwable {
     if (TransactionContext.getCurrent() == null) {
       restoreAccessMode();
     } else if (getProductName().equals("PostgreSQL")) {
-      return runInReadOnlyTransaction(statement, execution);
+      try {
+        return runInReadOnlyTransaction(statement, execution);
+      } catch (SQLException failure) {
+        if (failure instanceof BatchUpdateException
+            || !STALE_PLAN_STATES.contains(String.valueOf(failure.getSQLState()))
+            || !connection.getAutoCommit()) {
+          throw failure;
+        }
+        return runInReadOnlyTransaction(statement, execution);
+      }
     }
+    latestStatement = statement;
     return execution.proceed();
   }
 
   /** Precedes the return of the connection to its pool. */
-  void restoreAccessMode() {
+  void resetSession() {
+    try {
+      if (hasChangedAccessMode && latestStatement != null) {
+        latestStatement.close(); // A streaming result blocks every other command.
+      }
+      restoreAccessMode();
+    } catch (SQLException failure) {
+      LOGGER.debug("The session of a replica connection stays read-only", failure);
+    }
+  }
+
+  private void restoreAccessMode() throws SQLException {
     if (hasChangedAccessMode) {
-      hasChangedAccessMode = false;
-      isSessionReadOnly = false;
       try (Statement control = createControlStatement()) {
         control.execute("SET SESSION TRANSACTION READ WRITE");
-      } catch (SQLException failure) {
-        LOGGER.debug("The session of a replica connection stays read-only", failure);
       }
+      hasChangedAccessMode = false;
+      isSessionReadOnly = false;
     }
   }
 

@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.sql.SqlEffects;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.regex.Pattern;
 
 /** Classifies SQL for an unwrapped replica, which has neither a dialect nor a catalog. */
 final class ReplicaStatements {
@@ -24,13 +25,18 @@ final class ReplicaStatements {
           Feature.ESCAPE_STRINGS,
           Feature.NESTED_COMMENTS);
 
+  private static final Pattern ACCESS_MODE_CHANGE =
+      Pattern.compile(
+          "(?is)\\b(SET|START|BEGIN)\\b.*(\\bREAD\\s+WRITE|(tx|transaction)_read_only)\\b");
+
   private ReplicaStatements() {}
 
   /**
    * Returns whether {@code sql} is a read. A routine's body is unknown, so a call counts as one if
    * the pool of {@code replica} is read-only, and a function's also with {@code isReadOnly}.
    */
-  static boolean isRead(String sql, Connection replica, boolean isReadOnly) throws SQLException {
+  static boolean isRead(String sql, Connection replica, ReplicaSession session, boolean isReadOnly)
+      throws SQLException {
     SqlSyntax syntax =
         "`".equals(replica.getMetaData().getIdentifierQuoteString())
             ? MYSQL_SYNTAX
@@ -38,18 +44,19 @@ final class ReplicaStatements {
     SqlEffects effects = SqlEffects.findEffects(sql, syntax);
     if (!effects.writtenRelations().isEmpty()
         || StatementParser.isAdministration(sql, syntax)
-        || isSelectInto(sql, syntax)) {
+        || isSelectInto(sql, syntax)
+        || ACCESS_MODE_CHANGE.matcher(StatementParser.removeLiterals(sql, syntax)).find()) {
       return false;
     }
     if (isReadOnly) {
       boolean mayWrite =
           SqlEffects.runsProcedure(sql, syntax)
               || (effects.hasOtherEffects() && !SqlEffects.hasOnlyKnownVerbs(sql, syntax));
-      return !mayWrite || replica.isReadOnly();
+      return !mayWrite || session.isPoolReadOnly();
     }
     return SqlEffects.hasOnlyKnownVerbs(sql, syntax)
         && effects.procedureNames().isEmpty()
-        && (effects.calls().isEmpty() || replica.isReadOnly());
+        && (effects.calls().isEmpty() || session.isPoolReadOnly());
   }
 
   private static boolean isSelectInto(String sql, SqlSyntax syntax) {

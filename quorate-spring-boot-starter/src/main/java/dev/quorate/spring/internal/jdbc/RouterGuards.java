@@ -7,6 +7,7 @@ import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.spring.internal.context.HiddenResources;
 import java.lang.reflect.Modifier;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.AopUtils;
@@ -126,7 +128,7 @@ final class RouterGuards {
               if (isLazy && call.getMethod().getName().equals("setReadOnly")) {
                 isReadOnly.set(Boolean.TRUE.equals(call.getArguments()[0]));
               } else if (call.getMethod().getName().equals("close")) {
-                session.restoreAccessMode();
+                session.resetSession();
               }
               if (!Statement.class.isAssignableFrom(call.getMethod().getReturnType())) {
                 return call.proceed();
@@ -146,6 +148,7 @@ final class RouterGuards {
                                 || ReplicaStatements.isRead(
                                     sql,
                                     connection,
+                                    session,
                                     session.tryPreventWrites() && isReadOnly.get())))) {
                       throw recordRefusal(context, beanName);
                     }
@@ -157,7 +160,9 @@ final class RouterGuards {
                   call.getMethod().getReturnType(),
                   preparedSql,
                   guard,
-                  session);
+                  session,
+                  ((ProxyMethodInvocation) call).getProxy(),
+                  beanName);
             });
     return (Connection) factory.getProxy(RouterGuards.class.getClassLoader());
   }
@@ -168,7 +173,9 @@ final class RouterGuards {
       Class<?> type,
       @Nullable String preparedSql,
       SqlGuard guard,
-      ReplicaSession session) {
+      ReplicaSession session,
+      Object guardedConnection,
+      String beanName) {
     List<String> batch = new ArrayList<>();
     ProxyFactory factory = new ProxyFactory(statement);
     factory.setInterfaces(type);
@@ -176,6 +183,16 @@ final class RouterGuards {
         (MethodInterceptor)
             call -> {
               String name = call.getMethod().getName();
+              if (name.equals("getConnection")) {
+                return guardedConnection;
+              }
+              TransactionContext context = TransactionContext.getCurrent();
+              if (context != null
+                  && name.startsWith("execute")
+                  && ((Statement) statement).getResultSetConcurrency()
+                      == ResultSet.CONCUR_UPDATABLE) {
+                throw recordRefusal(context, beanName);
+              }
               String ownSql = findSql(call);
               if (name.startsWith("execute") || name.equals("addBatch")) {
                 guard.verifySql(ownSql == null ? preparedSql : ownSql);
