@@ -10,6 +10,9 @@ It then reported the pool's default level to the next borrower, so Spring skippe
 **Fix.** `Session.close` restores each property that a setter of `Connection` has changed, and closes the driver's connection if that fails. A migration's connection restores its level.
 Once SQL has set a level on the data source, `getTransactionIsolation` asks the driver.
 
+**Regression** (fixes20/01). That answer at first described only the current physical connection. Spring skipped its setter, and after a wait the transaction continued at a lower level and lost an update.
+The reported level now applies to later physical connections too.
+
 **Cost.** The round trips of the reset. HikariCP then skips its own.
 
 **Test.** `PoolSettingsTest`.

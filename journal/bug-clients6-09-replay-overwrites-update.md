@@ -8,6 +8,7 @@
 
 **Fix.** Any assignment of an update or an upsert counts, except increments and a timestamp beside one. Without that exception, a contended counter with a modification time would fail after each wait.
 
-**Cost.** Such a statement fails with 40001 if its row has changed since its read, even if the value does not come from that read, as in `n = n + excluded.n`.
+**Cost.** Such a statement fails with 40001 if its row has changed since its read, even if the value does not come from that read, as in `n = n + excluded.n`
+or a modification time in an integer column (fixes20/04). That tester also found that the increments of `MERGE` failed, which is fixed.
 
 **Test.** `ReplayedOverwriteTest`.

@@ -7,6 +7,7 @@
 **Cause.** The wrapper left a failed statement's conditions to the server. MySQL clears them at the wrapper's rollback; MariaDB does not.
 
 **Fix.** `Diagnostics` copies them directly after the error, as it does after a warning, and keeps them if the application gets that error.
+The first version lost the error after `setMaxRows` and with `max_error_count=0` (fixes20/05); the copy now uses the statement's limit, and an empty one is not used.
 
 **Cost.** One round trip for each error of MariaDB and MySQL.
 

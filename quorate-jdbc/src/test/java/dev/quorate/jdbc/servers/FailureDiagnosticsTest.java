@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -69,6 +72,22 @@ final class FailureDiagnosticsTest extends UndecidedWriteTest {
       }
     }
     assertions.assertAll();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 64", "0, 0"})
+  void limitsDoNotHideTheError(int maxRowCount, int maxErrorCount) throws Exception {
+    createStock();
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET max_error_count = " + maxErrorCount);
+      connection.setAutoCommit(false);
+      statement.setMaxRows(maxRowCount);
+      var unused = catchSqlFailure(() -> statement.execute("SELECT (SELECT id FROM stock)"));
+      ResultSet rows = statement.executeQuery("SELECT @@error_count");
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getInt(1)).isOne();
+    }
   }
 
   private static List<List<String>> readConditions(

@@ -14,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import javax.sql.DataSource;
@@ -90,16 +91,42 @@ final class PoolSettingsTest extends UndecidedWriteTest {
   void isolationLevelThatSqlHasLeftInThePoolIsReported() throws Exception {
     DataSource source = wrapped.getInstance().getDataSource();
     try (Connection connection = source.getConnection()) {
-      executeSql(
-          connection,
-          chooseSql("SET SESSION CHARACTERISTICS AS", "SET SESSION")
-              + " TRANSACTION ISOLATION LEVEL SERIALIZABLE");
+      setSerializableWithSql(connection);
     }
     // The pool gives a thread the connection that it returned last.
     try (Connection connection = source.getConnection()) {
       assertThat(connection.getTransactionIsolation())
           .isEqualTo(Connection.TRANSACTION_SERIALIZABLE);
     }
+  }
+
+  @Test
+  void reportedIsolationLevelOutlastsAWait() throws Exception {
+    createStock();
+    GlobalTransaction writer = beginWriter(UPDATE);
+    DataSource source = wrapped.getInstance().getDataSource();
+    CompletableFuture<Void> waiter =
+        startWaiter(
+            Scope.LOCAL,
+            connection -> {
+              try (Connection earlier = source.getConnection()) {
+                setSerializableWithSql(earlier);
+              }
+              int level = connection.getTransactionIsolation();
+              assertThat(level).isEqualTo(Connection.TRANSACTION_SERIALIZABLE);
+              executeSql(connection, UPDATE);
+              assertThat(connection.getTransactionIsolation()).isEqualTo(level);
+            });
+    wrapped.getInstance().getPool().getHikariPoolMXBean().softEvictConnections();
+    writer.commit();
+    waiter.join();
+  }
+
+  private void setSerializableWithSql(Connection target) throws SQLException {
+    executeSql(
+        target,
+        chooseSql("SET SESSION CHARACTERISTICS AS", "SET SESSION")
+            + " TRANSACTION ISOLATION LEVEL SERIALIZABLE");
   }
 
   private DataSource recordBorrows(DataSource pool) {

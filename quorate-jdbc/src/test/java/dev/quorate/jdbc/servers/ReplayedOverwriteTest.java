@@ -3,6 +3,8 @@ package dev.quorate.jdbc.servers;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import java.sql.Connection;
@@ -11,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under READ COMMITTED, a row changes between its read and the replay of its write. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
@@ -49,6 +52,24 @@ final class ReplayedOverwriteTest extends UndecidedWriteTest {
   void incrementWithModificationTimeSucceeds() throws Exception {
     replayWrite("UPDATE wallet SET cents = cents + 1, changed = CURRENT_TIMESTAMP WHERE id = 1");
     assertThat(database.queryRows(QUERY)).containsExactly("151");
+  }
+
+  @Test
+  void mergeThatIncrementsSucceeds() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "No other database has MERGE");
+    replayWrite(
+        "MERGE INTO wallet USING (SELECT 1 AS id) source ON wallet.id = source.id"
+            + " WHEN MATCHED THEN UPDATE SET cents = cents + 1");
+    assertThat(database.queryRows(QUERY)).containsExactly("151");
+  }
+
+  /** The statement has the same form as that of {@link #assignmentBesideAnIncrementFails}. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void incrementWithIndependentIntegerSucceeds() {
+    assertThatCode(
+            () -> replayWrite("UPDATE wallet SET cents = cents + 1, write_count = 5 WHERE id = 1"))
+        .doesNotThrowAnyException();
   }
 
   private String formatUpsert(String centsSql) {

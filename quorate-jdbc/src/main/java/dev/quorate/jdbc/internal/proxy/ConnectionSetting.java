@@ -14,6 +14,17 @@ import org.jspecify.annotations.Nullable;
 /** A call of a setter of {@link Connection}. */
 record ConnectionSetting(Method method, Arguments arguments, PoolDefaults defaults)
     implements SessionHolder.Setting {
+  static ConnectionSetting createIsolationLevel(int level, PoolDefaults defaults) {
+    try {
+      return new ConnectionSetting(
+          Connection.class.getMethod("setTransactionIsolation", int.class),
+          new Arguments(new Object[] {level}),
+          defaults);
+    } catch (NoSuchMethodException impossible) {
+      throw new LinkageError(impossible.getMessage(), impossible);
+    }
+  }
+
   @Override
   public void applyTo(Connection connection) throws SQLException {
     JdbcProxy.callDelegate(connection, method, arguments);

@@ -271,7 +271,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
         if (failure instanceof SQLException rejection) {
           session
               .getDiagnostics()
-              .recordError(session.getConnectionForSettings(), request.sql, rejection);
+              .recordError(session.getConnectionForSettings(), opened, request.sql, rejection);
           throw leading.translateFailure(rejection);
         }
         throw failure;

@@ -388,7 +388,15 @@ public final class LogicalConnection extends JdbcProxy {
   private int readIsolationLevel() throws SQLException {
     Session session = holder.getSession();
     session.getDiagnostics().recordInternalQuery();
-    return session.getConnectionForSettings().getTransactionIsolation();
+    int level = session.getConnectionForSettings().getTransactionIsolation();
+    if (!holder.isSessionModified()) {
+      // The application relies on this level, also on the physical connection after a wait.
+      ConnectionSetting setting =
+          ConnectionSetting.createIsolationLevel(level, participant.poolDefaults());
+      holder.recordSetting(setting.method().getName(), setting);
+      holder.recordIsolationLevel(level);
+    }
+    return level;
   }
 
   private void runPostponedDebit() throws SQLException {

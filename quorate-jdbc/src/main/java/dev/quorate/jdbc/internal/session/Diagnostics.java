@@ -75,7 +75,7 @@ public final class Diagnostics {
     }
     clearConditions();
     if (warnings != null) {
-      readConditions(statement.getConnection(), sql);
+      readConditions(statement.getConnection(), sql, /* maxRowCount= */ 0);
     }
     if (isQuery) {
       recordQuery();
@@ -87,7 +87,8 @@ public final class Diagnostics {
   }
 
   /** Directly follows the {@code failure} of {@code sql}, whose conditions a rollback clears. */
-  public void recordError(Connection connection, String sql, SQLException failure)
+  public void recordError(
+      Connection connection, Statement statement, String sql, SQLException failure)
       throws SQLException {
     clearConditions();
     if (!dialect.hasDiagnosticsArea()
@@ -97,7 +98,8 @@ public final class Diagnostics {
     }
     try {
       recordInternalQuery();
-      readConditions(connection, sql);
+      // For another limit, Connector/J would first send a SET, which clears the conditions.
+      readConditions(connection, sql, statement.getMaxRows());
       errorCode = failure.getErrorCode();
     } catch (SQLException queryFailure) {
       if (dialect.classifyFailure(queryFailure) == FailureKind.CONNECTION
@@ -109,8 +111,10 @@ public final class Diagnostics {
     }
   }
 
-  private void readConditions(Connection connection, String sql) throws SQLException {
+  private void readConditions(Connection connection, String sql, int maxRowCount)
+      throws SQLException {
     try (Statement query = connection.createStatement()) {
+      query.setMaxRows(maxRowCount);
       warningRows = BufferedRows.readAll(query.executeQuery("SHOW WARNINGS"));
     }
     if (sql.contains(COUNTER_VARIABLE)) {
@@ -120,8 +124,8 @@ public final class Diagnostics {
           .filter(row -> String.valueOf(row.get(2).text()).contains(ASSIGNMENT_WARNING_TEXT))
           .findFirst()
           .ifPresent(rows::remove);
-      warningRows = rows.isEmpty() ? null : warningRows;
     }
+    warningRows = warningRows.rows().isEmpty() ? null : warningRows;
   }
 
   private void clearConditions() {

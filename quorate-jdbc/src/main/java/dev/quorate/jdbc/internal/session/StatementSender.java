@@ -136,7 +136,7 @@ final class StatementSender {
       return result;
     } catch (SQLException failure) {
       idleTimeout.recordPartialRollback();
-      diagnostics.recordError(connection, text, failure);
+      diagnostics.recordError(connection, statement, text, failure);
       throw leading.translateFailure(failure);
     } finally {
       activeStatement = null;

@@ -304,6 +304,11 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     if (current != null) {
       applySetting(current, name, setting);
     }
+    recordSetting(name, setting);
+  }
+
+  /** Applies {@code setting} only to later physical connections. */
+  public void recordSetting(String name, Setting setting) {
     settings.put(name, setting);
   }
 

@@ -25,6 +25,7 @@ import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Merge;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -404,17 +405,21 @@ public final class WriteStep implements Step {
 
   /** Like {@link #assignsValues}, but an increment may also set a modification time. */
   private static boolean isOverwrite(PlannedStatement planned, Table table) {
-    List<Assignment> assignments =
-        planned.statement() instanceof Modification modification
-            ? modification.assignments()
-            : planned.statement() instanceof Insert insert
-                ? insert.conflictAssignments()
-                : List.of();
+    List<Assignment> assignments = listAssignments(planned);
     List<Assignment> others =
         assignments.stream().filter(each -> !(each.value() instanceof Operand.Delta)).toList();
     return others.size() == assignments.size()
         ? assignsValues(planned)
         : !others.stream().allMatch(assignment -> assignsTime(assignment, table));
+  }
+
+  private static List<Assignment> listAssignments(PlannedStatement planned) {
+    if (planned.statement() instanceof Modification modification) {
+      return modification.assignments();
+    } else if (planned.statement() instanceof Insert insert) {
+      return insert.conflictAssignments();
+    }
+    return planned.statement() instanceof Merge merge ? merge.assignments() : List.of();
   }
 
   private static boolean assignsTime(Assignment assignment, Table table) {
