@@ -6,9 +6,10 @@
 
 **Cause.** Only an update without any increment counted as an overwrite, whose earlier read a replay compares.
 
-**Fix.** Any assignment of an update or an upsert counts, except increments and a timestamp beside one. Without that exception, a contended counter with a modification time would fail after each wait.
+**Fix.** Any assignment of an update or an upsert counts, except increments and the server's current time beside one. Without that exception, a contended counter with a modification time would fail after each wait.
+The first version exempted any value of a timestamp column, and so overwrote the expiry of a lease (fixes20/06).
 
 **Cost.** Such a statement fails with 40001 if its row has changed since its read, even if the value does not come from that read, as in `n = n + excluded.n`
-or a modification time in an integer column (fixes20/04). That tester also found that the increments of `MERGE` failed, which is fixed.
+or a modification time that the application passes (fixes20/04): it has the form of the bug's statement. `incrementWithIndependentIntegerSucceeds` is expected to fail. That tester also found that the increments of `MERGE` failed, which is fixed.
 
 **Test.** `ReplayedOverwriteTest`.

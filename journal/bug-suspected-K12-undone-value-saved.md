@@ -23,7 +23,7 @@ and 100 requests that read and then write. No request saves what it has read, so
 
 | A write also validates | Failures of 400, without and with the rule | p50, without and with | Result |
 |---|---|---|---|
-| Its request's scans | 0; 65 to 82 | 2 to 4 ms; 56 to 60 ms | **Kept.** A connection already has that rule, and a retry from the query works |
+| Its request's scans | 0; 65 to 82 | 2 to 4 ms; 56 to 60 ms | **Kept.** A connection already has that rule, and a retry from the query works. Writers that begin after the scan count too (fixes20/03), because a read has no upper position: `writersThatBeginAfterAScanFailNoWrite` is expected to fail, and no fix was tried |
 | The debits that its request has read | 0; 62 to 68 | 2 to 3 ms; 56 to 57 ms | Not kept. Unrelated writes would wait for a flash sale's row, against the brief |
 | Every thread's latest read of its row | 0 to 2; 12, about one for each rollback | 3 to 9 ms; 3 to 6 ms | Not kept, although `undoneValueThatPassesToAnotherThreadIsNotSaved` passes on all four databases. It fails requests that have read the restored row themselves, and by the code their retries too, for 30 s or until the other thread reads again. It misses another row and another process, and `saveOfUndoneInsertOnAnotherThreadMatchesNoLaterRow` still fails |
 

@@ -12,7 +12,9 @@ import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under READ COMMITTED, a row changes between its read and the replay of its write. */
@@ -37,6 +39,14 @@ final class ReplayedOverwriteTest extends UndecidedWriteTest {
   }
 
   @Test
+  void givenTimestampBesideAnIncrementFails() {
+    assertSerializationFailure(
+        () ->
+            replayWrite(
+                "UPDATE wallet SET changed = '2027-02-01', write_count = write_count + 1 WHERE id = 1"));
+  }
+
+  @Test
   void upsertThatAssignsFails() throws Exception {
     assertSerializationFailure(() -> replayWrite(formatUpsert("101")));
     assertThat(database.queryRows(QUERY)).containsExactly("150");
@@ -48,9 +58,10 @@ final class ReplayedOverwriteTest extends UndecidedWriteTest {
     assertThat(database.queryRows(QUERY)).containsExactly("151");
   }
 
-  @Test
-  void incrementWithModificationTimeSucceeds() throws Exception {
-    replayWrite("UPDATE wallet SET cents = cents + 1, changed = CURRENT_TIMESTAMP WHERE id = 1");
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT_TIMESTAMP", "CURRENT_TIMESTAMP(6)", "now()"})
+  void incrementWithModificationTimeSucceeds(String timeSql) throws Exception {
+    replayWrite("UPDATE wallet SET cents = cents + 1, changed = " + timeSql + " WHERE id = 1");
     assertThat(database.queryRows(QUERY)).containsExactly("151");
   }
 

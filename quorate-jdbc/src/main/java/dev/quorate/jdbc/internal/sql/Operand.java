@@ -28,6 +28,11 @@ public sealed interface Operand {
    * Any other expression.
    *
    * @param isConstant true if evaluating it again certainly gives the same value
+   * @param isCurrentTime true if it only calls the server's clock
    */
-  record Expression(boolean isConstant) implements Operand {}
+  record Expression(boolean isConstant, boolean isCurrentTime) implements Operand {
+    public Expression(boolean isConstant) {
+      this(isConstant, /* isCurrentTime= */ false);
+    }
+  }
 }

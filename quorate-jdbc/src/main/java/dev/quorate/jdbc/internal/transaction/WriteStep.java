@@ -11,7 +11,6 @@ import dev.quorate.jdbc.internal.capture.Plan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.capture.WriteResult;
 import dev.quorate.jdbc.internal.catalog.LockSet;
-import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
@@ -39,14 +38,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A captured write, or a batch of them, whose locks are requested together. */
 public final class WriteStep implements Step {
-  private static final Pattern TIME_TYPE = Pattern.compile("(?i)timestamp|datetime");
-
   /** One execution of a statement. */
   public record Command(String sql, Parameters parameters) {}
 
@@ -198,7 +194,7 @@ public final class WriteStep implements Step {
         getPlan(capture, planned).predictLocks(capture, parameters, mayRead);
       }
       tracker.recordCounterAssignment(planReads(capture, group).getAssignedCounterTables());
-      isOverwrite |= isOverwrite(planned, getPlan(capture, planned).getTable());
+      isOverwrite |= isOverwrite(planned);
     }
     tracker.recordWrittenRows(capture.getLocks().getWriteKeys(), isOverwrite);
   }
@@ -282,7 +278,7 @@ public final class WriteStep implements Step {
         List<StatementRead> statementReads = new ArrayList<>(group.entries.size());
         group.entries.forEach(entry -> statementReads.add(read.addStatement(readPlan, entry)));
         tracker.recordCounterAssignment(readPlan.getAssignedCounterTables());
-        isOverwrite |= isOverwrite(planned, getPlan(capture, planned).getTable());
+        isOverwrite |= isOverwrite(planned);
         for (Parameters entry : group.entries) {
           if (plan.dependsOnDebits(entry)) {
             tracker.recordCounterAssignment(Set.of(plan.getTable().getName()));
@@ -403,14 +399,14 @@ public final class WriteStep implements Step {
             .anyMatch(assignment -> !(assignment.value() instanceof Operand.Delta));
   }
 
-  /** Like {@link #assignsValues}, but an increment may also set a modification time. */
-  private static boolean isOverwrite(PlannedStatement planned, Table table) {
+  /** Like {@link #assignsValues}, but an increment may also store the server's time. */
+  private static boolean isOverwrite(PlannedStatement planned) {
     List<Assignment> assignments = listAssignments(planned);
     List<Assignment> others =
         assignments.stream().filter(each -> !(each.value() instanceof Operand.Delta)).toList();
     return others.size() == assignments.size()
         ? assignsValues(planned)
-        : !others.stream().allMatch(assignment -> assignsTime(assignment, table));
+        : !others.stream().allMatch(WriteStep::assignsCurrentTime);
   }
 
   private static List<Assignment> listAssignments(PlannedStatement planned) {
@@ -422,16 +418,9 @@ public final class WriteStep implements Step {
     return planned.statement() instanceof Merge merge ? merge.assignments() : List.of();
   }
 
-  private static boolean assignsTime(Assignment assignment, Table table) {
-    int columnIndex = table.findColumn(assignment.column().name());
-    return columnIndex >= 0
-        && TIME_TYPE
-            .matcher(
-                table
-                    .getMetadata()
-                    .typeNames()
-                    .getOrDefault(table.getColumn(columnIndex).name(), ""))
-            .lookingAt();
+  private static boolean assignsCurrentTime(Assignment assignment) {
+    return assignment.value() instanceof Operand.CurrentDate
+        || (assignment.value() instanceof Operand.Expression value && value.isCurrentTime());
   }
 
   private ReadPlan planReads(Capture capture, Group group) throws SQLException {
