@@ -10,7 +10,8 @@ Only constraints that are not validated were tested against the before image.
 ## Fix
 
 A check that reads the clock must hold for the row in 100 years. A trial would accept a row that expires before the real undo.
-Cost: such rows are refused although most undos would come in time. A clock inside a stored function or a domain is not seen.
+Cost: such rows are refused although most undos would come in time. For stored functions and domains, see
+[clients6/06](bug-clients6-06-old-row-is-rejected.md).
 
 ## Test
 

@@ -126,6 +126,7 @@ final class DatabaseCheck implements CatalogReader {
       addProblem(name, policy.defaultRefusal());
       if (table.getMetadata().refusalReason() == null) {
         addProblem(name, table.getMetadata().missingPrivilege());
+        addProblem(name, table.getMetadata().undoLimits().deleteProblem());
       }
     }
     if (!policy.isExcluded() || OWN_OBJECT.matcher(name).matches()) {

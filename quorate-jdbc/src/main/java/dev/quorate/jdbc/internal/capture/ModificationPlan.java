@@ -251,7 +251,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     if (sql.getParameterCount() > dialect.getMaxParameterCount()) {
       throw SqlErrors.createRefusal(
           String.format(
-              "a statement that selects %d rows of %s, whose keys exceed the limit of %d parameters",
+              "a statement that selects %s rows of %s, whose keys exceed the limit of %s parameters",
               images.size(), table, dialect.getMaxParameterCount()));
     }
     return sql;

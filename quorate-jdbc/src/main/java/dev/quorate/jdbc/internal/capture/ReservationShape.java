@@ -144,9 +144,15 @@ final class ReservationShape {
     String list = statement.returningList().text().toLowerCase(Locale.ROOT);
     String label = statement.targets().get(0).getLabel().text();
     ColumnUses uses = new ColumnUses(statement.returningList().text(), syntax);
+    // PostgreSQL 18 also names the row old and new, or as a WITH clause says.
+    for (String rowLabel : List.of(label, "old", "new")) {
+      if (uses.countBareLabels(rowLabel) > 0
+          || uses.hasComputedField(rowLabel, name -> table.findColumn(name) >= 0)) {
+        return true;
+      }
+    }
     return list.contains("*")
-        || uses.countBareLabels(label) > 0
-        || uses.hasComputedField(label, name -> table.findColumn(name) >= 0)
+        || !WriteExecutor.findAliasClause(list).isEmpty()
         || IntStream.range(0, table.getColumnCount())
             .filter(
                 index ->

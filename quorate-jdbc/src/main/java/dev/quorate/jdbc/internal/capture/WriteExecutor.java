@@ -19,6 +19,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Sends a write, with one RETURNING clause for both the after images and the application. */
@@ -31,7 +33,15 @@ final class WriteExecutor {
     T sendWrite() throws SQLException;
   }
 
+  private static final Pattern ALIAS_CLAUSE = Pattern.compile("(?i)WITH\\s*\\([^)]*\\)");
+
   private WriteExecutor() {}
+
+  /** Returns the {@code WITH (OLD AS name)} that starts {@code returningList}, or an empty text. */
+  static String findAliasClause(String returningList) {
+    Matcher clause = ALIAS_CLAUSE.matcher(returningList);
+    return clause.lookingAt() ? clause.group() : "";
+  }
 
   /** Returns the list that the application expects back, by its own clause or its driver's. */
   static SqlFragment getReturningList(Dialect dialect, SqlFragment ownList, KeyRequest keyRequest) {
@@ -96,7 +106,12 @@ final class WriteExecutor {
           };
       CheckedWrite<Outcome> write =
           check -> {
-            StringJoiner selections = new StringJoiner(", ", " RETURNING ", "");
+            String aliasClause = findAliasClause(returningList.text());
+            SqlFragment items =
+                new SqlFragment(
+                    returningList.text().substring(aliasClause.length()),
+                    returningList.parameterIndexes());
+            StringJoiner selections = new StringJoiner(", ", " RETURNING " + aliasClause, "");
             if (returnsImages) {
               selections.add(table.getImageFormat().getSelection());
             }
@@ -115,8 +130,7 @@ final class WriteExecutor {
                 needsTableName
                     ? session.getDialect().quoteIdentifier(table.getName().name()) + "."
                     : "";
-            sql.appendText(selections.toString())
-                .appendFragment(", " + prefix, returningList, parameters);
+            sql.appendText(selections.toString()).appendFragment(", " + prefix, items, parameters);
             return session.executeQuery(sql, reader);
           };
       outcome =

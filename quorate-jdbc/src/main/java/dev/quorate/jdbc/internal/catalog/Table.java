@@ -125,7 +125,9 @@ public final class Table {
     return privilege.matches("(?s)\\w+ ON .*");
   }
 
-  /** Returns what to grant so that phase two can undo a write of {@code kind}, or null. */
+  /**
+   * Returns what to grant or change so that phase two can undo a write of {@code kind}, or null.
+   */
   public @Nullable String findMissingUndoPrivilege(WriteKind kind) {
     List<String> missing = new ArrayList<>(deniedUndoPrivileges);
     missing.retainAll(
@@ -144,6 +146,10 @@ public final class Table {
     }
     // Before it deletes a row, an undo reads the children that the delete would change.
     boolean deletesRows = kind == WriteKind.INSERT || kind == WriteKind.UPSERT;
+    String deleteProblem = metadata.undoLimits().deleteProblem();
+    if (deleteProblem != null && (deletesRows || (kind == WriteKind.UPDATE && !hasKey()))) {
+      return deleteProblem;
+    }
     return deniedUndoPrivileges.stream()
         .filter(Table::namesOtherObject)
         .filter(privilege -> deletesRows || !privilege.startsWith("SELECT"))

@@ -43,7 +43,8 @@ public record TableMetadata(
     List<String> writingDefaultFunctions,
     @Nullable ValidityCondition validityCondition,
     @Nullable DefinitionVersion version,
-    ReadDefinition readDefinition) {
+    ReadDefinition readDefinition,
+    UndoLimits undoLimits) {
   /** Returns the implicit calls of any write to the table, such as those of its constraints. */
   public List<ImplicitCall> listImplicitCalls() {
     if (validityCondition == null || validityCondition.getImplicitCalls().isEmpty()) {

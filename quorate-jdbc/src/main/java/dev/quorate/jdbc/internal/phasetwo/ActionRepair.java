@@ -165,7 +165,7 @@ public final class ActionRepair implements BranchRepair {
   }
 
   private static String describeState(BranchRecord record) {
-    return "Branch %s of action %s has the try state %s and %d cancels%s"
+    return "Branch %s of action %s has the try state %s and %s cancels%s"
         .formatted(
             TransactionIds.format(record.branchId()),
             record.actionName(),

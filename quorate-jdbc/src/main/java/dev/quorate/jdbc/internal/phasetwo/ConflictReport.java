@@ -43,6 +43,7 @@ final class ConflictReport {
   /** {@code current} has the columns of the change's layout, and is null for an absent row. */
   private record Entry(String reason, RowChange change, @Nullable Tuple current) {}
 
+  private final List<Change> skippedCounters = new ArrayList<>(0);
   private final Set<String> problems = new LinkedHashSet<>();
   private final List<Entry> entries = new ArrayList<>();
   private final Set<TableName> unrestorableTables = new LinkedHashSet<>();
@@ -194,5 +195,16 @@ final class ConflictReport {
               + ChangeFormat.formatImage(change.layout(), entry.current));
     }
     return details;
+  }
+
+  /** Notes a debit whose row is missing. A restore skips it, so it is no entry of the report. */
+  void addSkippedCounter(Change change) {
+    skippedCounters.add(change);
+  }
+
+  List<String> formatSkippedCounters() {
+    return skippedCounters.stream()
+        .map(change -> "The row of this change was deleted: " + ChangeFormat.formatChange(change))
+        .toList();
   }
 }

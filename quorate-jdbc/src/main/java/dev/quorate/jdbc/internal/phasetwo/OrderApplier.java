@@ -82,7 +82,7 @@ final class OrderApplier {
               versionIndex));
     }
     operations.addAll(versions.listRemainingIncrements());
-    try (WriteTimeZone zone = new WriteTimeZone(session)) {
+    try (WriteTimeZone zone = new WriteTimeZone(session, /* recordedZone= */ null)) {
       BatchWriter.applyOperations(
           session, zone.wrapAmbiguousOperations(List.of(operations)).get(0));
     }
@@ -154,7 +154,7 @@ final class OrderApplier {
   private static void writeRows(Session session, UndoPlanner.UndoPlan plan, boolean reordersRows)
       throws SQLException {
     References references = plan.references();
-    try (WriteTimeZone zone = new WriteTimeZone(session)) {
+    try (WriteTimeZone zone = new WriteTimeZone(session, plan.timeZone())) {
       List<List<RowOperation>> statements = zone.wrapAmbiguousOperations(plan.statements());
       if (reordersRows || references.hasOrphanedValues() || references.hasChildBeforeParent()) {
         new UndoWriter(session, references).applyPlan(statements);

@@ -47,6 +47,7 @@ public final class PhaseTwoSession implements AutoCloseable {
 
   private final SessionSource sessions;
   private final boolean retainsConnection;
+  private final boolean setsNetworkTimeout;
   private final Lock lock = new ReentrantLock(/* fair= */ true);
   private @Nullable RetainedSession retained;
   private boolean isClosed;
@@ -61,7 +62,14 @@ public final class PhaseTwoSession implements AutoCloseable {
    * With {@code retainsConnection}, borrows it now, before the application can exhaust the pool.
    */
   public PhaseTwoSession(SessionSource sessions, boolean retainsConnection) throws SQLException {
+    this(sessions, retainsConnection, /* setsNetworkTimeout= */ true);
+  }
+
+  /** {@code setsNetworkTimeout} suits only a caller that repeats an action after that timeout. */
+  PhaseTwoSession(SessionSource sessions, boolean retainsConnection, boolean setsNetworkTimeout)
+      throws SQLException {
     this.sessions = sessions;
+    this.setsNetworkTimeout = setsNetworkTimeout;
     this.retainsConnection = retainsConnection;
     retained = retainsConnection ? retainSession() : null;
   }
@@ -171,10 +179,16 @@ public final class PhaseTwoSession implements AutoCloseable {
 
   private boolean isUsable(Connection connection, boolean wasIdle) {
     try {
-      connection.setNetworkTimeout(Runnable::run, networkTimeoutMs);
+      applyNetworkTimeout(connection);
       return !wasIdle || connection.isValid(VALIDATION_SECONDS);
     } catch (SQLException closed) {
       return false;
+    }
+  }
+
+  private void applyNetworkTimeout(Connection connection) throws SQLException {
+    if (setsNetworkTimeout) {
+      connection.setNetworkTimeout(Runnable::run, networkTimeoutMs);
     }
   }
 
@@ -204,7 +218,7 @@ public final class PhaseTwoSession implements AutoCloseable {
     session.configureForPhaseTwo(LOCK_TIMEOUT);
     try {
       int poolNetworkTimeoutMs = session.getConnectionForSettings().getNetworkTimeout();
-      session.getConnectionForSettings().setNetworkTimeout(Runnable::run, networkTimeoutMs);
+      applyNetworkTimeout(session.getConnectionForSettings());
       Connection connection = session.getConnection();
       String query =
           Dialects.findProvider(connection.getMetaData())

@@ -62,7 +62,11 @@ public final class RecordRepair implements BranchRepair {
     }
     formerSchemas = new FormerSchemas(new ResourceTable(dialect, resourceName, clusterId));
     undoTable = new UndoTable(dialect);
-    sessions = new PhaseTwoSession(new SessionSource(database, dialect, TIMEOUT), true);
+    sessions =
+        new PhaseTwoSession(
+            new SessionSource(database, dialect, TIMEOUT),
+            /* retainsConnection= */ true,
+            /* setsNetworkTimeout= */ false);
   }
 
   @Override
@@ -95,10 +99,16 @@ public final class RecordRepair implements BranchRepair {
         session -> {
           List<UndoRecord> records = claimRecords(session, transactionId);
           try {
-            return UndoPlanner.planUndo(
-                    session, loadSchema(session, records), UndoRecord.combineRecords(records), true)
-                .report()
-                .formatDetails();
+            ConflictReport report =
+                UndoPlanner.planUndo(
+                        session,
+                        loadSchema(session, records),
+                        UndoRecord.combineRecords(records),
+                        true)
+                    .report();
+            List<String> lines = new ArrayList<>(report.formatDetails());
+            lines.addAll(report.formatSkippedCounters());
+            return lines;
           } catch (UndoConflictException conflict) {
             return List.of(ConflictReport.describeFailure(conflict));
           }

@@ -40,13 +40,15 @@ final class UndoPlanner {
    *
    * @param statements the operations for each statement, last statement first
    * @param storedRows the rows of each table by key, before the undo
+   * @param timeZone that of the branches, if the record has it
    */
   record UndoPlan(
       List<List<RowOperation>> statements,
       Map<Table, Map<Tuple, Tuple>> storedRows,
       References references,
       ConflictReport report,
-      RestoredRows restoredRows) {
+      RestoredRows restoredRows,
+      @Nullable String timeZone) {
     /** Returns the plan with the operations of a {@link NetPlan}, if there is one. */
     @Nullable UndoPlan findNetPlan() {
       List<RowOperation> operations = NetPlan.mergeOperations(statements, storedRows);
@@ -57,7 +59,8 @@ final class UndoPlanner {
               storedRows,
               references,
               report,
-              restoredRows);
+              restoredRows,
+              timeZone);
     }
   }
 
@@ -132,7 +135,12 @@ final class UndoPlanner {
     }
     UndoPlan plan =
         new UndoPlan(
-            statements, planner.storedRows, references, planner.report, planner.restoredRows);
+            statements,
+            planner.storedRows,
+            references,
+            planner.report,
+            planner.restoredRows,
+            RecordedTypes.findTimeZone(record));
     ConflictReport cascades = new ConflictReport();
     new CascadeCheck(session, schema, rowChanges, references, cascades)
         .reportChildren(insertedRows);
@@ -264,6 +272,7 @@ final class UndoPlanner {
           Counters.computeSum(table, columnIndex, restored[columnIndex], amount);
       getRows(table).put(change.key(), new Tuple(restored));
     } else if (skipsMissingCounters) {
+      report.addSkippedCounter(change);
       return Optional.empty();
     }
     int versionIndex = versions.takeColumnIndex(new RowId(table, change.key()));

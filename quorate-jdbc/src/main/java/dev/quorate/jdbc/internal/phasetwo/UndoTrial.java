@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
@@ -100,6 +101,7 @@ public final class UndoTrial {
             .filter(change -> change.before() == null)
             .map(UndoTrial::getRowIdentity)
             .collect(Collectors.toSet());
+    boolean mayRejectOldRow = false;
     for (Change.RowChange change : changes) {
       Table table =
           change.before() == null
@@ -112,8 +114,9 @@ public final class UndoTrial {
               || (isKeyReused && mayNeedCyclicUpdate(table)))) {
         return true;
       }
+      mayRejectOldRow |= table != null && table.getMetadata().undoLimits().mayRejectOldRow();
     }
-    return false;
+    return mayRejectOldRow && isTrialHarmless(session, schema, record);
   }
 
   private static List<Object> getRowIdentity(Change.RowChange change) {
@@ -126,6 +129,24 @@ public final class UndoTrial {
    */
   private static boolean mayNeedCyclicUpdate(Table table) {
     return !table.getChildKeys().isEmpty();
+  }
+
+  /**
+   * Returns false if a trial could fail for a privilege that only phase two has, or would run code
+   * that is declared safe, whose effects can outlast the savepoint.
+   */
+  private static boolean isTrialHarmless(Session session, Schema schema, UndoRecord record)
+      throws SQLException {
+    for (TableName name : FormerSchemas.listTables(List.of(record))) {
+      Table table = schema.findTable(() -> session, name).orElse(null);
+      if (table != null
+          && (table.getPolicy().hasSafeTriggers()
+              || !table.getMetadata().listImplicitCalls().isEmpty()
+              || !table.getMetadata().deniedPrivileges().isEmpty())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean mayTriggerChangeData(Table table) {

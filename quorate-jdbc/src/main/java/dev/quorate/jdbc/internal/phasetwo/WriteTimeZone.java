@@ -29,9 +29,11 @@ final class WriteTimeZone implements AutoCloseable {
   private final Session session;
   private final @Nullable String timeZone;
 
-  WriteTimeZone(Session session) throws SQLException {
+  /** Without a {@code recordedZone}, it uses the zone of this data source's pool. */
+  WriteTimeZone(Session session, @Nullable String recordedZone) throws SQLException {
     this.session = session;
-    timeZone = session.getDialect().getWriteTimeZone();
+    String zone = recordedZone == null ? session.getDialect().getWriteTimeZone() : recordedZone;
+    timeZone = UTC.equals(zone) ? null : zone;
     if (timeZone != null) {
       setTimeZone(session, timeZone);
     }

@@ -84,7 +84,7 @@ public final class DeclarationStep implements Step {
     } else if (table.getKey().size() != row.keyValues.size()) {
       throw new SQLException(
           String.format(
-              "The key of %s has the columns %s, and %d values were given",
+              "The key of %s has the columns %s, and %s values were given",
               table, table.getKey().getNames(), row.keyValues.size()),
           "07001");
     }

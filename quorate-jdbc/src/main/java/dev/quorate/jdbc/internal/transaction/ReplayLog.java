@@ -60,7 +60,7 @@ public final class ReplayLog {
       if (isRecording() && !savedVariables.contains(variable)) {
         holder
             .getSession()
-            .executeSql("SET @quorate_saved_%d = @%s".formatted(savedVariables.size(), variable));
+            .executeSql("SET @quorate_saved_%s = @%s".formatted(savedVariables.size(), variable));
         savedVariables.add(variable);
         holder.markSessionModified();
       }
@@ -85,7 +85,7 @@ public final class ReplayLog {
     for (int index = 0; index < savedVariables.size(); index++) {
       holder
           .getSession()
-          .executeSql("SET @%s = @quorate_saved_%d".formatted(savedVariables.get(index), index));
+          .executeSql("SET @%s = @quorate_saved_%s".formatted(savedVariables.get(index), index));
     }
   }
 

@@ -34,7 +34,7 @@ record KeySample(boolean allowsLookup, boolean hasOrphans) {
     String query =
         """
         SELECT COUNT(*), COUNT((SELECT 1 FROM %1$s p WHERE p.%2$s = c.%4$s LIMIT 1))
-        FROM (SELECT %4$s FROM %3$s WHERE %4$s IS NOT NULL %5$s LIMIT %6$d) c
+        FROM (SELECT %4$s FROM %3$s WHERE %4$s IS NOT NULL %5$s LIMIT %6$s) c
         """
             .formatted(
                 parent.getSqlName(),

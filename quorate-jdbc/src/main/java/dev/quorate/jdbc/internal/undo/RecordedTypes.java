@@ -2,6 +2,9 @@ package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
+import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.undo.Change.ColumnTypes;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import java.util.ArrayList;
@@ -9,8 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Notices DDL that has changed the type of a column, and so the meaning of its recorded values. */
 public final class RecordedTypes {
@@ -23,7 +28,42 @@ public final class RecordedTypes {
   /** Stands in for a column, and marks a table whose triggers the writer has declared safe. */
   private static final List<String> SAFE_TRIGGERS_MARKER = List.of("~safe_triggers");
 
+  /** Stands in for a column, whose type is the time zone of the writer's pool. */
+  private static final List<String> TIME_ZONE_MARKER = List.of("~time_zone");
+
   private RecordedTypes() {}
+
+  /** Returns the mark for {@link #findTimeZone}, if the server computes values of {@code rows}. */
+  static List<Change> listTimeZoneMarks(Dialect dialect, List<WrittenRow> rows) {
+    if (dialect.getConstraintControl() != ConstraintControl.MYSQL) {
+      return List.of();
+    }
+    String zone = Objects.requireNonNullElse(dialect.getWriteTimeZone(), "+00:00");
+    return rows.stream()
+        .map(WrittenRow::table)
+        .distinct()
+        .filter(
+            table ->
+                table.hasTriggers()
+                    || table.getMetadata().columns().stream()
+                        .anyMatch(column -> column.hasTrait(Trait.GENERATED)))
+        .limit(1)
+        .<Change>map(
+            table ->
+                new ColumnTypes(
+                    new Layout(table.getName(), TIME_ZONE_MARKER, 1),
+                    new Tuple(new Object[] {zone})))
+        .toList();
+  }
+
+  /** Returns the zone of the first branch that recorded one. */
+  public static @Nullable String findTimeZone(UndoRecord record) {
+    return record.listChanges(ColumnTypes.class).stream()
+        .filter(types -> types.layout().columns().equals(TIME_ZONE_MARKER))
+        .map(types -> String.valueOf(types.key().getValue(0)))
+        .findFirst()
+        .orElse(null);
+  }
 
   /** Returns the marks from which {@link #listTablesWithSafeTriggers} restores the declarations. */
   static List<Change> listSafeTriggerMarks(List<WrittenRow> rows) {

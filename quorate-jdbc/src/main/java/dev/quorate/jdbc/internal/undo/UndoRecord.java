@@ -132,6 +132,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
         .forEach(additions::add);
     additions.addAll(RecordedTypes.listTypes(rows));
     additions.addAll(RecordedTypes.listSafeTriggerMarks(rows));
+    additions.addAll(RecordedTypes.listTimeZoneMarks(session.getDialect(), rows));
     if (!additions.isEmpty()) {
       statements.add(additions);
     }

@@ -71,7 +71,7 @@ final class CascadeCounter {
                 .distinct()
                 .toList());
     String condition =
-        "%s - previous_count <> %d OR %s <> '%s'"
+        "%s - previous_count <> %s OR %s <> '%s'"
             .formatted(
                 OPEN_COUNT_SQL,
                 openCount,

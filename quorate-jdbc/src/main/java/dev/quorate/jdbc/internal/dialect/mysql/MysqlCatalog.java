@@ -13,6 +13,7 @@ import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.UndoLimits;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.CatalogRows;
 import dev.quorate.jdbc.internal.dialect.support.IntegerCodec;
@@ -221,7 +222,20 @@ final class MysqlCatalog {
                 triggerBodies,
                 updateTriggerBodies,
                 updateTriggerBodies,
-                List.of())));
+                List.of()),
+            new UndoLimits(columnRows.stream().anyMatch(this::mayRejectOldValue), null)));
+  }
+
+  /**
+   * InnoDB accepts no document id twice. DDL adds a virtual column without validating its values,
+   * and MariaDB fills a new spatial column with an invalid empty value.
+   */
+  private boolean mayRejectOldValue(ColumnRow column) {
+    return column.name.equals("FTS_DOC_ID")
+        || (settings.isMariadb()
+            ? !column.isNullable
+                && column.type.name().matches(".*(point|linestring|polygon)|geom.*")
+            : column.extra.toLowerCase(Locale.ROOT).contains("virtual generated"));
   }
 
   /** An account cannot see whether its column privileges cover a table, so the server decides. */

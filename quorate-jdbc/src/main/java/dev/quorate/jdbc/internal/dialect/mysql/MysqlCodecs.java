@@ -77,7 +77,7 @@ final class MysqlCodecs {
       case "decimal" ->
           new DecimalCodec(
               new SqlTemplate("CAST({} AS CHAR)"),
-              "CAST(? AS DECIMAL(%d, %d))".formatted(type.precision(), type.scale()),
+              "CAST(? AS DECIMAL(%s, %s))".formatted(type.precision(), type.scale()),
               new DecimalCodec.Limits(type.precision(), type.scale(), type.isUnsigned()));
       case "float", "double" -> new FloatingPointCodec();
       case "timestamp" -> new TimestampCodec(isKeyColumn);

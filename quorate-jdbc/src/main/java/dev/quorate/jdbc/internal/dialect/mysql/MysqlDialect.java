@@ -492,7 +492,7 @@ final class MysqlDialect implements Dialect {
 
   @Override
   public SessionReset configureUndoTrial(Connection connection) throws SQLException {
-    String format = "SET time_zone = '%s', sql_mode = '%s', foreign_key_checks = %d";
+    String format = "SET time_zone = '%s', sql_mode = '%s', foreign_key_checks = %s";
     String resetSql =
         Queries.queryRows(
                 connection,
@@ -517,7 +517,7 @@ final class MysqlDialect implements Dialect {
         JOIN information_schema.innodb_trx blocker ON blocker.trx_id = blocker_id
         JOIN information_schema.processlist p ON p.id = blocker.trx_mysql_thread_id
         WHERE waiter.trx_mysql_thread_id = %s AND p.user = SUBSTRING_INDEX(USER(), '@', 1)
-          AND p.command = 'Sleep' AND p.time > %d
+          AND p.command = 'Sleep' AND p.time > %s
         """
         .formatted(
             settings.isMariadb()

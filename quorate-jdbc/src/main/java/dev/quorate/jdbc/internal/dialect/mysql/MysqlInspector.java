@@ -27,7 +27,7 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
                 + getStatusTable()
                 + " WHERE variable_name = 'Uptime'",
             row ->
-                "%s:%d, started at %s"
+                "%s:%s, started at %s"
                     .formatted(
                         row.getString(1), row.getInt(2), Instant.ofEpochSecond(row.getLong(3))))
         .get(0);

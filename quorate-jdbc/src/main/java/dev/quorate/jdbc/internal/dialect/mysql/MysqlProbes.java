@@ -54,18 +54,18 @@ final class MysqlProbes implements DefinitionProbes {
         IntStream.range(firstNumber, endNumber)
             .mapToObj(
                 number ->
-                    "IF %s & %d THEN EXECUTE %s%d; END IF;"
+                    "IF %s & %s THEN EXECUTE %s%s; END IF;"
                         .formatted(maskName, 1L << number, NAME_PREFIX, number))
             .collect(Collectors.joining("\n  "));
     return endNumber == MASK_PROBE_COUNT
         ? tests
-        : "%s\n  IF %s >= %d THEN\n  %s\n  END IF;"
+        : "%s\n  IF %s >= %s THEN\n  %s\n  END IF;"
             .formatted(tests, maskName, 1L << endNumber, formatMaskDispatch(maskName, endNumber));
   }
 
   /** Returns a statement of MariaDB that fails as a check if {@code condition} holds. */
   static String formatCheck(String condition, String message) {
-    return "IF %s THEN SIGNAL SQLSTATE '42000' SET MYSQL_ERRNO = %d, MESSAGE_TEXT = '%s'; END IF"
+    return "IF %s THEN SIGNAL SQLSTATE '42000' SET MYSQL_ERRNO = %s, MESSAGE_TEXT = '%s'; END IF"
         .formatted(condition, CHECK_FAILED, message);
   }
 

@@ -218,7 +218,7 @@ final class MysqlStoredCode implements StoredCode {
     } else if (settings.isMariadb()) {
       // MariaDB's driver would log the error.
       sql =
-          "BEGIN NOT ATOMIC DECLARE EXIT HANDLER FOR %d BEGIN END; %s; %s; END"
+          "BEGIN NOT ATOMIC DECLARE EXIT HANDLER FOR %s BEGIN END; %s; %s; END"
               .formatted(MysqlErrors.BAD_FIELD, innodbReadSql, sql);
     }
     SQLException rejection = findRejection(executor, sql);

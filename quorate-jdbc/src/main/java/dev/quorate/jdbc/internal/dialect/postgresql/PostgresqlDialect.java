@@ -376,7 +376,7 @@ final class PostgresqlDialect implements Dialect {
     return List.of(
         "BEGIN ISOLATION LEVEL READ COMMITTED",
         """
-        SELECT pg_catalog.set_config('lock_timeout', '%d', true),
+        SELECT pg_catalog.set_config('lock_timeout', '%s', true),
           pg_catalog.set_config('lc_monetary', 'C', true),
           pg_catalog.set_config('array_nulls', 'on', true),
           pg_catalog.set_config('xmloption', 'content', true), %s\
@@ -390,7 +390,7 @@ final class PostgresqlDialect implements Dialect {
     return """
         SELECT concat('SELECT pg_terminate_backend(', pid, ')') FROM pg_stat_activity
         WHERE pid = ANY (pg_blocking_pids(%s)) AND usename = session_user AND wait_event = 'ClientRead'
-          AND state_change < clock_timestamp() - interval '%d ms'
+          AND state_change < clock_timestamp() - interval '%s ms'
         """
         .formatted(Queries.queryString(connection, "SELECT pg_backend_pid()"), timeout.toMillis());
   }

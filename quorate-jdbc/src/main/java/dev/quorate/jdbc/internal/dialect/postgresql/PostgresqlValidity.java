@@ -117,7 +117,8 @@ record PostgresqlValidity(
         fingerprintSql + " = " + fingerprint,
         "%s(%s, '%s', ".formatted(checkFunction, formatRelations(tableOids), fingerprint),
         dependencies.stream().map(Dependency::condition).collect(Collectors.joining())
-            + readIndexCondition(connection, tableOids),
+            + readIndexCondition(connection, tableOids)
+            + PostgresqlUndoLimits.readValidityConjunct(connection, tableOids),
         partitionOids.isEmpty(),
         dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList(),
         implicitCalls.calls());
@@ -176,7 +177,7 @@ record PostgresqlValidity(
    */
   @Override
   public String formatStampQuery(Assertion assertion, boolean isUnqualified) {
-    return "SELECT nullif('now', pg_catalog.now()), %s /* %d */"
+    return "SELECT nullif('now', pg_catalog.now()), %s /* %s */"
         .formatted(
             assertion
                 .template()

@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.UndoLimits;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.sqlite.SqliteCodec.Affinity;
 import dev.quorate.jdbc.internal.dialect.support.CatalogRows;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +51,10 @@ final class SqliteCatalog {
         AND (SELECT foreign_keys FROM pragma_foreign_keys)
       ORDER BY child.name, reference.id, reference.seq
       """;
+
+  /** Also matches quoted text, without a group. */
+  private static final Pattern CLOCK_KEYWORD =
+      Pattern.compile("(?i)'[^']*'|\"[^\"]*\"|`[^`]*`|\\[[^]]*]|\\bCURRENT_(TIMESTAMP|DATE)\\b");
 
   private record ColumnRow(
       String name,
@@ -123,7 +129,8 @@ final class SqliteCatalog {
         List.of(),
         null,
         null,
-        SqliteReadDefinitions.readDefinition(connection, table, List.of()));
+        SqliteReadDefinitions.readDefinition(connection, table, List.of()),
+        UndoLimits.NONE);
   }
 
   private TableMetadata readDefinition() throws SQLException {
@@ -157,6 +164,7 @@ final class SqliteCatalog {
         uniqueKeys.add(createUniqueKey(index));
       }
     }
+    definition.findCheckExpressions().forEach(this::addExpiryViolation);
     return new TableMetadata(
         table,
         columns,
@@ -186,7 +194,27 @@ final class SqliteCatalog {
         List.of(),
         null,
         null,
-        SqliteReadDefinitions.readDefinition(connection, table, columns));
+        SqliteReadDefinitions.readDefinition(connection, table, columns),
+        UndoLimits.NONE);
+  }
+
+  /** An undo may come at any later time. SQLite permits no other clock in a {@code check}. */
+  private void addExpiryViolation(String check) {
+    String laterCheck =
+        CLOCK_KEYWORD
+            .matcher(check)
+            .replaceAll(
+                match ->
+                    match.group(1) == null
+                        ? "$0"
+                        : (match.group(1).equalsIgnoreCase("DATE") ? "date" : "datetime")
+                            + "('now', '+100 years')");
+    Column violation =
+        Column.createViolation(laterCheck, new SqliteCodec(Affinity.BLOB, false, false));
+    if (!laterCheck.equals(check)
+        && columns.stream().noneMatch(column -> column.name().equals(violation.name()))) {
+      columns.add(violation);
+    }
   }
 
   private Column createColumn(

@@ -1,0 +1,111 @@
+package dev.quorate.jdbc.servers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A write is refused if the server would reject its undo. */
+final class RejectedUndoTest {
+  /** The server would not accept row 1 again after {@code laterSql}, and would accept row 2. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          POSTGRESQL | CREATE DOMAIN code AS TEXT; CREATE TABLE item (id INT PRIMARY KEY, "a VALUE" code) | (1, 'VALUE'), (2, 'b') | ALTER DOMAIN code ADD CHECK (VALUE <> 'VALUE') NOT VALID
+          POSTGRESQL | CREATE TYPE size AS ENUM ('s', 'm'); CREATE DOMAIN base AS size; CREATE DOMAIN code AS base; CREATE TABLE item (id INT PRIMARY KEY, v code) | (1, 's'), (2, 'm') | ALTER DOMAIN base ADD CHECK (VALUE <> 's') NOT VALID
+          POSTGRESQL | CREATE DOMAIN code AS INT; CREATE TYPE pair AS (codes code[], n INT); CREATE TABLE item (id INT PRIMARY KEY, v pair[]) | (1, ARRAY[('{1, -1}', 0)::pair]), (2, ARRAY[('{1}', 0)::pair]) | ALTER DOMAIN code ADD CHECK (VALUE > 0) NOT VALID
+          POSTGRESQL | CREATE DOMAIN expiry AS TIMESTAMPTZ CHECK (VALUE > now()); CREATE TABLE item (id INT, v expiry) | (1, now() + '1 hour'), (2, now() + '200 years') | SELECT 1
+          POSTGRESQL | CREATE TABLE item (id INT PRIMARY KEY, v INT) PARTITION BY LIST (id); CREATE TABLE first PARTITION OF item FOR VALUES IN (1); CREATE TABLE other PARTITION OF item DEFAULT | (1, -1), (2, -1) | ALTER TABLE first ADD CHECK (v > 0) NOT VALID
+          POSTGRESQL | CREATE TABLE ban (id INT); CREATE FUNCTION is_allowed(n INT) RETURNS BOOLEAN STABLE RETURN n NOT IN (TABLE ban); CREATE TABLE item (id INT PRIMARY KEY, v INT CHECK (is_allowed(v))) | (1, 1), (2, 2) | INSERT INTO ban VALUES (1)
+          POSTGRESQL | CREATE TABLE item (id INT PRIMARY KEY, v INT) | (1, NULL), (2, 2) | ALTER TABLE item ADD NOT NULL v NOT VALID
+          SQLITE | CREATE TABLE item (id INTEGER PRIMARY KEY, v TEXT CHECK (v > current_timestamp)) | (1, datetime('now', '+1 hour')), (2, '2999-01-01') | SELECT 1
+          SQLITE | CREATE TABLE item (id INT, v TEXT CHECK (v >= CURRENT_DATE)) | (1, date('now', '+1 day')), (2, '2999-01-01') | SELECT 1
+          MYSQL | CREATE TABLE item (id INT PRIMARY KEY, v TEXT) | (1, 'abcdef'), (2, 'a') | ALTER TABLE item ADD short VARCHAR(3) AS (v) VIRTUAL
+          MARIADB | CREATE TABLE item (id INT PRIMARY KEY) | (1), (2) | ALTER TABLE item ADD v POINT NOT NULL; UPDATE item SET v = POINT(1, 1) WHERE id = 2
+          """)
+  void deleteOfUnrestorableRowIsRefused(
+      Engine engine, String definitionSql, String rowsSql, String laterSql) throws Exception {
+    assumeTrue(Engine.listAll().anyMatch(engine::equals), "MySQL is not installed");
+    try (WrappedDatabase wrapped = new WrappedDatabase(engine);
+        Connection local = wrapped.getInstance().getDataSource().getConnection()) {
+      ScratchDatabase database = wrapped.getDatabase();
+      assumeTrue(
+          !laterSql.contains("ADD NOT NULL")
+              || database.getConnection().getMetaData().getDatabaseMajorVersion() >= 18,
+          "The syntax needs PostgreSQL 18");
+      database.execute(definitionSql.split(";", -1));
+      database.execute("INSERT INTO item VALUES " + rowsSql);
+      Queries.executeSql(local, "DELETE FROM item WHERE id = 9"); // Caches the definition.
+      database.execute(laterSql.split(";", -1));
+
+      wrapped.assertRefused("item", "DELETE FROM item WHERE id = 1", "undo");
+      wrapped.assertUndone("item", "DELETE FROM item WHERE id = 2");
+      wrapped.assertUndone("item", "UPDATE item SET id = 3 WHERE id = 2");
+
+      Queries.executeSql(local, "DELETE FROM item WHERE id = 1");
+      assertThat(database.queryRows("SELECT id FROM item")).containsExactly("2");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
+  void deleteOfExplicitDocumentIdIsRefused(Engine engine) throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(engine)) {
+      wrapped
+          .getDatabase()
+          .execute(
+              "CREATE TABLE review (FTS_DOC_ID BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, body TEXT, stars INT, FULLTEXT (body))",
+              "INSERT INTO review (body) VALUES ('first'), ('second')");
+
+      wrapped.assertRefused("review", "DELETE FROM review WHERE body = 'first'", "undo");
+      wrapped.assertUndone("review", "UPDATE review SET stars = 5");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true | (id INT, v INT) | item
+          true | (id INT NOT NULL UNIQUE, v INT) | item
+          true | (id INT PRIMARY KEY, v INT); ALTER TABLE item REPLICA IDENTITY NOTHING | item
+          true | (id INT, v INT, PRIMARY KEY (id) INCLUDE (v)) | item WHERE (v > 0)
+          true | (id INT PRIMARY KEY, v INT) | item (v)
+          true | (id INT, v INT); ALTER TABLE item REPLICA IDENTITY FULL | item (v)
+          true | (id INT, v INT) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF item DEFAULT | leaf
+          true | (id INT, v INT) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF item DEFAULT | item WITH (publish_via_partition_root)
+          false | (id INT PRIMARY KEY, v INT) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF item DEFAULT | item
+          false | (id INT PRIMARY KEY, v INT) | item
+          false | (id INT PRIMARY KEY, v INT) | item (id) WHERE (id > 0)
+          false | (id INT, v INT) | item WITH (publish = 'insert')
+          false | (id INT, v INT); CREATE TABLE other (id INT) | other
+          false | (id INT, v INT); ALTER TABLE item REPLICA IDENTITY FULL | item WHERE (v > 0)
+          false | (id INT NOT NULL UNIQUE, v INT); ALTER TABLE item REPLICA IDENTITY USING INDEX item_id_key | item
+          """)
+  void insertIsRefusedIfAPublicationForbidsItsDelete(
+      boolean isRefused, String definitionSql, String publicationSql) throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute(("CREATE TABLE item " + definitionSql).split(";", -1));
+      database.execute("CREATE PUBLICATION " + database.getName() + " FOR TABLE " + publicationSql);
+      try {
+        if (isRefused) {
+          wrapped.assertRefused("item", "INSERT INTO item VALUES (1, 1)", "REPLICA IDENTITY");
+        } else {
+          wrapped.assertUndone("item", "INSERT INTO item VALUES (1, 1)");
+        }
+      } finally {
+        database.execute("DROP PUBLICATION " + database.getName());
+      }
+    }
+  }
+}
