@@ -6,9 +6,12 @@
 
 **Cause.** The before image was tested only against the table's own checks.
 
-**Fix.** `PostgresqlUndoLimits` collects the constraints of the table, of its partitions, and of domains at any depth of other domains, arrays and composite types. Such a write is refused.
-A domain's `VALUE` is cast to the innermost base type, because a cast to a domain would raise the violation in local writes too. The validity condition now includes these constraints.
+**Fix.** `PostgresqlUndoLimits` looks for such constraints in the table, its partitions, and domains at any depth of its types. A branch that updates or deletes a row there
+tries its undo, and is refused if that fails. The validity condition now includes these constraints. [The trial has limits](bug-clients6-06-old-row-is-rejected.md).
 
-**Cost.** Three more catalog queries for each load of a definition, and one lookup in each check of a table with domains or partitions.
+**Failed attempt.** The first version added each domain's check to the row images. A model that tested it found two regressions (fixes22/01, 02): it refused updates of other columns, for which the server
+does not evaluate the domain, and a check that raised an error failed local writes.
 
-**Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`. Its `NOT NULL` case runs only on PostgreSQL 18.
+**Cost.** The trial, three more catalog queries for each load of a definition, and one lookup in each check of a table with domains or partitions.
+
+**Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, whose `NOT NULL` case runs only on PostgreSQL 18, and `#violatedDomainPermitsUpdateOfAnotherColumn`.

@@ -10,14 +10,17 @@
 
 | Case | Detection |
 |---|---|
-| A clock in a domain's check or in SQLite's; an unvalidated check of a partition | A condition on the before image |
-| A PostgreSQL check that calls a stored function that is not immutable; a virtual column on MySQL; `FTS_DOC_ID`; a `NOT NULL` spatial column on MariaDB | A trial of the undo |
+| A clock in a check of SQLite | A condition on the before image |
+| A PostgreSQL check that calls a stored function; a check of a domain or a partition that is unvalidated or reads the clock; a virtual column on MySQL; `FTS_DOC_ID`; a `NOT NULL` spatial column on MariaDB | A trial of the undo |
 
 A condition would be wrong for the second group: a function can count the row itself, or raise an error in a local write.
 
 **Cost.** A branch that updates or deletes rows of such a table runs its undo once before it commits.
 
-**Still open.** The trial is omitted if the account lacks a privilege of the undo, or if a written table has code that is declared safe, whose effects could outlast the trial. It also cannot foresee that
-the rows which a check's function reads change before the undo. Those undos are parked.
+**Still open.** These undos are parked (fixes22/04).
+
+- The trial is omitted if only phase two has a privilege of the undo, or if a written table has code that is declared safe, whose effects could outlast the trial.
+- A check can pass in the trial and fail in the undo, because of other rows, a session setting, or a clock in a function, a domain or a partition. PostgreSQL cannot skip a check, so no undo exists then.
+  Refusing every such table would stop the many writes whose undo succeeds, as the [first attempt for domains](bug-clients6-03-unvalidated-constraint.md) did.
 
 **Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, `#deleteOfExplicitDocumentIdIsRefused`. Expected to fail: `#undoSucceedsAfterTheInputOfACheckHasChanged`.

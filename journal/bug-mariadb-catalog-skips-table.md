@@ -17,4 +17,7 @@ for DDL on a child with an action, and a transaction loads a definition a second
 
 **Cost.** During long DDL anywhere on the server, the load of a definition outside a transaction takes a second longer.
 
-**Test.** `SkippedDefinitionTest`.
+**Still open.** That second applies to each exclusively locked table: a scan beside a waiting `DROP TABLE` that held four took 4.0 s. With `lock_wait_timeout = 0` it took 10 ms,
+but would also omit the children that short DDL has locked, and so their foreign keys. The delay was kept.
+
+**Test.** `SkippedDefinitionTest`. Expected to fail: `#loadDoesNotWaitForEachLockedTable`.

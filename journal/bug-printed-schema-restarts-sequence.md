@@ -9,7 +9,8 @@ and rolls back. Its records are undone in the wrong order, and the undo is parke
 
 **Fix.** The statements compute `START WITH` in SQL, and `wrap` runs the same ones. They use a user variable, because a compound statement would need a delimiter in each script.
 The same mistake arose if the schema was created before the tables were restored. So an instance also advances the sequence past the stored records before its first write to a server.
+A model that tested this found that an instance which started under `read_only` never did (fixes22/03). Its first branch now completes the advance.
 
 **Cost.** The account that runs the statements needs `SELECT` on `quorate_undo`. An instance runs up to two more statements for each server.
 
-**Test.** `DatabaseMoveTest#printedSchemaStartsAMissingSequenceAfterThePendingRecords`, `#existingSequenceAdvancesPastRestoredRecords`.
+**Test.** `DatabaseMoveTest#printedSchemaStartsAMissingSequenceAfterThePendingRecords`, `#existingSequenceAdvancesPastRestoredRecords`, `#firstBranchAdvancesTheSequenceIfThatWasDeniedAtTheStart`.

@@ -14,7 +14,6 @@ import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.ServerInspector;
-import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.dialect.support.Queries.RowMapper;
 import dev.quorate.jdbc.internal.session.BranchPredicate;
@@ -27,6 +26,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -73,6 +74,7 @@ public final class JdbcTccStore implements TccStore {
   private final String name;
   private final DataSource pool;
   private final Dialect dialect;
+  private final Map<String, String> tableSqlByName;
   private final boolean checksDurability;
   private final String timeSql;
   private volatile @Nullable DatabaseGuard guard;
@@ -82,6 +84,7 @@ public final class JdbcTccStore implements TccStore {
       ResourceName resourceName,
       DataSource pool,
       Dialect dialect,
+      Map<String, String> tableSqlByName,
       ServerInspector inspector,
       boolean checksDurability) {
     this.checksDurability = checksDurability;
@@ -90,6 +93,7 @@ public final class JdbcTccStore implements TccStore {
     this.name = resourceName.value();
     this.pool = pool;
     this.dialect = dialect;
+    this.tableSqlByName = tableSqlByName;
   }
 
   /** Opens the store with the default options. */
@@ -109,13 +113,16 @@ public final class JdbcTccStore implements TccStore {
     ResourceName validName = new ResourceName(resourceName);
     return runInAutocommit(
         pool,
-        connection ->
-            new JdbcTccStore(
-                validName,
-                pool,
-                prepareDatabase(connection, validName, options),
-                Dialects.findProvider(connection.getMetaData()).getServerInspector(),
-                options.checksDurability()));
+        connection -> {
+          Dialect dialect = prepareDatabase(connection, validName, options);
+          return new JdbcTccStore(
+              validName,
+              pool,
+              dialect,
+              TccTables.resolveTables(connection, dialect),
+              Dialects.findProvider(connection.getMetaData()).getServerInspector(),
+              options.checksDurability());
+        });
   }
 
   /** Returns the idempotent DDL of the store's tables, for a name that QuorateSchema lists. */
@@ -364,7 +371,7 @@ public final class JdbcTccStore implements TccStore {
         .replaceAll(
             match ->
                 Matcher.quoteReplacement(
-                    dialect.quoteTable(new TableName(dialect.getHomeSchema(), match.group()))));
+                    Objects.requireNonNull(tableSqlByName.get(match.group()))));
   }
 
   private <T> T useConnection(SqlFunction<Connection, T> work) {

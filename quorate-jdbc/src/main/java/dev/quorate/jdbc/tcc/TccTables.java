@@ -6,6 +6,7 @@ import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.BranchRecord.Progress;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.CheckpointTable;
 import java.sql.Connection;
@@ -13,7 +14,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The stored format. JSON is stored as UTF-8 bytes, which no character set can alter. */
@@ -61,6 +64,22 @@ final class TccTables {
             "42S02");
       }
     }
+  }
+
+  /**
+   * Returns the qualified SQL name of each table, which can be in any schema of the search path.
+   */
+  static Map<String, String> resolveTables(Connection connection, Dialect dialect)
+      throws SQLException {
+    Map<String, String> tableSqlByName = new HashMap<>();
+    for (String name : NAMES) {
+      TableName table =
+          dialect
+              .resolveTable(connection, null, new Identifier(name, true))
+              .orElse(new TableName(dialect.getHomeSchema(), name));
+      tableSqlByName.put(name, dialect.quoteTable(table));
+    }
+    return Map.copyOf(tableSqlByName);
   }
 
   static List<String> getSchemaStatements(String dialectName) {

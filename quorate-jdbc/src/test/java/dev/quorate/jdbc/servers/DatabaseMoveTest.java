@@ -270,6 +270,37 @@ final class DatabaseMoveTest {
     }
   }
 
+  @Test
+  void firstBranchAdvancesTheSequenceIfThatWasDeniedAtTheStart() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MARIADB)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      createAccount(database.getUrl());
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "UPDATE account SET balance = 90");
+      String name = database.getName();
+      database.execute(
+          "UPDATE quorate_undo SET sequence_number = 500",
+          "CREATE USER " + name + " IDENTIFIED BY 'secret'",
+          "GRANT SELECT, UPDATE, DELETE ON %1$s.* TO %1$s".formatted(name),
+          "GRANT INSERT ON quorate_undo TO " + name,
+          "GRANT INSERT ON quorate_checkpoint TO " + name);
+      String url =
+          database
+              .getUrl()
+              .replaceFirst("user=[^&]+(&password=[^&]+)?", "password=secret&user=" + name);
+
+      try (AccountService restarted = new AccountService(name, url);
+          var ignored = transaction.getContext().bind();
+          Connection connection = restarted.dataSource.getConnection()) {
+        database.execute("GRANT INSERT ON quorate_undo_sequence TO " + name);
+        Queries.executeSql(connection, "UPDATE account SET balance = 80");
+      }
+
+      assertThat(database.queryRows("SELECT sequence_number FROM quorate_undo"))
+          .containsExactlyInAnyOrder("500", "501");
+    }
+  }
+
   /** The schema was created before the restore of the tables. */
   @ParameterizedTest
   @EnumSource(names = {"MARIADB", "MARIADB_WITH_CONNECTOR_J"})

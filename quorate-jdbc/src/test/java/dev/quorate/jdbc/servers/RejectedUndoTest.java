@@ -3,11 +3,15 @@ package dev.quorate.jdbc.servers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write is refused if the server would reject its undo. */
 final class RejectedUndoTest {
@@ -21,12 +25,15 @@ final class RejectedUndoTest {
           POSTGRESQL | CREATE DOMAIN code AS TEXT; CREATE TABLE item (id INT PRIMARY KEY, "a VALUE" code) | (1, 'VALUE'), (2, 'b') | ALTER DOMAIN code ADD CHECK (VALUE <> 'VALUE') NOT VALID
           POSTGRESQL | CREATE TYPE size AS ENUM ('s', 'm'); CREATE DOMAIN base AS size; CREATE DOMAIN code AS base; CREATE TABLE item (id INT PRIMARY KEY, v code) | (1, 's'), (2, 'm') | ALTER DOMAIN base ADD CHECK (VALUE <> 's') NOT VALID
           POSTGRESQL | CREATE DOMAIN code AS INT; CREATE TYPE pair AS (codes code[], n INT); CREATE TABLE item (id INT PRIMARY KEY, v pair[]) | (1, ARRAY[('{1, -1}', 0)::pair]), (2, ARRAY[('{1}', 0)::pair]) | ALTER DOMAIN code ADD CHECK (VALUE > 0) NOT VALID
-          POSTGRESQL | CREATE DOMAIN expiry AS TIMESTAMPTZ CHECK (VALUE > now()); CREATE TABLE item (id INT, v expiry) | (1, now() + '1 hour'), (2, now() + '200 years') | SELECT 1
+          POSTGRESQL | CREATE DOMAIN expiry AS TIMESTAMPTZ CHECK (VALUE > now()); CREATE TABLE item (id INT, v expiry) | (1, now() + '1 us'), (2, now() + '1 hour') | SELECT 1
+          POSTGRESQL | CREATE DOMAIN code AS TEXT; CREATE TABLE item (id INT PRIMARY KEY, v code) | (1, '{'), (2, '{}') | ALTER DOMAIN code ADD CHECK (VALUE::jsonb IS NOT NULL) NOT VALID
+          POSTGRESQL | CREATE DOMAIN code AS INT; CREATE TYPE span AS RANGE (subtype = code); CREATE TABLE item (id INT PRIMARY KEY, v span) | (1, '[-1,2]'), (2, '[1,2]') | ALTER DOMAIN code ADD CHECK (VALUE > 0) NOT VALID
+          POSTGRESQL | CREATE FUNCTION is_allowed(n INT) RETURNS BOOLEAN IMMUTABLE RETURN true; CREATE TABLE item (id INT PRIMARY KEY CHECK (is_allowed(id))) | (1), (2) | CREATE OR REPLACE FUNCTION is_allowed(n INT) RETURNS BOOLEAN IMMUTABLE RETURN n > 1
           POSTGRESQL | CREATE TABLE item (id INT PRIMARY KEY, v INT) PARTITION BY LIST (id); CREATE TABLE first PARTITION OF item FOR VALUES IN (1); CREATE TABLE other PARTITION OF item DEFAULT | (1, -1), (2, -1) | ALTER TABLE first ADD CHECK (v > 0) NOT VALID
           POSTGRESQL | CREATE TABLE ban (id INT); CREATE FUNCTION is_allowed(n INT) RETURNS BOOLEAN STABLE RETURN n NOT IN (TABLE ban); CREATE TABLE item (id INT PRIMARY KEY, v INT CHECK (is_allowed(v))) | (1, 1), (2, 2) | INSERT INTO ban VALUES (1)
           POSTGRESQL | CREATE TABLE item (id INT PRIMARY KEY, v INT) | (1, NULL), (2, 2) | ALTER TABLE item ADD NOT NULL v NOT VALID
           SQLITE | CREATE TABLE item (id INTEGER PRIMARY KEY, v TEXT CHECK (v > current_timestamp)) | (1, datetime('now', '+1 hour')), (2, '2999-01-01') | SELECT 1
-          SQLITE | CREATE TABLE item (id INT, v TEXT CHECK (v >= CURRENT_DATE)) | (1, date('now', '+1 day')), (2, '2999-01-01') | SELECT 1
+          SQLITE | CREATE TABLE item (id INT, v TEXT CHECK (item.v>=CURRENT_DATE AND length(v) > 1.5)) | (1, date('now', '+1 day')), (2, '2999-01-01') | SELECT 1
           MYSQL | CREATE TABLE item (id INT PRIMARY KEY, v TEXT) | (1, 'abcdef'), (2, 'a') | ALTER TABLE item ADD short VARCHAR(3) AS (v) VIRTUAL
           MARIADB | CREATE TABLE item (id INT PRIMARY KEY) | (1), (2) | ALTER TABLE item ADD v POINT NOT NULL; UPDATE item SET v = POINT(1, 1) WHERE id = 2
           """)
@@ -47,10 +54,52 @@ final class RejectedUndoTest {
 
       wrapped.assertRefused("item", "DELETE FROM item WHERE id = 1", "undo");
       wrapped.assertUndone("item", "DELETE FROM item WHERE id = 2");
-      wrapped.assertUndone("item", "UPDATE item SET id = 3 WHERE id = 2");
+      wrapped.assertUndone("item", "UPDATE item AS i SET id = 3 WHERE id = 2");
 
       Queries.executeSql(local, "DELETE FROM item WHERE id = 1");
       assertThat(database.queryRows("SELECT id FROM item")).containsExactly("2");
+    }
+  }
+
+  @Test
+  void violatedDomainPermitsUpdateOfAnotherColumn() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
+      wrapped
+          .getDatabase()
+          .execute(
+              "CREATE DOMAIN code AS INT",
+              "CREATE TABLE item (id INT PRIMARY KEY, v code, note TEXT)",
+              "INSERT INTO item VALUES (1, -1)",
+              "ALTER DOMAIN code ADD CHECK (VALUE > 0) NOT VALID");
+
+      wrapped.assertUndone("item", "UPDATE item SET note = 'paid'");
+      wrapped.assertRefused("item", "UPDATE item SET v = 1", "undo");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoSucceedsAfterTheInputOfACheckHasChanged() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
+      wrapped
+          .getDatabase()
+          .execute(
+              "CREATE TABLE ban (id INT)",
+              "CREATE FUNCTION is_allowed(n INT) RETURNS BOOLEAN STABLE RETURN n NOT IN (TABLE ban)",
+              "CREATE TABLE item (id INT PRIMARY KEY CHECK (is_allowed(id)))",
+              "INSERT INTO item VALUES (1)");
+      GlobalTransaction deletion = wrapped.beginTransaction();
+      wrapped.execute(deletion, "DELETE FROM item");
+      GlobalTransaction insertion = wrapped.beginTransaction();
+      wrapped.execute(insertion, "INSERT INTO ban VALUES (1)");
+      insertion.commit();
+
+      deletion.rollback();
+
+      List<String> conflicts = wrapped.getInstance().getConflicts();
+      WrappedDatabase.createWait()
+          .until(() -> !conflicts.isEmpty() || wrapped.readStatus().lockCount() == 0);
+      assertThat(conflicts).isEmpty();
     }
   }
 

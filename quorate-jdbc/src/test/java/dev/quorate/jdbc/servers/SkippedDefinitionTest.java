@@ -20,6 +20,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In a transaction, MariaDB's catalog omits a table that DDL has locked. */
 @EnumSource(names = {"MARIADB", "MARIADB_WITH_CONNECTOR_J"})
@@ -73,6 +74,37 @@ final class SkippedDefinitionTest extends EngineTest {
         blocker.commit();
         migration.get();
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void loadDoesNotWaitForEachLockedTable() throws Exception {
+    createStock();
+    List<String> names = List.of("daily", "hourly", "monthly", "weekly", "yearly");
+    for (String name : names) {
+      database.execute("CREATE TABLE " + name + " (id INT)");
+    }
+    Dialect dialect = MigrationConnection.findResourceDialect(database.createDataSource(""));
+    try (Connection blocker = DriverManager.getConnection(database.getUrl());
+        Connection migrator = DriverManager.getConnection(database.getUrl())) {
+      blocker.setAutoCommit(false);
+      executeSql(blocker, "SELECT * FROM yearly");
+      String ddl = "DROP TABLE " + String.join(", ", names);
+      FutureTask<Boolean> migration =
+          new FutureTask<>(() -> migrator.createStatement().execute(ddl));
+      new Thread(migration).start();
+      String waiterSql =
+          "SELECT 1 FROM information_schema.processlist WHERE db = database() AND state LIKE '%metadata lock'";
+      createWait().until(() -> !database.queryRows(waiterSql).isEmpty());
+
+      long startNanos = System.nanoTime();
+      dialect.loadTable(database.getConnection(), new TableName(database.getName(), "stock"));
+      long elapsedSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+      blocker.commit();
+      migration.get();
+
+      assertThat(elapsedSeconds).isLessThan(3);
     }
   }
 

@@ -137,6 +137,11 @@ public final class Schema {
     routines.remove(name);
   }
 
+  /** Returns whether phase two has another account than the application. */
+  public boolean hasPhaseTwoAccount() {
+    return declarations.phaseTwoDataSource() != null;
+  }
+
   public boolean isSafeFunction(String name) {
     return declarations.isSafeFunction(name);
   }

@@ -142,7 +142,8 @@ public final class UndoTrial {
       if (table != null
           && (table.getPolicy().hasSafeTriggers()
               || !table.getMetadata().listImplicitCalls().isEmpty()
-              || !table.getMetadata().deniedPrivileges().isEmpty())) {
+              || (schema.hasPhaseTwoAccount()
+                  && !table.getMetadata().deniedPrivileges().isEmpty()))) {
         return false;
       }
     }

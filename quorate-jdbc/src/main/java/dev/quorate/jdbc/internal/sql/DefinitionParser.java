@@ -7,21 +7,56 @@ import java.util.List;
 
 /** Reads from stored DDL what SQLite's catalog functions do not report. */
 public final class DefinitionParser {
+  private final String ddl;
   private final Tokens tokens;
 
   public DefinitionParser(String ddl, SqlSyntax syntax) throws SQLException {
+    this.ddl = ddl;
     tokens = Lexer.tokenize(ddl, syntax);
   }
 
   /** Returns the expression of each CHECK constraint of a table. */
   public List<String> findCheckExpressions() {
+    return listChecks().stream().map(check -> check.toFragment().text()).toList();
+  }
+
+  /**
+   * Returns each CHECK of SQLite that reads the clock, as of 100 years from now. Its columns are
+   * unqualified, because a statement may give the table an alias.
+   */
+  public List<String> listFutureCheckExpressions() {
     List<String> expressions = new ArrayList<>();
-    for (int index = 0; index < tokens.size(); index++) {
-      if (tokens.isKeyword(index, "CHECK") && tokens.isSymbol(index + 1, "(")) {
-        expressions.add(tokens.getGroup(index + 1).toFragment().text());
+    for (Tokens check : listChecks()) {
+      StringBuilder sql = new StringBuilder();
+      boolean readsClock = false;
+      for (int index = 0; index < check.size(); index++) {
+        Token token = check.getToken(index);
+        if (index > 0 && check.getToken(index - 1).endOffset() < token.startOffset()) {
+          sql.append(' ');
+        }
+        if (check.isKeyword(index, "CURRENT_DATE", "CURRENT_TIMESTAMP")) {
+          readsClock = true;
+          sql.append(check.isKeyword(index, "CURRENT_DATE") ? "date" : "datetime")
+              .append("('now', '+100 years')");
+        } else if (!check.isSymbol(index, ".") && !check.isSymbol(index + 1, ".")) {
+          sql.append(ddl, token.startOffset(), token.endOffset());
+        }
+      }
+      if (readsClock) {
+        expressions.add(sql.toString());
       }
     }
-    return expressions;
+    return expressions.stream().distinct().toList();
+  }
+
+  private List<Tokens> listChecks() {
+    List<Tokens> checks = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (tokens.isKeyword(index, "CHECK") && tokens.isSymbol(index + 1, "(")) {
+        checks.add(tokens.getGroup(index + 1));
+      }
+    }
+    return checks;
   }
 
   /** Returns whether a constraint resolves conflicts otherwise than by aborting the statement. */

@@ -83,6 +83,7 @@ public final class UndoTable {
     }
     SqlBuilder write = session.takeDeferredWrite();
     try {
+      dialect.completeSequenceAdvance(session);
       session
           .getWriteCounter()
           .executeLastInsert(

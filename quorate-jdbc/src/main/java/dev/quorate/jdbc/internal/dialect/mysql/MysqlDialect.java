@@ -9,6 +9,7 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -53,6 +55,7 @@ final class MysqlDialect implements Dialect {
   private final StoredCode storedCode;
   private final DefinitionProbes probes;
   private final String insertUndoPrefix;
+  private final AtomicLong pendingSequenceValue = new AtomicLong();
   private volatile boolean acceptsScripts;
 
   MysqlDialect(ServerSettings settings) {
@@ -339,7 +342,7 @@ final class MysqlDialect implements Dialect {
     return !settings.isMariadb();
   }
 
-  /** SETVAL never lowers a sequence. A session that is denied it cannot call NEXTVAL either. */
+  /** SETVAL never lowers a sequence, and any session that may call NEXTVAL may call it. */
   @Override
   public void advanceUndoSequence(Connection connection) throws SQLException {
     if (!settings.isMariadb()) {
@@ -348,16 +351,27 @@ final class MysqlDialect implements Dialect {
     try {
       // As a subquery of DO, this would lock the records.
       String maximumSql = "SELECT MAX(sequence_number) FROM " + quoteHomeObject("quorate_undo");
-      long maximum = Queries.queryRows(connection, maximumSql, row -> row.getLong(1)).get(0);
-      if (maximum > 0) {
-        Queries.executeSql(
-            connection,
-            "DO SETVAL(" + quoteHomeObject("quorate_undo_sequence") + ", " + maximum + ")");
-      }
+      pendingSequenceValue.accumulateAndGet(
+          Queries.queryRows(connection, maximumSql, row -> row.getLong(1)).get(0), Math::max);
+      completeSequenceAdvance(
+          (sql, parameters) -> {
+            Queries.executeSql(connection, sql);
+            return false;
+          });
     } catch (SQLException failure) {
       if (!MysqlErrors.isDenial(failure) && failure.getErrorCode() != MysqlErrors.NO_SUCH_TABLE) {
         throw failure;
       }
+    }
+  }
+
+  @Override
+  public void completeSequenceAdvance(SqlExecutor executor) throws SQLException {
+    long value = pendingSequenceValue.get();
+    if (value > 0) {
+      executor.executeSql(
+          "DO SETVAL(" + quoteHomeObject("quorate_undo_sequence") + ", " + value + ")");
+      pendingSequenceValue.compareAndSet(value, 0);
     }
   }
 

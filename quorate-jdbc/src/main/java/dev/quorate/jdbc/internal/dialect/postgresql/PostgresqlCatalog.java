@@ -159,6 +159,27 @@ final class PostgresqlCatalog {
       WHERE conrelid = CAST(? AS oid) AND contype = 'c' ORDER BY oid
       """;
 
+  /**
+   * What an existing row must satisfy for an undo, which may come at any later time. The text of a
+   * tsquery omits some parentheses.
+   */
+  private static final String RESTORE_CONDITIONS_SQL =
+      """
+      SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint
+      WHERE conrelid = CAST(? AS oid) AND contype = 'c' AND NOT convalidated
+      UNION ALL
+      SELECT replace(regexp_replace(expression, clock_regex, '(\\& + interval ''100 years'')', 'g'),
+        'CURRENT_DATE + interval ''100 years''', 'CURRENT_DATE + 36500')
+      FROM pg_constraint, pg_get_expr(conbin, conrelid) AS expression,
+        CAST('\\m((now|(clock|statement|transaction)_timestamp)\\(\\)|CURRENT_(TIMESTAMP|DATE)|LOCALTIMESTAMP)(\\(\\d\\))*' AS text) AS clock_regex
+      WHERE conrelid = CAST(? AS oid) AND contype = 'c' AND expression ~ clock_regex
+      UNION ALL
+      SELECT format('CAST(CAST(%1$I AS text) AS %2$s) = %1$I', attname, CAST(atttypid AS regtype))
+      FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+      WHERE attrelid = CAST(? AS oid) AND ARRAY[t.oid, typbasetype] && CAST('{tsquery, _tsquery}'::regtype[] AS oid[])
+      ORDER BY 1
+      """;
+
   /** A write to a partitioned table also fires the triggers of its partitions. */
   private static final String TRIGGERS_SQL =
       """
@@ -301,7 +322,7 @@ final class PostgresqlCatalog {
         comparisons.put(attribute.column.name(), attribute.comparison);
       }
     }
-    for (String check : PostgresqlUndoLimits.readRestoreConditions(connection, oid)) {
+    for (String check : Queries.queryStrings(connection, RESTORE_CONDITIONS_SQL, oid, oid, oid)) {
       Column violation = Column.createViolation(escapeQuestionMarks(check), PREDICATE_CODEC);
       columns.put(violation.name(), violation);
     }

@@ -5,71 +5,39 @@ import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Reads the constraints and publications under which the server can reject a table's undo. */
 final class PostgresqlUndoLimits {
-  /**
-   * The constraints of a table, of its partitions, and of the domains at any depth of its columns.
-   * {@code operand} is a domain's VALUE. {@code prefix} and {@code suffix} confine an expression to
-   * the rows of a partition, or apply it to each element of an array.
-   */
-  private static final String CONSTRAINTS_SQL =
+  /** A table's types, at any depth of domains, composite types, arrays and ranges. */
+  private static final String TYPES_SQL =
       """
       WITH RECURSIVE target AS (SELECT CAST(? AS oid) AS id),
-      part (type_id, domain_ids, operand, prefix, suffix) AS (
-        SELECT atttypid, CAST('{}' AS oid[]), quote_ident(attname) COLLATE "C", '' COLLATE "C", '' COLLATE "C"
-        FROM pg_attribute, target WHERE attrelid = id AND attnum > 0 AND NOT attisdropped
-        UNION ALL
-        SELECT child.* FROM part JOIN pg_type t ON t.oid = type_id AND type_id >= 16384, LATERAL (
-          SELECT typbasetype, domain_ids || t.oid, operand, prefix, suffix WHERE typtype = 'd'
-          UNION ALL
-          SELECT atttypid, '{}', format('(%s).%I', operand, attname), prefix, suffix
-          FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
-          UNION ALL
-          SELECT typelem, '{}', 'quorate_element', prefix || '(SELECT bool_and(',
-            format(') FROM (SELECT unnest(%s) AS quorate_element) AS elements)', operand) || suffix
-          WHERE typtype = 'b' AND typcategory = 'A') AS child),
-      applied AS (
-        SELECT k.oid, contype, convalidated, conbin, conrelid, conkey, prefix, suffix,
-          (SELECT format('CAST(%s AS %s.%I)', operand, CAST(typnamespace AS regnamespace), typname)
-           FROM pg_type WHERE oid = type_id AND typtype <> 'd') AS operand
-        FROM part JOIN pg_constraint k ON contypid = ANY (domain_ids)
-        UNION ALL
-        SELECT k.oid, contype, convalidated, conbin, conrelid, conkey,
-          coalesce('CASE WHEN ' || bound || ' THEN ', ''), CASE WHEN bound IS NULL THEN '' ELSE ' END' END, 'VALUE'
-        FROM target JOIN pg_constraint k
-            ON conrelid = ANY (id || ARRAY(SELECT CAST(relid AS oid) FROM pg_partition_tree(id))),
-          pg_get_partition_constraintdef(nullif(conrelid, id)) AS bound
-        WHERE conrelid = id OR coninhcount = 0)
+      part (type_id) AS (
+        SELECT atttypid FROM pg_attribute, target WHERE attrelid = id AND attnum > 0 AND atttypid >= 16384
+        UNION
+        SELECT child_id FROM part JOIN pg_type t ON t.oid = type_id, LATERAL (
+          VALUES (typbasetype), (typelem)
+          UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid
+          UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) AS child (child_id)
+        WHERE child_id >= 16384)
       """;
 
-  /** The text of a tsquery omits some parentheses. */
-  private static final String CHECKS_SQL =
-      CONSTRAINTS_SQL
+  /**
+   * The constraints that an existing row may violate. A stored function may have been replaced, or
+   * read rows that have changed. Row images cover the other cases of the table's own checks.
+   */
+  private static final String UNCERTAIN_CONSTRAINTS_SQL =
+      TYPES_SQL
           + """
-          SELECT pg_get_expr(conbin, conrelid), convalidated, operand, prefix, suffix
-          FROM applied WHERE contype = 'c' AND operand IS NOT NULL
-          UNION ALL
-          SELECT format('num_nulls(%I) = 0', attname), false, operand, prefix, suffix
-          FROM applied JOIN pg_attribute ON attrelid = conrelid AND attnum = conkey[1]
-          WHERE contype = 'n' AND NOT convalidated
-          UNION ALL
-          SELECT format('CAST(CAST(%1$I AS text) AS %2$s) = %1$I', attname, CAST(atttypid AS regtype)), false, 'VALUE', '', ''
-          FROM target, pg_attribute JOIN pg_type t ON t.oid = atttypid
-          WHERE attrelid = id AND ARRAY[t.oid, typbasetype] && CAST('{tsquery, _tsquery}'::regtype[] AS oid[])
-          """;
-
-  /** Such a function may read rows that have changed since the check passed. */
-  private static final String MUTABLE_FUNCTIONS_SQL =
-      CONSTRAINTS_SQL
-          + """
-          SELECT proname FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
-          WHERE classid = CAST('pg_constraint' AS regclass) AND objid = ANY (ARRAY(SELECT oid FROM applied))
-            AND refclassid = CAST('pg_proc' AS regclass) AND provolatile <> 'i'
+          SELECT conname FROM target, pg_constraint k
+          WHERE (contypid = ANY (ARRAY(TABLE part))
+              OR conrelid = ANY (id || ARRAY(SELECT CAST(relid AS oid) FROM pg_partition_tree(id))))
+            AND contype IN ('c', 'n') AND (conrelid = id OR coninhcount = 0)
+            AND ((conrelid <> id OR contype = 'n') AND (NOT convalidated
+                OR pg_get_expr(conbin, conrelid) ~ '(now|_timestamp)\\(\\)|CURRENT_(TIMESTAMP|DATE)|LOCALTIMESTAMP')
+              OR EXISTS (SELECT FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
+                WHERE classid = k.tableoid AND objid = k.oid AND refclassid = p.tableoid
+                  AND (provolatile <> 'i' OR probin IS NULL) OFFSET 0))
           """;
 
   /**
@@ -101,56 +69,7 @@ final class PostgresqlUndoLimits {
       LIMIT 1
       """;
 
-  private static final Pattern CLOCK =
-      Pattern.compile(
-          "\\b((now|(clock|statement|transaction)_timestamp)\\(\\)|CURRENT_(TIMESTAMP|DATE)|LOCALTIMESTAMP)(\\(\\d\\))*");
-
-  /** Also matches quoted text, without a group. */
-  private static final Pattern DOMAIN_VALUE = Pattern.compile("'[^']*'|\"[^\"]*\"|\\b(VALUE)\\b");
-
-  private record Check(
-      String expression, boolean isValidated, String operand, String prefix, String suffix) {
-    String formatCondition(String sql) {
-      return prefix
-          + DOMAIN_VALUE
-              .matcher(sql)
-              .replaceAll(
-                  match -> match.group(1) == null ? "$0" : Matcher.quoteReplacement(operand))
-          + suffix;
-    }
-  }
-
   private PostgresqlUndoLimits() {}
-
-  /** Returns what an existing row must satisfy for an undo, which may come at any later time. */
-  static Set<String> readRestoreConditions(Connection connection, String oid) throws SQLException {
-    Set<String> conditions = new TreeSet<>();
-    Queries.RowMapper<Check> mapper =
-        row ->
-            new Check(
-                row.getString(1),
-                row.getBoolean(2),
-                row.getString(3),
-                row.getString(4),
-                row.getString(5));
-    // The expression of a concurrently dropped table is NULL.
-    String sql =
-        "SELECT * FROM (" + CHECKS_SQL + ") AS checks (expression) WHERE expression IS NOT NULL";
-    for (Check check : Queries.queryRows(connection, sql, mapper, oid)) {
-      if (!check.isValidated) {
-        conditions.add(check.formatCondition(check.expression));
-      }
-      String laterExpression =
-          CLOCK
-              .matcher(check.expression)
-              .replaceAll("($0 + interval '100 years')")
-              .replace("CURRENT_DATE + interval '100 years'", "CURRENT_DATE + 36500");
-      if (!laterExpression.equals(check.expression)) {
-        conditions.add(check.formatCondition(laterExpression));
-      }
-    }
-    return conditions;
-  }
 
   /**
    * Returns a conjunct that fails after a domain or a partition has gained or lost a constraint.
@@ -160,7 +79,8 @@ final class PostgresqlUndoLimits {
     List<String> domainOids =
         Queries.queryStrings(
             connection,
-            CONSTRAINTS_SQL + "SELECT DISTINCT unnest(domain_ids) FROM part ORDER BY 1",
+            TYPES_SQL
+                + "SELECT oid FROM pg_type WHERE oid = ANY (ARRAY(TABLE part)) AND typtype = 'd' ORDER BY 1",
             tableOids.get(0));
     if (domainOids.isEmpty() && tableOids.size() == 1) {
       return "";
@@ -176,7 +96,7 @@ final class PostgresqlUndoLimits {
   static UndoLimits readLimits(Connection connection, String oid) throws SQLException {
     List<String> publications = Queries.queryStrings(connection, PUBLICATIONS_SQL, oid);
     return new UndoLimits(
-        !Queries.queryStrings(connection, MUTABLE_FUNCTIONS_SQL, oid).isEmpty(),
+        !Queries.queryStrings(connection, UNCERTAIN_CONSTRAINTS_SQL, oid).isEmpty(),
         publications.isEmpty()
             ? null
             : "an undo deletes rows, which publication %s forbids with the table's REPLICA IDENTITY"

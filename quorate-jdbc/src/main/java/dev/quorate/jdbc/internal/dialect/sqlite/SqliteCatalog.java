@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,10 +50,6 @@ final class SqliteCatalog {
         AND (SELECT foreign_keys FROM pragma_foreign_keys)
       ORDER BY child.name, reference.id, reference.seq
       """;
-
-  /** Also matches quoted text, without a group. */
-  private static final Pattern CLOCK_KEYWORD =
-      Pattern.compile("(?i)'[^']*'|\"[^\"]*\"|`[^`]*`|\\[[^]]*]|\\bCURRENT_(TIMESTAMP|DATE)\\b");
 
   private record ColumnRow(
       String name,
@@ -164,7 +159,10 @@ final class SqliteCatalog {
         uniqueKeys.add(createUniqueKey(index));
       }
     }
-    definition.findCheckExpressions().forEach(this::addExpiryViolation);
+    // An undo may come at any later time.
+    for (String check : definition.listFutureCheckExpressions()) {
+      columns.add(Column.createViolation(check, new SqliteCodec(Affinity.BLOB, false, false)));
+    }
     return new TableMetadata(
         table,
         columns,
@@ -196,25 +194,6 @@ final class SqliteCatalog {
         null,
         SqliteReadDefinitions.readDefinition(connection, table, columns),
         UndoLimits.NONE);
-  }
-
-  /** An undo may come at any later time. SQLite permits no other clock in a {@code check}. */
-  private void addExpiryViolation(String check) {
-    String laterCheck =
-        CLOCK_KEYWORD
-            .matcher(check)
-            .replaceAll(
-                match ->
-                    match.group(1) == null
-                        ? "$0"
-                        : (match.group(1).equalsIgnoreCase("DATE") ? "date" : "datetime")
-                            + "('now', '+100 years')");
-    Column violation =
-        Column.createViolation(laterCheck, new SqliteCodec(Affinity.BLOB, false, false));
-    if (!laterCheck.equals(check)
-        && columns.stream().noneMatch(column -> column.name().equals(violation.name()))) {
-      columns.add(violation);
-    }
   }
 
   private Column createColumn(
