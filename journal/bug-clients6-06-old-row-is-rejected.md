@@ -15,6 +15,9 @@
 
 A condition would be wrong for the second group: a function can count the row itself, or raise an error in a local write.
 
+The first version tried the whole record. Its undo of an insert into a table without a key locked that table, and 95% of the branches deadlocked (fixes22/05).
+`UncertainChanges` now selects the tables in question, and those linked to them by a referenced value that the branch has changed.
+
 **Cost.** A branch that updates or deletes rows of such a table runs its undo once before it commits.
 
 **Still open.** These undos are parked (fixes22/04).
@@ -23,4 +26,4 @@ A condition would be wrong for the second group: a function can count the row it
 - A check can pass in the trial and fail in the undo, because of other rows, a session setting, or a clock in a function, a domain or a partition. PostgreSQL cannot skip a check, so no undo exists then.
   Refusing every such table would stop the many writes whose undo succeeds, as the [first attempt for domains](bug-clients6-03-unvalidated-constraint.md) did.
 
-**Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, `#deleteOfExplicitDocumentIdIsRefused`. Expected to fail: `#undoSucceedsAfterTheInputOfACheckHasChanged`.
+**Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, `#deleteOfExplicitDocumentIdIsRefused`, `#trialCoversOnlyTheTablesOnWhichTheUndoDepends`. Expected to fail: `#undoSucceedsAfterTheInputOfACheckHasChanged`.

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +76,43 @@ final class RejectedUndoTest {
 
       wrapped.assertUndone("item", "UPDATE item SET note = 'paid'");
       wrapped.assertRefused("item", "UPDATE item SET v = 1", "undo");
+    }
+  }
+
+  @Test
+  void trialCoversOnlyTheTablesOnWhichTheUndoDepends() throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.MARIADB);
+    database.execute(
+        "CREATE TABLE region (id INT PRIMARY KEY)",
+        "CREATE TABLE depot (id INT PRIMARY KEY, location POINT NOT NULL, n INT, FOREIGN KEY (id) REFERENCES region (id))",
+        "CREATE TABLE history (n INT)",
+        "INSERT INTO region VALUES (1)",
+        "INSERT INTO depot VALUES (1, POINT(1, 1), 0)");
+    try (WrappedDatabase wrapped =
+            new WrappedDatabase(
+                database,
+                pool -> pool.setConnectionInitSql("SET innodb_lock_wait_timeout = 1"),
+                DataSourceOptions.builder());
+        Connection other = DriverManager.getConnection(database.getUrl())) {
+      other.setAutoCommit(false);
+      Queries.executeSql(other, "INSERT INTO history VALUES (1)");
+      GlobalTransaction transaction = wrapped.beginTransaction();
+
+      wrapped.runInTransaction(
+          transaction,
+          connection -> {
+            connection.setAutoCommit(false);
+            for (String sql :
+                List.of(
+                    "DELETE FROM depot", "DELETE FROM region", "INSERT INTO history VALUES (2)")) {
+              Queries.executeSql(connection, sql);
+            }
+            connection.commit();
+          });
+
+      other.rollback();
+      wrapped.rollBack(transaction);
+      assertThat(database.queryRows("SELECT id FROM depot")).containsExactly("1");
     }
   }
 

@@ -249,8 +249,13 @@ public interface Dialect {
   /** Makes new undo records follow restored ones, if a restore can omit their sequence's value. */
   default void advanceUndoSequence(Connection connection) throws SQLException {}
 
-  /** Precedes an undo insert. It runs SQL only if {@link #advanceUndoSequence} could not write. */
-  default void completeSequenceAdvance(SqlExecutor executor) throws SQLException {}
+  /** Returns whether {@link #advanceUndoSequence} could not write the sequence. */
+  default boolean isSequenceAdvancePending() {
+    return false;
+  }
+
+  /** Must precede an undo insert while {@link #isSequenceAdvancePending}. */
+  default void completeSequenceAdvance(Connection connection) throws SQLException {}
 
   /**
    * Returns whether {@code schema} names a resource too. Only the server knows whether its case

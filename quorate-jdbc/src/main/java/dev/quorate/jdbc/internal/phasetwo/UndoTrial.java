@@ -7,7 +7,6 @@ import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
-import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
@@ -38,9 +37,19 @@ public final class UndoTrial {
   public static void verifyUndo(
       Session session, Schema schema, UndoRecord record, boolean mayHideOrphans)
       throws SQLException {
-    if (!mayHideOrphans && !needsTrial(session, schema, record)) {
+    if (mayHideOrphans || needsTrial(session, schema, record)) {
+      runTrial(session, schema, record);
       return;
-    } else if (session.takeDeferredWrite() != null) {
+    }
+    UndoRecord uncertainChanges = UncertainChanges.selectChanges(session, schema, record);
+    if (uncertainChanges != null) {
+      runTrial(session, schema, uncertainChanges);
+    }
+  }
+
+  private static void runTrial(Session session, Schema schema, UndoRecord record)
+      throws SQLException {
+    if (session.takeDeferredWrite() != null) {
       throw new DeferredWriteException(
           new SQLException("A trial of the undo must follow the write"));
     }
@@ -101,7 +110,6 @@ public final class UndoTrial {
             .filter(change -> change.before() == null)
             .map(UndoTrial::getRowIdentity)
             .collect(Collectors.toSet());
-    boolean mayRejectOldRow = false;
     for (Change.RowChange change : changes) {
       Table table =
           change.before() == null
@@ -114,9 +122,8 @@ public final class UndoTrial {
               || (isKeyReused && mayNeedCyclicUpdate(table)))) {
         return true;
       }
-      mayRejectOldRow |= table != null && table.getMetadata().undoLimits().mayRejectOldRow();
     }
-    return mayRejectOldRow && isTrialHarmless(session, schema, record);
+    return false;
   }
 
   private static List<Object> getRowIdentity(Change.RowChange change) {
@@ -129,25 +136,6 @@ public final class UndoTrial {
    */
   private static boolean mayNeedCyclicUpdate(Table table) {
     return !table.getChildKeys().isEmpty();
-  }
-
-  /**
-   * Returns false if a trial could fail for a privilege that only phase two has, or would run code
-   * that is declared safe, whose effects can outlast the savepoint.
-   */
-  private static boolean isTrialHarmless(Session session, Schema schema, UndoRecord record)
-      throws SQLException {
-    for (TableName name : FormerSchemas.listTables(List.of(record))) {
-      Table table = schema.findTable(() -> session, name).orElse(null);
-      if (table != null
-          && (table.getPolicy().hasSafeTriggers()
-              || !table.getMetadata().listImplicitCalls().isEmpty()
-              || (schema.hasPhaseTwoAccount()
-                  && !table.getMetadata().deniedPrivileges().isEmpty()))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private static boolean mayTriggerChangeData(Table table) {

@@ -83,7 +83,9 @@ public final class UndoTable {
     }
     SqlBuilder write = session.takeDeferredWrite();
     try {
-      dialect.completeSequenceAdvance(session);
+      if (dialect.isSequenceAdvancePending()) {
+        dialect.completeSequenceAdvance(session.getConnection());
+      }
       session
           .getWriteCounter()
           .executeLastInsert(

@@ -9,7 +9,6 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
-import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
@@ -353,11 +352,7 @@ final class MysqlDialect implements Dialect {
       String maximumSql = "SELECT MAX(sequence_number) FROM " + quoteHomeObject("quorate_undo");
       pendingSequenceValue.accumulateAndGet(
           Queries.queryRows(connection, maximumSql, row -> row.getLong(1)).get(0), Math::max);
-      completeSequenceAdvance(
-          (sql, parameters) -> {
-            Queries.executeSql(connection, sql);
-            return false;
-          });
+      completeSequenceAdvance(connection);
     } catch (SQLException failure) {
       if (!MysqlErrors.isDenial(failure) && failure.getErrorCode() != MysqlErrors.NO_SUCH_TABLE) {
         throw failure;
@@ -366,11 +361,16 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
-  public void completeSequenceAdvance(SqlExecutor executor) throws SQLException {
+  public boolean isSequenceAdvancePending() {
+    return pendingSequenceValue.get() > 0;
+  }
+
+  @Override
+  public void completeSequenceAdvance(Connection connection) throws SQLException {
     long value = pendingSequenceValue.get();
     if (value > 0) {
-      executor.executeSql(
-          "DO SETVAL(" + quoteHomeObject("quorate_undo_sequence") + ", " + value + ")");
+      Queries.executeSql(
+          connection, "DO SETVAL(" + quoteHomeObject("quorate_undo_sequence") + ", " + value + ")");
       pendingSequenceValue.compareAndSet(value, 0);
     }
   }
