@@ -13,7 +13,11 @@
 **Cause.** The guard judged the text, and trusted `setReadOnly` for the rest. Spring does not pass that call to a `readOnlyDataSource`, and PostgreSQL's driver ignores it in autocommit mode.
 
 **Fix.** `ReplicaStatements` refuses `SELECT ... INTO`. In a global transaction, `ReplicaSession` makes the database refuse any other write.
-PostgreSQL runs each statement in a read-only transaction. MariaDB and MySQL get a read-only session until the connection is closed, or used outside the global transaction.
+PostgreSQL's local transaction becomes read-only. MariaDB and MySQL get a read-only session until the connection is closed, or used outside the global transaction.
+
+**Still open, after a failed attempt.** A routine still writes in autocommit mode on PostgreSQL. 2547ee28 put each such statement into a read-only transaction. The driver then no longer prepared a statement again after `ADD COLUMN` (fixes19/05),
+and a repetition by the starter failed, because HikariCP had closed the connection. With `client_min_messages=error`, it also committed a transaction that the application had begun in SQL. That part was reverted.
+`routineDoesNotWriteInAutoCommitModeOnPostgresql` is expected to fail.
 
 | Rejected without a run | Why |
 |---|---|
@@ -21,7 +25,7 @@ PostgreSQL runs each statement in a read-only transaction. MariaDB and MySQL get
 | A read-only session on PostgreSQL | PgBouncer would pass it to other clients |
 | A transaction around each statement on MySQL | Its commit cannot run while a result streams |
 
-**Cost.** Only for such a connection in a global transaction: one more round trip for each statement on PostgreSQL, or two in autocommit mode; four for each use of a connection on MariaDB and MySQL, or one if the pool is read-only.
+**Cost.** Only for such a connection in a global transaction: one more round trip for each statement on PostgreSQL; four for each use of a connection on MariaDB and MySQL, or one if the pool is read-only.
 Those two cannot make an active local transaction read-only, so a query with a function is refused in one that precedes the global transaction, unless the pool is read-only.
 
 **Test.** `LifecycleTest.unwrappedReplicaRefusesSelectInto` and `ReplicaWriteTest`

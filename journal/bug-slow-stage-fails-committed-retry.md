@@ -1,4 +1,4 @@
-# A slow stage gives 500 for a committed retry
+# A slow stage gives 500 for a committed retry (open)
 
 **Found by** a model, testing 8179dae0 on the real system (fixes18/01).
 
@@ -8,13 +8,11 @@
 
 **Failed attempt.** Omitting every waiter was the previous rule. It gave 200 after a rollback if the waiter's own task had completed the future (fixes17/01).
 
-**Fix.** A waiter is omitted only if no other thread has ever bound its context (`TransactionContext.isConfinedToCallingThread`), and its stack shows a wait outside any stage.
-The completing thread is then another one, and cannot have that context. So the omission gives the answer that a fast stage gives. It applies only to the sources of a stage, not to the returned future itself.
+**Second failed attempt.** 930147f6 omitted a waiter only if no other thread had bound its context. But a waiter also runs stages of the future that it joins, with its context, and so completes their futures.
+A model that tested it on the real system got 200 with an undone value from such a stage. The stack is the same for the joined future and for a dependent one, so it was reverted.
 
-**Still open.** The status stays 500 behind a stage of over 1 s if the first attempt has started a task, does not wait in `join` or `get`, or if the handler returns the joined future itself.
-The completing thread has then run no code of the starter, and `futureThatOwnTaskCompletesBehindSlowStageFollowsTheOutcome` shows that it can be the attempt's own task.
-
-**Test.** `SharedResultTest.transactionThatWaitsBehindSlowStageDoesNotDecideTheResult`, which 8179dae0 had weakened. `transactionBesideSlowStageDoesNotDecideTheResult` is expected to fail.
+**Test.** In `SharedResultTest`, `transactionThatWaitsBehindSlowStageDoesNotDecideTheResult` and `transactionBesideSlowStageDoesNotDecideTheResult` are expected to fail.
+`stageThatWaitingTransactionRunsFollowsTheOutcome` fails with the second attempt.
 
 **A race in the first test.** As an expected failure it passed once, which fails the build. The waking thread and the completing one take stages from one stack, and the waking one could take the only slow stage, which did nothing there.
 A standalone loop showed that in 14 of 5,000 runs. The test now adds the stage twice, and the waking thread blocks in its copy until the other has started one: 0 of 5,000.

@@ -14,7 +14,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,17 +38,11 @@ public final class TransactionContext {
   private static final int MAX_ROLLBACK_REASON_LENGTH = 128;
   private static final ThreadLocal<Scope> INNERMOST_SCOPE = new ThreadLocal<>();
 
-  /** Values of {@link #boundThreadId}. A thread's id is positive. */
-  private static final long NO_THREAD = 0;
-
-  private static final long SEVERAL_THREADS = -1;
-
   private final long transactionId;
   private final long signature;
   private final long deadlineNanos;
   private final Map<Resource, ReadValidator> readValidators = new ConcurrentHashMap<>();
   private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>();
-  private final AtomicLong boundThreadId = new AtomicLong(NO_THREAD);
   private volatile boolean isRollbackOnly;
   private volatile String rollbackReason = "";
   private volatile boolean isReadValidationDeferred;
@@ -234,11 +227,6 @@ public final class TransactionContext {
     return new Scope(this);
   }
 
-  /** For framework integrations: returns whether only the calling thread has ever bound this. */
-  public boolean isConfinedToCallingThread() {
-    return boundThreadId.get() == Thread.currentThread().getId();
-  }
-
   public long getTransactionId() {
     return transactionId;
   }
@@ -413,11 +401,6 @@ public final class TransactionContext {
     private Scope(@Nullable TransactionContext context, int stageDepth) {
       this.context = context;
       this.stageDepth = stageDepth;
-      if (context != null) {
-        context.boundThreadId.accumulateAndGet(
-            owner.getId(),
-            (previousId, id) -> previousId == NO_THREAD || previousId == id ? id : SEVERAL_THREADS);
-      }
       INNERMOST_SCOPE.set(this);
     }
 

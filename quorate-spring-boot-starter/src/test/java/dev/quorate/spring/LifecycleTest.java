@@ -291,6 +291,7 @@ class LifecycleTest {
               replica -> replica.createStatement().executeQuery(insert + " RETURNING name"),
               replica -> replica.createStatement().addBatch(insert),
               replica -> replica.createStatement().execute("/* purge */ DELETE FROM entry"),
+              replica -> replica.createStatement().execute("SELECT 1; SELECT 1 INTO entry_copy"),
               replica -> replica.createStatement().execute("DROP TABLE entry"),
               replica -> replica.createStatement().execute("CALL debit_wallet(1)"),
               replica -> replica.createStatement().execute("COPY entry FROM 'entries.csv'"),

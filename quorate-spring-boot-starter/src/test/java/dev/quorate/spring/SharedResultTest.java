@@ -285,6 +285,7 @@ class SharedResultTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void transactionThatWaitsBehindSlowStageDoesNotDecideTheResult() throws Exception {
     assertWaiterDoesNotDecideResult(
         (waiter, waitEnd) ->
@@ -374,6 +375,39 @@ class SharedResultTest {
                 waitEnd.countDown();
               });
           return isStage ? futures.get(0).thenApply(String::trim) : futures.get(0);
+        };
+
+    assertThat(fetchResponse("result", waitingHandler).statusCode()).isEqualTo(500);
+  }
+
+  @Test
+  void stageThatWaitingTransactionRunsFollowsTheOutcome() throws Exception {
+    Handler waitingHandler =
+        unused -> {
+          CompletableFuture<String> input = new CompletableFuture<>();
+          CompletableFuture<String> source =
+              input.thenApply(value -> String.valueOf(TransactionContext.getCurrent()));
+          CountDownLatch waitEnd = new CountDownLatch(1);
+          Thread waiter = Thread.currentThread();
+          transactions.runAndRollBack(
+              () -> {
+                addCompleterStage(
+                    input,
+                    () -> assertThatCode(() -> waitForLatch(waitEnd)).doesNotThrowAnyException());
+                workers.submit(
+                    () -> {
+                      Applications.waitUntilAsserted(
+                          () ->
+                              assertThat(String.valueOf(LockSupport.getBlocker(waiter)))
+                                  .contains("Signaller"));
+                      return input.complete(BODY);
+                    });
+                input.join();
+                waitEnd.countDown();
+                assertThat(source.join())
+                    .isEqualTo(String.valueOf(TransactionContext.getCurrent()));
+              });
+          return source.thenApply(String::trim);
         };
 
     assertThat(fetchResponse("result", waitingHandler).statusCode()).isEqualTo(500);

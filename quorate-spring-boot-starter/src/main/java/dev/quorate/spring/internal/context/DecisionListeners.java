@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** The responses that wait for the decision of a transaction that this service has begun. */
 public final class DecisionListeners {
@@ -29,11 +28,6 @@ public final class DecisionListeners {
 
   /** Returns the calling thread's undecided initiators, from the innermost to the outermost. */
   public static List<DecisionListeners> listUndecided() {
-    return listUndecided(context -> true);
-  }
-
-  /** Like {@link #listUndecided()}, for the contexts that match {@code filter}. */
-  static List<DecisionListeners> listUndecided(Predicate<TransactionContext> filter) {
     List<TransactionContext> contexts = new ArrayList<>(TransactionContext.listSuspended());
     TransactionContext current = TransactionContext.getCurrent();
     if (current != null) {
@@ -42,7 +36,7 @@ public final class DecisionListeners {
     List<DecisionListeners> initiators = new ArrayList<>(contexts.size());
     for (TransactionContext context : contexts) {
       DecisionListeners initiator = context.getAttachment(DecisionListeners.class, () -> NONE);
-      if (filter.test(context) && !initiator.decision.isDone() && !initiators.contains(initiator)) {
+      if (!initiator.decision.isDone() && !initiators.contains(initiator)) {
         initiators.add(initiator);
       }
     }

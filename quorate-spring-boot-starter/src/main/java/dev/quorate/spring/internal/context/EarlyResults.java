@@ -118,8 +118,8 @@ public final class EarlyResults {
     for (Object source : listCompletedSources()) {
       hasCompletedSource =
           hasCompletedSource.thenCombine(
-              requireNonNull(observations.get(source)).isCompletedBy(transaction),
-              Boolean::logicalOr);
+              requireNonNull(observations.get(source)).findCompleters(),
+              (hasEarlier, completers) -> hasEarlier || completers.contains(transaction));
     }
     return hasCompletedSource.thenApply(
         isCompleter -> isCompleter ? List.of(transaction) : List.of());

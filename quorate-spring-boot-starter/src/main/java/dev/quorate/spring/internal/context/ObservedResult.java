@@ -2,7 +2,6 @@ package dev.quorate.spring.internal.context;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.FutureWaits;
 import java.lang.reflect.Field;
 import java.time.Duration;
@@ -43,8 +42,6 @@ final class ObservedResult {
           "run",
           "exec");
 
-  private static final Set<String> WAITING_METHODS = Set.of("waitingGet", "timedGet");
-
   private static final Field RESULT_HANDLER_FIELD =
       requireNonNull(ReflectionUtils.findField(DeferredResult.class, "resultHandler"));
   private static final WeakIdentityMap<ObservedResult> OBSERVATION_BY_RESULT =
@@ -61,9 +58,6 @@ final class ObservedResult {
   private final Map<DecisionListeners, Boolean> candidates = new ConcurrentHashMap<>();
 
   private final CompletableFuture<List<DecisionListeners>> completers = new CompletableFuture<>();
-
-  /** The transactions whose only thread was waiting while another completed the result. */
-  private final Set<DecisionListeners> waiters = ConcurrentHashMap.newKeySet();
 
   private ObservedResult() {}
 
@@ -138,12 +132,6 @@ final class ObservedResult {
             List.copyOf(candidates.keySet()), CALLBACK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** Like {@link #findCompleters}, for the source of a stage, whose owners do not count. */
-  CompletableFuture<Boolean> isCompletedBy(DecisionListeners transaction) {
-    return findCompleters()
-        .thenApply(known -> known.contains(transaction) && !waiters.contains(transaction));
-  }
-
   private void recordCompletingThread() {
     completers.complete(DecisionListeners.listUndecided());
   }
@@ -155,10 +143,6 @@ final class ObservedResult {
     if (isOnCompletingThread()) {
       recordCompletingThread();
       return;
-    }
-    if (isOnWaitingThread()) {
-      waiters.addAll(
-          DecisionListeners.listUndecided(TransactionContext::isConfinedToCallingThread));
     }
     // Pausing here leaves the next callback to the completing thread.
     if (!candidates.isEmpty()) {
@@ -184,24 +168,6 @@ final class ObservedResult {
                     .dropWhile(frame -> !isFutureFrame(frame))
                     .takeWhile(ObservedResult::isFutureFrame)
                     .anyMatch(frame -> COMPLETING_METHODS.contains(frame.getMethodName())));
-  }
-
-  /**
-   * A thread that waits inside a stage does not count: it can have completed that stage's source.
-   */
-  private static boolean isOnWaitingThread() {
-    List<String> methodNames =
-        StackWalker.getInstance()
-            .walk(
-                frames ->
-                    frames
-                        .filter(ObservedResult::isFutureFrame)
-                        .map(StackWalker.StackFrame::getMethodName)
-                        .toList());
-    int index = methodNames.indexOf("postComplete");
-    return index >= 0
-        && index == methodNames.lastIndexOf("postComplete")
-        && methodNames.stream().skip(index + 1L).limit(1).anyMatch(WAITING_METHODS::contains);
   }
 
   private static boolean isFutureFrame(StackWalker.StackFrame frame) {

@@ -2,11 +2,9 @@ package dev.quorate.spring.internal.jdbc;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.Invocation;
-import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +20,6 @@ final class ReplicaSession {
 
   private static final String ACTIVE_TRANSACTION_STATE = "25001";
   private static final String FAILED_TRANSACTION_STATE = "25P02";
-
-  /** PostgreSQL's driver prepares a statement again after these, but only outside a transaction. */
-  private static final Set<String> STALE_PLAN_STATES = Set.of("0A000", "26000");
 
   private static final Set<String> MYSQL_PRODUCTS = Set.of("MariaDB", "MySQL");
   private static final String READ_ONLY_SESSION_QUERY =
@@ -69,16 +64,10 @@ final class ReplicaSession {
   @Nullable Object runStatement(Statement statement, Invocation execution) throws Throwable {
     if (TransactionContext.getCurrent() == null) {
       restoreAccessMode();
-    } else if (getProductName().equals("PostgreSQL")) {
-      try {
-        return runInReadOnlyTransaction(statement, execution);
-      } catch (SQLException failure) {
-        if (failure instanceof BatchUpdateException
-            || !STALE_PLAN_STATES.contains(String.valueOf(failure.getSQLState()))
-            || !connection.getAutoCommit()) {
-          throw failure;
-        }
-        return runInReadOnlyTransaction(statement, execution);
+    } else if (!connection.getAutoCommit() && getProductName().equals("PostgreSQL")) {
+      // A setting of the session would reach other clients behind PgBouncer.
+      try (Statement control = createControlStatement()) {
+        tryExecute(control, "SET TRANSACTION READ ONLY", FAILED_TRANSACTION_STATE);
       }
     }
     latestStatement = statement;
@@ -107,36 +96,6 @@ final class ReplicaSession {
     }
   }
 
-  /** A setting of the session would reach other clients behind PgBouncer. */
-  private @Nullable Object runInReadOnlyTransaction(Statement statement, Invocation execution)
-      throws Throwable {
-    boolean isAutoCommit = connection.getAutoCommit();
-    try (Statement control = createControlStatement()) {
-      String sql = isAutoCommit ? "BEGIN READ ONLY" : "SET TRANSACTION READ ONLY";
-      if (!tryExecute(control, sql, FAILED_TRANSACTION_STATE)
-          || !isAutoCommit
-          || hasActiveTransactionWarning(control)) {
-        return execution.proceed();
-      }
-      Object result;
-      try {
-        result = execution.proceed();
-      } catch (Throwable failure) {
-        try {
-          control.execute("ROLLBACK");
-        } catch (SQLException rollbackFailure) {
-          failure.addSuppressed(rollbackFailure);
-        }
-        throw failure;
-      }
-      // With this warning, the statement was BEGIN, and its caller ends the transaction.
-      if (statement.isClosed() || !hasActiveTransactionWarning(statement)) {
-        control.execute("COMMIT");
-      }
-      return result;
-    }
-  }
-
   /** The connection of the metadata is below any other guard, which would refuse these commands. */
   private Statement createControlStatement() throws SQLException {
     return connection.getMetaData().getConnection().createStatement();
@@ -144,14 +103,6 @@ final class ReplicaSession {
 
   private String getProductName() throws SQLException {
     return connection.getMetaData().getDatabaseProductName();
-  }
-
-  private static boolean hasActiveTransactionWarning(Statement statement) throws SQLException {
-    SQLWarning warning = statement.getWarnings();
-    while (warning != null && !ACTIVE_TRANSACTION_STATE.equals(warning.getSQLState())) {
-      warning = warning.getNextWarning();
-    }
-    return warning != null;
   }
 
   /** Returns false if {@code sql} fails with {@code expectedState}. */

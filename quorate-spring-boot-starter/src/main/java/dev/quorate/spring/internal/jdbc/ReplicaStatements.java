@@ -28,6 +28,7 @@ final class ReplicaStatements {
   private static final Pattern ACCESS_MODE_CHANGE =
       Pattern.compile(
           "(?is)\\b(SET|START|BEGIN)\\b.*(\\bREAD\\s+WRITE|(tx|transaction)_read_only)\\b");
+  private static final Pattern INTO_CLAUSE = Pattern.compile("(?i)\\bINTO\\b(?!\\s*@)");
 
   private ReplicaStatements() {}
 
@@ -61,8 +62,8 @@ final class ReplicaStatements {
 
   private static boolean isSelectInto(String sql, SqlSyntax syntax) {
     try {
-      return StatementParser.parseStatement(sql, syntax) instanceof Unsupported statement
-          && statement.construct().equals("SELECT INTO");
+      return StatementParser.parseStatement(sql, syntax) instanceof Unsupported
+          && INTO_CLAUSE.matcher(StatementParser.removeLiterals(sql, syntax)).find();
     } catch (SQLException unknownSyntax) {
       return false;
     }
