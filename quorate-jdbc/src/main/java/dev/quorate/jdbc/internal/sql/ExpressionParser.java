@@ -57,13 +57,7 @@ final class ExpressionParser {
     Operand amount = parseValue(tokens.sliceFrom(signIndex + 1));
     return column != null && amount != null
         ? new Operand.Delta(column, tokens.isSymbol(signIndex, "-"), amount)
-        : new Operand.Expression(/* isConstant= */ false, isClockCall(tokens));
-  }
-
-  private static boolean isClockCall(Tokens tokens) throws SQLException {
-    return tokens.hasType(0, Token.Type.WORD)
-        && TriggerBody.CURRENT_TIME.matcher(tokens.getToken(0).text()).matches()
-        && (tokens.size() == 1 || tokens.sliceFrom(1).isParenthesized());
+        : new Operand.Expression(false);
   }
 
   /** Parses the list after SET. */

@@ -28,11 +28,6 @@ public sealed interface Operand {
    * Any other expression.
    *
    * @param isConstant true if evaluating it again certainly gives the same value
-   * @param isCurrentTime true if it only calls the server's clock
    */
-  record Expression(boolean isConstant, boolean isCurrentTime) implements Operand {
-    public Expression(boolean isConstant) {
-      this(isConstant, /* isCurrentTime= */ false);
-    }
-  }
+  record Expression(boolean isConstant) implements Operand {}
 }

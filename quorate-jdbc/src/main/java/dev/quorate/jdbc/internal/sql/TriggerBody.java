@@ -34,7 +34,7 @@ public record TriggerBody(
       Pattern.compile(
           "@|(current|utc)_\\w+|localtime(stamp)?|(session_|system_)?user|next|previous|now|today|tomorrow|yesterday");
 
-  static final Pattern CURRENT_TIME =
+  private static final Pattern CURRENT_TIME =
       Pattern.compile(
           "(?i)now|sysdate|localtimestamp|(current|utc|clock|statement|transaction)_timestamp");
 

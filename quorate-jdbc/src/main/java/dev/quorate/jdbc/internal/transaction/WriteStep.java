@@ -21,10 +21,8 @@ import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.Operand;
-import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
-import dev.quorate.jdbc.internal.sql.ParsedStatement.Merge;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -399,28 +397,10 @@ public final class WriteStep implements Step {
             .anyMatch(assignment -> !(assignment.value() instanceof Operand.Delta));
   }
 
-  /** Like {@link #assignsValues}, but an increment may also store the server's time. */
   private static boolean isOverwrite(PlannedStatement planned) {
-    List<Assignment> assignments = listAssignments(planned);
-    List<Assignment> others =
-        assignments.stream().filter(each -> !(each.value() instanceof Operand.Delta)).toList();
-    return others.size() == assignments.size()
-        ? assignsValues(planned)
-        : !others.stream().allMatch(WriteStep::assignsCurrentTime);
-  }
-
-  private static List<Assignment> listAssignments(PlannedStatement planned) {
-    if (planned.statement() instanceof Modification modification) {
-      return modification.assignments();
-    } else if (planned.statement() instanceof Insert insert) {
-      return insert.conflictAssignments();
-    }
-    return planned.statement() instanceof Merge merge ? merge.assignments() : List.of();
-  }
-
-  private static boolean assignsCurrentTime(Assignment assignment) {
-    return assignment.value() instanceof Operand.CurrentDate
-        || (assignment.value() instanceof Operand.Expression value && value.isCurrentTime());
+    return planned.statement() instanceof Modification modification
+        && !modification.assignments().isEmpty()
+        && !addsToColumn(planned);
   }
 
   private ReadPlan planReads(Capture capture, Group group) throws SQLException {
