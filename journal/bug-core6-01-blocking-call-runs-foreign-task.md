@@ -8,6 +8,9 @@
 
 **Fix.** The library waits through `FutureWaits`, which blocks such a worker on a latch. It cannot change the application's own `join`, so a task that runs there counts as a dependent stage: its write or call is refused.
 
+**A gap of that fix,** which a model found on the real system (fixes21/01): a worker that waits for a `ForkJoinTask` steals tasks too. Those now count as well (`taskThatAWorkerStealsWhileItJoinsATaskCannotWrite`).
+The awaited task itself, and the caller's part of its own parallel stream, keep the context.
+
 **Rejected without a run.** Hiding the context from such a task: it would still see the framework's bound connection. Overriding `defaultExecutor`: JDK 25 uses the worker's own pool.
 
 **Cost.** A transaction that joins its own futures on such a worker can roll back for another task's write. The detection depends on the name of a JDK method, which the test checks.

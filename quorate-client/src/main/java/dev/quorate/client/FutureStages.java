@@ -1,7 +1,9 @@
 package dev.quorate.client;
 
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.regex.Pattern;
 
 /**
@@ -27,7 +29,30 @@ final class FutureStages {
 
   /** Returns how many futures are running their dependent stages on the calling thread. */
   static int countEnclosingStages() {
-    return WALKER.walk(frames -> (int) frames.filter(FutureStages::runsStages).count());
+    return WALKER.walk(frames -> countStages(frames.iterator()));
+  }
+
+  private static int countStages(Iterator<StackWalker.StackFrame> frames) {
+    int stageCount = 0;
+    boolean callsTask = false;
+    while (frames.hasNext()) {
+      StackWalker.StackFrame frame = frames.next();
+      if (runsStages(frame) || (callsTask && stealsTasks(frame))) {
+        stageCount++;
+      }
+      callsTask =
+          frame.getDeclaringClass() == ForkJoinTask.class && frame.getMethodName().equals("doExec");
+    }
+    return stageCount;
+  }
+
+  /**
+   * The pool's own methods run any task, except {@code helpComplete}, which stays within one
+   * computation such as a parallel stream. Other classes run the awaited task itself.
+   */
+  private static boolean stealsTasks(StackWalker.StackFrame frame) {
+    return frame.getDeclaringClass() == ForkJoinPool.class
+        && !frame.getMethodName().equals("helpComplete");
   }
 
   private static boolean runsStages(StackWalker.StackFrame frame) {

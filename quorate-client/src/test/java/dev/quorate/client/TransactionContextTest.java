@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +23,45 @@ class TransactionContextTest {
   @AfterEach
   void assertThreadIsUnbound() {
     assertThat(TransactionContext.getCurrent()).isNull();
+  }
+
+  /** The other worker runs the awaited task, and blocks until its queued task was stolen. */
+  @Test
+  void taskThatAWorkerStealsWhileItJoinsATaskCannotWrite() throws Exception {
+    ForkJoinPool pool = new ForkJoinPool(2);
+    Semaphore forked = new Semaphore(0);
+    Semaphore stolen = new Semaphore(0);
+    ForkJoinTask<?> foreignTask =
+        ForkJoinTask.adapt(
+            () -> {
+              stolen.release();
+              context.verifyBinding();
+            });
+    ForkJoinTask<?> awaitedTask =
+        ForkJoinTask.adapt(
+            () -> {
+              var unused = foreignTask.fork();
+              forked.release();
+              stolen.acquireUninterruptibly();
+            });
+    try {
+      CompletableFuture.runAsync(
+              () -> {
+                try (TransactionContext.Scope ignored = context.bind()) {
+                  var unused = awaitedTask.fork();
+                  forked.acquireUninterruptibly();
+                  // The joined task itself keeps the context if no other worker takes it.
+                  ForkJoinTask.adapt(context::verifyBinding).fork().join();
+                  awaitedTask.join();
+                }
+              },
+              pool)
+          .get();
+    } finally {
+      pool.shutdown();
+    }
+
+    assertThatThrownBy(foreignTask::join).hasMessageContaining("ForkJoinPool");
   }
 
   /** The only worker runs its queued task while it joins. */
