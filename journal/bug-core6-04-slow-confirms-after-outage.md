@@ -6,10 +6,11 @@
 
 **Cause.** A late callback is reported as blocked, and settles at its next delivery. Blocked orders enlarged the next batch only if another instance was polling, so the only one repeated at most 16 per batch.
 
-**Fix.** They also do so after a batch of at least 500 ms. In the tester's script, that backlog then drains.
+**Fix.** A report counts the orders that have succeeded after an earlier report, and the next batch grows by that many.
 
-**First version.** It did so after every batch. That would also multiply the attempts at a provider that refuses at once, which `blockedOrdersAreRetriedSlowlyAndThenDrainAtFullSpeed` limits.
+**Failed attempts.** The first version enlarged the batch for every blocked order, which would multiply the attempts at a provider that refuses at once. The second did so after batches of at least 500 ms.
+A model showed (fixes21/03) that callbacks which fail after 2 s then occupied all workers, and delayed another action by 10 s instead of 1 s. The leader cannot tell those from late successes.
 
-**Cost.** One instance of a slow database retries blocked orders as often as two do. Without new load, the first executions of an old backlog still start at 16 per batch.
+**Cost.** One more field in `OrderReport` and `PhaseTwoReport.Applied`.
 
-**Test.** `PhaseTwoTest.onlyInstanceDrainsABacklogOfSlowCallbacksUnderLoad`.
+**Tests.** `PhaseTwoTest.onlyInstanceDrainsABacklogOfSlowCallbacksUnderLoad` and `callbacksThatFailSlowly*`; `PhaseTwoWorkersTest.orderThatSucceedsAfterItsReportIsCountedOnce`.

@@ -15,13 +15,25 @@ public sealed interface PhaseTwoReport {
    * @param missingRecordTransactionIds transactions of which the database has lost a prepared
    *     branch
    * @param appliedBranches branches whose record became a barrier, which a later batch deletes
+   * @param lateSuccessCount orders that were reported as blocked while they ran, and have succeeded
+   *     since the last report. The next batch has space for their repetitions.
    */
   record Applied(
       List<Long> blockedTransactionIds,
       List<Conflict> conflicts,
       List<Long> missingRecordTransactionIds,
-      List<PhaseTwoBatch.EndedBranch> appliedBranches)
+      List<PhaseTwoBatch.EndedBranch> appliedBranches,
+      int lateSuccessCount)
       implements PhaseTwoReport {
+    /** Creates the report of a handler whose orders end before their report. */
+    public Applied(
+        List<Long> blockedTransactionIds,
+        List<Conflict> conflicts,
+        List<Long> missingRecordTransactionIds,
+        List<PhaseTwoBatch.EndedBranch> appliedBranches) {
+      this(blockedTransactionIds, conflicts, missingRecordTransactionIds, appliedBranches, 0);
+    }
+
     /** Creates the report of a handler that deletes the records that it applies. */
     public Applied(
         List<Long> blockedTransactionIds,

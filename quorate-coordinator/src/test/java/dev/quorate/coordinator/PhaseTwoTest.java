@@ -268,6 +268,7 @@ class PhaseTwoTest {
   @Test
   void onlyInstanceDrainsABacklogOfSlowCallbacksUnderLoad() {
     Set<Long> startedIds = new HashSet<>();
+    int reportedSuccessCount = 0;
     int row = 0;
     for (int batchIndex = 0; batchIndex < 100; batchIndex++) {
       OrderBatch batch = stock.receiveOrders();
@@ -275,13 +276,30 @@ class PhaseTwoTest {
         cluster.rollBack(stock.prepare(row++));
       }
       boolean isOutage = batchIndex < 40;
+      int lateSuccessCount = startedIds.size() - reportedSuccessCount;
+      reportedSuccessCount = startedIds.size();
       cluster.runFor(isOutage ? 10 : 750);
       List<Long> blockedIds =
           listUndoIds(batch).stream().filter(id -> isOutage || startedIds.add(id)).toList();
-      stock.report(batch, OrderReport.newBuilder().addAllBlockedTransactionIds(blockedIds));
+      stock.report(
+          batch,
+          OrderReport.newBuilder()
+              .addAllBlockedTransactionIds(blockedIds)
+              .setLateSuccessCount(lateSuccessCount));
     }
 
     assertThat(stock.getStatistics().backlogCount()).isLessThan(500);
+  }
+
+  @Test
+  void callbacksThatFailSlowlyDoNotEnlargeTheBatchesOfTheOnlyInstance() {
+    IntStream.range(0, 500).forEach(row -> cluster.rollBack(stock.prepare(row)));
+    for (int batchIndex = 0; batchIndex < 50; batchIndex++) {
+      OrderBatch batch = stock.receiveOrders();
+      assertThat(batch.getUndosCount()).isLessThanOrEqualTo(16);
+      cluster.runFor(750);
+      stock.report(batch, OrderReport.newBuilder().addAllBlockedTransactionIds(listUndoIds(batch)));
+    }
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
@@ -54,6 +55,8 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
 
   /** One thread for the current batch, and one for repeated cancels. */
   private final ScheduledExecutorService dispatchers;
+
+  private final AtomicInteger lateSuccessCount = new AtomicInteger();
 
   /** The duration of the queries that preceded the orders of the last batch. */
   private volatile long lastSetupNanos;
@@ -157,7 +160,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
         new TccBranchStore(store, finisher, part.term()), part, System::nanoTime);
   }
 
-  private static PhaseTwoReport mergeResults(Map<Long, CompletableFuture<PhaseTwoReport>> results) {
+  private PhaseTwoReport mergeResults(Map<Long, CompletableFuture<PhaseTwoReport>> results) {
     ReportBuilder report = new ReportBuilder();
     results.forEach(
         (id, result) -> {
@@ -167,13 +170,26 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
             report.addBlockedTransaction(id);
           }
         });
+    report.setLateSuccessCount(lateSuccessCount.getAndSet(0));
     return report.buildReport();
   }
 
   private CompletableFuture<PhaseTwoReport> startOrder(
       long transactionId, long timeoutNanos, Supplier<PhaseTwoReport> task) {
-    return startTask(transactionId, task)
-        .completeOnTimeout(UNFINISHED, timeoutNanos, TimeUnit.NANOSECONDS);
+    CompletableFuture<PhaseTwoReport> execution = startTask(transactionId, task);
+    CompletableFuture<PhaseTwoReport> reportedResult =
+        execution.copy().completeOnTimeout(UNFINISHED, timeoutNanos, TimeUnit.NANOSECONDS);
+    var unused =
+        execution.thenAcceptBoth(
+            reportedResult,
+            (actual, reported) -> {
+              if (reported.equals(UNFINISHED)
+                  && actual instanceof PhaseTwoReport.Applied applied
+                  && applied.blockedTransactionIds().isEmpty()) {
+                lateSuccessCount.incrementAndGet();
+              }
+            });
+    return reportedResult;
   }
 
   private CompletableFuture<PhaseTwoReport> startTask(

@@ -3,6 +3,7 @@ package dev.quorate.client.tcc;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoBatch.Undo;
@@ -56,6 +57,22 @@ class PhaseTwoWorkersTest {
     deliverUndos().toCompletableFuture().join();
 
     assertOnlyBlockedOrderIsReported(deliverUndos(createUndo(BLOCKED_ID, 0), createUndo(2, 1_000)));
+  }
+
+  @Test
+  void orderThatSucceedsAfterItsReportIsCountedOnce() {
+    assertOnlyBlockedOrderIsReported(deliverUndos(createUndo(BLOCKED_ID, 0)));
+    assertThat(takeLateSuccessCount()).isZero();
+
+    testEnd.countDown();
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> takeLateSuccessCount() == 1);
+    assertThat(takeLateSuccessCount()).isZero();
+  }
+
+  private int takeLateSuccessCount() {
+    return ((PhaseTwoReport.Applied) deliverUndos().toCompletableFuture().join())
+        .lateSuccessCount();
   }
 
   @Test

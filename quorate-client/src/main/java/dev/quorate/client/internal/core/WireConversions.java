@@ -122,6 +122,7 @@ final class WireConversions {
     OrderReport.Builder builder = OrderReport.newBuilder();
     if (report instanceof PhaseTwoReport.Applied applied) {
       builder
+          .setLateSuccessCount(applied.lateSuccessCount())
           .addAllBlockedTransactionIds(applied.blockedTransactionIds())
           .addAllMissingRecordTransactionIds(applied.missingRecordTransactionIds());
       int branchCount = Math.min(applied.appliedBranches().size(), MAX_APPLIED_BRANCH_COUNT);

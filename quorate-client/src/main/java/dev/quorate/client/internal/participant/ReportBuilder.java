@@ -14,6 +14,7 @@ public final class ReportBuilder {
   final List<Conflict> conflicts = new ArrayList<>();
   final List<Long> missingIds = new ArrayList<>();
   final List<EndedBranch> appliedBranches = new ArrayList<>();
+  private int lateSuccessCount;
 
   public void addReport(Applied part) {
     blockedIds.addAll(part.blockedTransactionIds());
@@ -26,7 +27,12 @@ public final class ReportBuilder {
     blockedIds.add(transactionId);
   }
 
+  public void setLateSuccessCount(int count) {
+    lateSuccessCount = count;
+  }
+
   public Applied buildReport() {
-    return new Applied(List.copyOf(blockedIds), conflicts, missingIds, appliedBranches);
+    return new Applied(
+        List.copyOf(blockedIds), conflicts, missingIds, appliedBranches, lateSuccessCount);
   }
 }

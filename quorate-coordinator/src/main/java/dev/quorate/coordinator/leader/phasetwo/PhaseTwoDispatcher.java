@@ -317,11 +317,11 @@ public final class PhaseTwoDispatcher {
     PhaseTwoBacklog.Completion completion = backlog.completeClaim(reported, report);
     PhaseTwoDone result = completion.command();
     window.recordReport(reported.isFull(), completion.appliedCost(), latencyMs, context.nowMs);
-    // Another instance must be able to take these orders at the rate at which they arrive. So must
-    // the only one after a slow batch, because a late callback settles only by a repetition.
-    if (countInstances() > 0 || latencyMs >= Timeouts.FAILOVER_MS) {
-      window.recordArrivals(completion.returnedCost());
-    }
+    // Another instance must be able to take these orders at the rate at which they arrive.
+    recordArrivals(completion.returnedCost());
+    // A late callback settles only by a repetition.
+    window.recordArrivals(
+        Integer.toUnsignedLong(report.getLateSuccessCount()) * PhaseTwoWindow.ORDER_COST);
     if (reported.retryCount() > 0 && completion.succeededRetryCount() == reported.retryCount()) {
       polls.recordCompleteRetry(session);
     }
