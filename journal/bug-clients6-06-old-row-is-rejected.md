@@ -17,6 +17,8 @@ A condition would be wrong for the second group: a function can count the row it
 
 The first version tried the whole record. Its undo of an insert into a table without a key locked that table, and 95% of the branches deadlocked (fixes22/05).
 `UncertainChanges` now selects the tables in question, and those linked to them by a referenced value that the branch has changed.
+That refused a branch which had also changed the rows that a check reads (fixes22/06), so the whole record is tried before a refusal. A row that the branch has inserted
+causes no trial, in which 1 to 2% of such branches had deadlocked on MySQL (fixes22/07).
 
 **Cost.** A branch that updates or deletes rows of such a table runs its undo once before it commits.
 
@@ -26,4 +28,4 @@ The first version tried the whole record. Its undo of an insert into a table wit
 - A check can pass in the trial and fail in the undo, because of other rows, a session setting, or a clock in a function, a domain or a partition. PostgreSQL cannot skip a check, so no undo exists then.
   Refusing every such table would stop the many writes whose undo succeeds, as the [first attempt for domains](bug-clients6-03-unvalidated-constraint.md) did.
 
-**Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, `#deleteOfExplicitDocumentIdIsRefused`, `#trialCoversOnlyTheTablesOnWhichTheUndoDepends`. Expected to fail: `#undoSucceedsAfterTheInputOfACheckHasChanged`.
+**Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, `#deleteOfExplicitDocumentIdIsRefused`, `#trialCoversOnlyTheTablesOnWhichTheUndoDepends` and the two after it. Expected to fail: `#undoSucceedsAfterTheInputOfACheckHasChanged`.

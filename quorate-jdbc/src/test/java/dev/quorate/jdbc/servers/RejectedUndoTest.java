@@ -117,6 +117,52 @@ final class RejectedUndoTest {
   }
 
   @Test
+  void trialRestoresTheRowsThatACheckReads() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
+      wrapped
+          .getDatabase()
+          .execute(
+              "CREATE TABLE customer (id INT PRIMARY KEY)",
+              "CREATE FUNCTION is_customer(n INT) RETURNS BOOLEAN STABLE RETURN n IN (TABLE customer)",
+              "CREATE TABLE loan (id INT PRIMARY KEY CHECK (is_customer(id)))",
+              "INSERT INTO customer VALUES (1)",
+              "INSERT INTO loan VALUES (1)");
+
+      wrapped.assertUndone(
+          List.of("customer", "loan"),
+          connection -> {
+            connection.setAutoCommit(false);
+            Queries.executeSql(connection, "DELETE FROM loan");
+            Queries.executeSql(connection, "DELETE FROM customer");
+            connection.commit();
+          });
+    }
+  }
+
+  @Test
+  void updateOfARowThatItsBranchInsertedNeedsNoTrial() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MARIADB)) {
+      wrapped
+          .getDatabase()
+          .execute("CREATE TABLE depot (id INT PRIMARY KEY, location POINT NOT NULL, n INT)");
+      String deleteCountSql =
+          "SELECT variable_value FROM information_schema.session_status WHERE variable_name = 'Handler_delete'";
+
+      wrapped.assertUndone(
+          List.of("depot"),
+          connection -> {
+            connection.setAutoCommit(false);
+            Queries.executeSql(connection, "INSERT INTO depot VALUES (1, POINT(1, 1), 0)");
+            Queries.executeSql(connection, "UPDATE depot SET n = 1 WHERE id = 1");
+            String deleteCount = Queries.queryString(connection, deleteCountSql);
+            connection.commit();
+            assertThat(Queries.queryString(connection, deleteCountSql)).isEqualTo(deleteCount);
+            connection.commit();
+          });
+    }
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void undoSucceedsAfterTheInputOfACheckHasChanged() throws Exception {
     try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {

@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.BeforeEach;
@@ -262,5 +263,35 @@ final class UndoKnownIssueTest extends EngineTest {
     wrapped.rollBack(transaction);
 
     assertThat(database.queryRows("SELECT depot FROM stock WHERE id = 1")).containsExactly("10");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoBehindSeveralBlockedOnesIsAppliedInItsBatch() throws Exception {
+    try (WrappedDatabase mariadb = new WrappedDatabase(Engine.MARIADB);
+        Connection blocker = DriverManager.getConnection(mariadb.getDatabase().getUrl())) {
+      mariadb
+          .getDatabase()
+          .execute(
+              "CREATE TABLE stock (id INT PRIMARY KEY)", "CREATE TABLE note (id INT PRIMARY KEY)");
+      List<PhaseTwoBatch.Undo> undos = new ArrayList<>();
+      for (String table : List.of("stock", "stock", "stock", "stock", "note")) {
+        GlobalTransaction transaction = mariadb.beginTransaction();
+        mariadb.execute(transaction, "INSERT INTO " + table + " VALUES (" + undos.size() + ")");
+        undos.add(
+            new PhaseTwoBatch.Undo(
+                transaction.getId(), List.of(), 1, PhaseTwoBatch.UndoMode.VERIFY));
+      }
+      mariadb.getInstance().stopClusterDeliveries();
+      blocker.setAutoCommit(false);
+      executeSql(blocker, "SELECT * FROM stock FOR UPDATE");
+
+      mariadb
+          .getInstance()
+          .applyBatch(new PhaseTwoBatch(1_000_000, List.of(), List.of(), undos, List.of()))
+          .join();
+
+      assertThat(mariadb.getDatabase().dumpTable("note")).isEmpty();
+    }
   }
 }

@@ -30,8 +30,12 @@ final class UncertainChanges {
     List<RowChange> changes = record.listChanges(RowChange.class);
     Set<TableName> names = new HashSet<>();
     Deque<Table> pendingTables = new ArrayDeque<>();
+    Set<List<Object>> insertedRows = new HashSet<>(); // The server has just accepted their values.
     for (RowChange change : changes) {
-      if (change.before() != null) {
+      if (change.before() == null) {
+        insertedRows.add(UndoTrial.getRowIdentity(change));
+      } else if (KeylessPlan.isKeyless(change)
+          || !insertedRows.contains(UndoTrial.getRowIdentity(change))) {
         schema
             .findTable(() -> session, change.layout().table())
             .filter(
@@ -71,6 +75,20 @@ final class UncertainChanges {
     }
     selected.statements().removeIf(List::isEmpty);
     return selected;
+  }
+
+  /** Returns whether every table of {@code record} permits a trial. */
+  static boolean permitsFullTrial(Session session, Schema schema, UndoRecord record)
+      throws SQLException {
+    for (TableName name : FormerSchemas.listTables(List.of(record))) {
+      if (!schema
+          .findTable(() -> session, name)
+          .map(table -> permitsTrial(schema, table))
+          .orElse(true)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean changesReferencedValue(RowChange change, ForeignKey key) {

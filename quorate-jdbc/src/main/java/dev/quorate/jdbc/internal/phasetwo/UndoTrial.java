@@ -18,6 +18,7 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a branch's undo inside a savepoint before the branch commits, if the definitions of its
@@ -38,16 +39,22 @@ public final class UndoTrial {
       Session session, Schema schema, UndoRecord record, boolean mayHideOrphans)
       throws SQLException {
     if (mayHideOrphans || needsTrial(session, schema, record)) {
-      runTrial(session, schema, record);
+      runTrial(session, schema, record, /* fullRecord= */ null);
       return;
     }
     UndoRecord uncertainChanges = UncertainChanges.selectChanges(session, schema, record);
     if (uncertainChanges != null) {
-      runTrial(session, schema, uncertainChanges);
+      runTrial(
+          session,
+          schema,
+          uncertainChanges,
+          UncertainChanges.permitsFullTrial(session, schema, record) ? record : null);
     }
   }
 
-  private static void runTrial(Session session, Schema schema, UndoRecord record)
+  /** Tries {@code fullRecord} if its part {@code record} fails: a check may read other tables. */
+  private static void runTrial(
+      Session session, Schema schema, UndoRecord record, @Nullable UndoRecord fullRecord)
       throws SQLException {
     if (session.takeDeferredWrite() != null) {
       throw new DeferredWriteException(
@@ -58,16 +65,29 @@ public final class UndoTrial {
     try {
       session.executeSql(SAVEPOINT);
       try {
-        applyUndo(session, schema, record, /* reordersRows= */ false);
-      } catch (SQLFeatureNotSupportedException firstRefusal) {
-        // As in phase two, only the second attempt needs to read the related tables.
+        applyUndoInAnyOrder(session, schema, record);
+      } catch (SQLFeatureNotSupportedException refusal) {
+        if (fullRecord == null) {
+          throw refusal;
+        }
         session.executeSql("ROLLBACK TO " + SAVEPOINT);
-        applyUndo(session, schema, record, /* reordersRows= */ true);
+        applyUndoInAnyOrder(session, schema, fullRecord);
       }
       session.executeSql("ROLLBACK TO " + SAVEPOINT);
       session.executeSql("RELEASE " + SAVEPOINT);
     } finally {
       reset.resetSession();
+    }
+  }
+
+  private static void applyUndoInAnyOrder(Session session, Schema schema, UndoRecord record)
+      throws SQLException {
+    try {
+      applyUndo(session, schema, record, /* reordersRows= */ false);
+    } catch (SQLFeatureNotSupportedException firstRefusal) {
+      // As in phase two, only the second attempt needs to read the related tables.
+      session.executeSql("ROLLBACK TO " + SAVEPOINT);
+      applyUndo(session, schema, record, /* reordersRows= */ true);
     }
   }
 
@@ -126,7 +146,7 @@ public final class UndoTrial {
     return false;
   }
 
-  private static List<Object> getRowIdentity(Change.RowChange change) {
+  static List<Object> getRowIdentity(Change.RowChange change) {
     return List.of(change.layout().table(), change.getKey());
   }
 
