@@ -6,7 +6,10 @@
 
 **Cause.** Each blocked order waits for the lock timeout in turn, on the one connection of phase two. After 3 s, a batch reports its untried orders as blocked too.
 
-**Open.** No fix was built. Ending a batch sooner would still cost a lock timeout for each batch. The option that remains is to try the orders behind a blocked one without waiting.
+**Failed attempt.** After a lock timeout, the batch reported its other undos of the same tables as blocked, without trying them. In one run of the tester's script,
+the longest delay fell to 0.7 s on PostgreSQL, but only to 12 s on MariaDB, whose lock timeout is 1 s. By reading, one locked row would then also hold back the other undos of its table, which is the commoner case. It was not kept.
+
+**Open.** Ending a batch sooner would still cost a lock timeout for each batch. The option that remains is to try the orders behind a blocked one without waiting.
 That could starve the undos of hot rows, and MySQL has no such mode for a write, so it needs a load test.
 
 **Test.** Expected to fail: `UndoKnownIssueTest#undoBehindSeveralBlockedOnesIsAppliedInItsBatch`.
