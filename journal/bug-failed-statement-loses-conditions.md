@@ -7,10 +7,10 @@
 **Cause.** The wrapper left a failed statement's conditions to the server. MySQL clears them at the wrapper's rollback; MariaDB does not.
 
 **Fix.** `Diagnostics` copies them directly after the error, as it does after a warning, and keeps them if the application gets that error.
-The first version lost the error after `setMaxRows` and with `max_error_count=0` (fixes20/05); the copy now uses the statement's limit, and an empty one is not used.
+The first version lost the error after `setMaxRows` and with `max_error_count=0` (fixes20/05). A copy under the statement's limit was truncated (fixes23/04), so both cases are left to the server.
 
 **Cost.** One round trip for each error of MariaDB and MySQL.
 
-**Limit.** `GET DIAGNOSTICS` and a `LIMIT` with an offset still reach the server.
+**Limit.** `GET DIAGNOSTICS` and a `LIMIT` with an offset still reach the server. MySQL also still loses the conditions of an autocommit batch, and of an autocommit write with `setMaxRows`.
 
 **Test.** `FailureDiagnosticsTest`.

@@ -83,7 +83,9 @@ final class FailureDiagnosticsTest extends UndecidedWriteTest {
       statement.execute("SET max_error_count = " + maxErrorCount);
       connection.setAutoCommit(false);
       statement.setMaxRows(maxRowCount);
-      var unused = catchSqlFailure(() -> statement.execute("SELECT (SELECT id FROM stock)"));
+      var unused =
+          catchSqlFailure(
+              () -> statement.execute("SELECT CAST('x' AS SIGNED), (SELECT id FROM stock)"));
       ResultSet rows = statement.executeQuery("SELECT @@error_count");
       assertThat(rows.next()).isTrue();
       assertThat(rows.getInt(1)).isOne();

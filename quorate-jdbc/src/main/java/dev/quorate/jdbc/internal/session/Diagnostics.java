@@ -75,7 +75,7 @@ public final class Diagnostics {
     }
     clearConditions();
     if (warnings != null) {
-      readConditions(statement.getConnection(), sql, /* maxRowCount= */ 0);
+      readConditions(statement.getConnection(), sql);
     }
     if (isQuery) {
       recordQuery();
@@ -97,9 +97,11 @@ public final class Diagnostics {
       return;
     }
     try {
+      if (statement.getMaxRows() != 0) {
+        return; // Connector/J would first reset the limit by a SET, which clears the conditions.
+      }
       recordInternalQuery();
-      // For another limit, Connector/J would first send a SET, which clears the conditions.
-      readConditions(connection, sql, statement.getMaxRows());
+      readConditions(connection, sql);
       errorCode = failure.getErrorCode();
     } catch (SQLException queryFailure) {
       if (dialect.classifyFailure(queryFailure) == FailureKind.CONNECTION
@@ -111,10 +113,8 @@ public final class Diagnostics {
     }
   }
 
-  private void readConditions(Connection connection, String sql, int maxRowCount)
-      throws SQLException {
+  private void readConditions(Connection connection, String sql) throws SQLException {
     try (Statement query = connection.createStatement()) {
-      query.setMaxRows(maxRowCount);
       warningRows = BufferedRows.readAll(query.executeQuery("SHOW WARNINGS"));
     }
     if (sql.contains(COUNTER_VARIABLE)) {
