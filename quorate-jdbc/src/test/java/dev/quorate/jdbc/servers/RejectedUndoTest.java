@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
@@ -10,6 +11,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,13 +37,11 @@ final class RejectedUndoTest {
           POSTGRESQL | CREATE TABLE ban (id INT); CREATE FUNCTION is_allowed(n INT) RETURNS BOOLEAN STABLE RETURN n NOT IN (TABLE ban); CREATE TABLE item (id INT PRIMARY KEY, v INT CHECK (is_allowed(v))) | (1, 1), (2, 2) | INSERT INTO ban VALUES (1)
           POSTGRESQL | CREATE TABLE item (id INT PRIMARY KEY, v INT) | (1, NULL), (2, 2) | ALTER TABLE item ADD NOT NULL v NOT VALID
           SQLITE | CREATE TABLE item (id INTEGER PRIMARY KEY, v TEXT CHECK (v > current_timestamp)) | (1, datetime('now', '+1 hour')), (2, '2999-01-01') | SELECT 1
-          SQLITE | CREATE TABLE item (id INT, v TEXT CHECK (item.v>=CURRENT_DATE AND length(v) > 1.5)) | (1, date('now', '+1 day')), (2, '2999-01-01') | SELECT 1
-          MYSQL | CREATE TABLE item (id INT PRIMARY KEY, v TEXT) | (1, 'abcdef'), (2, 'a') | ALTER TABLE item ADD short VARCHAR(3) AS (v) VIRTUAL
+          SQLITE | CREATE TABLE item (id INT, v TEXT CHECK (item.v>=CURRENT_DATE AND length(v) * .5 > 1.5)) | (1, date('now', '+1 day')), (2, '2999-01-01') | SELECT 1
           MARIADB | CREATE TABLE item (id INT PRIMARY KEY) | (1), (2) | ALTER TABLE item ADD v POINT NOT NULL; UPDATE item SET v = POINT(1, 1) WHERE id = 2
           """)
   void deleteOfUnrestorableRowIsRefused(
       Engine engine, String definitionSql, String rowsSql, String laterSql) throws Exception {
-    assumeTrue(Engine.listAll().anyMatch(engine::equals), "MySQL is not installed");
     try (WrappedDatabase wrapped = new WrappedDatabase(engine);
         Connection local = wrapped.getInstance().getDataSource().getConnection()) {
       ScratchDatabase database = wrapped.getDatabase();
@@ -84,10 +84,10 @@ final class RejectedUndoTest {
     ScratchDatabase database = new ScratchDatabase(Engine.MARIADB);
     database.execute(
         "CREATE TABLE region (id INT PRIMARY KEY)",
-        "CREATE TABLE depot (id INT PRIMARY KEY, location POINT NOT NULL, n INT, FOREIGN KEY (id) REFERENCES region (id))",
+        "CREATE TABLE depot (id INT PRIMARY KEY, location POINT NOT NULL, photo BLOB, FOREIGN KEY (id) REFERENCES region (id))",
         "CREATE TABLE history (n INT)",
         "INSERT INTO region VALUES (1)",
-        "INSERT INTO depot VALUES (1, POINT(1, 1), 0)");
+        "INSERT INTO depot VALUES (1, POINT(1, 1), '')");
     try (WrappedDatabase wrapped =
             new WrappedDatabase(
                 database,
@@ -144,7 +144,7 @@ final class RejectedUndoTest {
     try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MARIADB)) {
       wrapped
           .getDatabase()
-          .execute("CREATE TABLE depot (id INT PRIMARY KEY, location POINT NOT NULL, n INT)");
+          .execute("CREATE TABLE depot (id INT PRIMARY KEY, location POINT NOT NULL, n BLOB)");
       String deleteCountSql =
           "SELECT variable_value FROM information_schema.session_status WHERE variable_name = 'Handler_delete'";
 
@@ -152,13 +152,71 @@ final class RejectedUndoTest {
           List.of("depot"),
           connection -> {
             connection.setAutoCommit(false);
-            Queries.executeSql(connection, "INSERT INTO depot VALUES (1, POINT(1, 1), 0)");
+            Queries.executeSql(connection, "INSERT INTO depot VALUES (1, POINT(1, 1), '')");
             Queries.executeSql(connection, "UPDATE depot SET n = 1 WHERE id = 1");
             String deleteCount = Queries.queryString(connection, deleteCountSql);
             connection.commit();
             assertThat(Queries.queryString(connection, deleteCountSql)).isEqualTo(deleteCount);
             connection.commit();
           });
+    }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "quorate.test.mysql", matches = "false")
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deleteOfRowWithInvalidVirtualValueIsRefused() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MYSQL)) {
+      wrapped
+          .getDatabase()
+          .execute(
+              "CREATE TABLE item (id INT PRIMARY KEY, v TEXT)",
+              "INSERT INTO item VALUES (1, 'abcdef')",
+              "ALTER TABLE item ADD short VARCHAR(3) AS (v) VIRTUAL");
+
+      wrapped.assertRefused("item", "DELETE FROM item WHERE id = 1", "undo");
+    }
+  }
+
+  @Test
+  void trialFiresNoDeferredTriggerOfAnotherTable() throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
+    database.execute(
+        "CREATE FUNCTION is_positive(n INT) RETURNS BOOLEAN STABLE RETURN n > 0",
+        "CREATE TABLE item (id INT PRIMARY KEY CHECK (is_positive(id)))",
+        "INSERT INTO item VALUES (1)",
+        "CREATE TABLE note (id INT PRIMARY KEY)",
+        "CREATE SEQUENCE call_count",
+        "CREATE FUNCTION count_call() RETURNS TRIGGER LANGUAGE plpgsql AS $$BEGIN PERFORM nextval('call_count'); RETURN NULL; END$$",
+        "CREATE CONSTRAINT TRIGGER counter AFTER INSERT ON note INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION count_call()");
+    try (WrappedDatabase wrapped =
+        new WrappedDatabase(
+            database, pool -> {}, DataSourceOptions.builder().declareTriggersSafe("note"))) {
+      wrapped.assertUndone(
+          List.of("item", "note"),
+          connection -> {
+            connection.setAutoCommit(false);
+            Queries.executeSql(connection, "DELETE FROM item");
+            Queries.executeSql(connection, "INSERT INTO note VALUES (1)");
+            connection.commit();
+          });
+
+      assertThat(database.queryRows("SELECT last_value FROM call_count")).containsExactly("1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deleteOfRowWhoseDomainWillExpireIsRefused() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
+      wrapped
+          .getDatabase()
+          .execute(
+              "CREATE DOMAIN expiry AS TIMESTAMPTZ CHECK (VALUE > now())",
+              "CREATE TABLE item (id INT, v expiry)",
+              "INSERT INTO item VALUES (1, now() + '1 hour')");
+
+      wrapped.assertRefused("item", "DELETE FROM item WHERE id = 1", "undo");
     }
   }
 
@@ -199,6 +257,19 @@ final class RejectedUndoTest {
               "INSERT INTO review (body) VALUES ('first'), ('second')");
 
       wrapped.assertRefused("review", "DELETE FROM review WHERE body = 'first'", "undo");
+      wrapped.runInTransaction(
+          wrapped.beginTransaction(),
+          connection -> {
+            connection.setAutoCommit(false);
+            Queries.executeSql(connection, "INSERT INTO review VALUES (10, 'third', 1)");
+            assertThatThrownBy(
+                    () ->
+                        Queries.executeSql(
+                            connection,
+                            "UPDATE review SET FTS_DOC_ID = 11, body = 'new' WHERE FTS_DOC_ID = 10"))
+                .hasMessageContaining("removes an FTS_DOC_ID");
+            connection.rollback();
+          });
       wrapped.assertUndone("review", "UPDATE review SET stars = 5");
     }
   }

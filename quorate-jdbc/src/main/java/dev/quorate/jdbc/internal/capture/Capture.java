@@ -6,6 +6,8 @@ import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
+import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
@@ -234,6 +236,7 @@ public final class Capture implements SessionSupplier {
     }
     if (branch != null && before != null && !before.equals(after)) {
       checkRestorable(table, before);
+      checkDocumentId(table, before, after);
     }
     ColumnList columns = table.getRecordedColumns();
     if (before != null && after != null) {
@@ -286,6 +289,21 @@ public final class Capture implements SessionSupplier {
             + " would fall below its lower bound of "
             + table.getPolicy().lowerBounds().get(columnIndex),
         "23514");
+  }
+
+  /** A trial of the undo can pass, although the id is rejected after the commit. */
+  private void checkDocumentId(Table table, Tuple before, @Nullable Tuple after)
+      throws SQLException {
+    if (getSession().getDialect().getConstraintControl() != ConstraintControl.MYSQL) {
+      return;
+    }
+    int index = table.findColumn(new Identifier("FTS_DOC_ID", true));
+    if (index >= 0 && (after == null || !before.hasSameValue(after, index))) {
+      throw SqlErrors.createRefusal(
+          "a write that removes an FTS_DOC_ID from "
+              + table
+              + ", because InnoDB would not accept it again in an undo");
+    }
   }
 
   private static void checkRestorable(Table table, Tuple before) throws SQLException {

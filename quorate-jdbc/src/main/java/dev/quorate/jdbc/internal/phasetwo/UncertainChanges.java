@@ -1,7 +1,10 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.Session;
@@ -10,6 +13,7 @@ import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -41,6 +45,7 @@ final class UncertainChanges {
             .filter(
                 table ->
                     table.getMetadata().undoLimits().mayRejectOldRow()
+                        && mayHaveInvalidValue(session, change)
                         && names.add(table.getName()))
             .ifPresent(pendingTables::add);
       }
@@ -89,6 +94,13 @@ final class UncertainChanges {
       }
     }
     return true;
+  }
+
+  /** On MariaDB, whose trials can deadlock, only an empty spatial value is in question. */
+  private static boolean mayHaveInvalidValue(Session session, RowChange change) {
+    return session.getDialect().getConstraintControl() != ConstraintControl.MYSQL
+        || Arrays.stream(requireNonNull(change.before()).copyValues())
+            .anyMatch(value -> value instanceof byte[] bytes && bytes.length == 0);
   }
 
   private static boolean changesReferencedValue(RowChange change, ForeignKey key) {

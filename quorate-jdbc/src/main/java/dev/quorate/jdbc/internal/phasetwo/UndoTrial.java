@@ -39,7 +39,8 @@ public final class UndoTrial {
       Session session, Schema schema, UndoRecord record, boolean mayHideOrphans)
       throws SQLException {
     if (mayHideOrphans || needsTrial(session, schema, record)) {
-      runTrial(session, schema, record, /* fullRecord= */ null);
+      runTrial(
+          session, schema, record, /* fullRecord= */ null, /* checksDeferredConstraints= */ true);
       return;
     }
     UndoRecord uncertainChanges = UncertainChanges.selectChanges(session, schema, record);
@@ -48,13 +49,18 @@ public final class UndoTrial {
           session,
           schema,
           uncertainChanges,
-          UncertainChanges.permitsFullTrial(session, schema, record) ? record : null);
+          UncertainChanges.permitsFullTrial(session, schema, record) ? record : null,
+          /* checksDeferredConstraints= */ false);
     }
   }
 
   /** Tries {@code fullRecord} if its part {@code record} fails: a check may read other tables. */
   private static void runTrial(
-      Session session, Schema schema, UndoRecord record, @Nullable UndoRecord fullRecord)
+      Session session,
+      Schema schema,
+      UndoRecord record,
+      @Nullable UndoRecord fullRecord,
+      boolean checksDeferredConstraints)
       throws SQLException {
     if (session.takeDeferredWrite() != null) {
       throw new DeferredWriteException(
@@ -65,13 +71,13 @@ public final class UndoTrial {
     try {
       session.executeSql(SAVEPOINT);
       try {
-        applyUndoInAnyOrder(session, schema, record);
+        applyUndoInAnyOrder(session, schema, record, checksDeferredConstraints);
       } catch (SQLFeatureNotSupportedException refusal) {
         if (fullRecord == null) {
           throw refusal;
         }
         session.executeSql("ROLLBACK TO " + SAVEPOINT);
-        applyUndoInAnyOrder(session, schema, fullRecord);
+        applyUndoInAnyOrder(session, schema, fullRecord, checksDeferredConstraints);
       }
       session.executeSql("ROLLBACK TO " + SAVEPOINT);
       session.executeSql("RELEASE " + SAVEPOINT);
@@ -80,19 +86,25 @@ public final class UndoTrial {
     }
   }
 
-  private static void applyUndoInAnyOrder(Session session, Schema schema, UndoRecord record)
+  private static void applyUndoInAnyOrder(
+      Session session, Schema schema, UndoRecord record, boolean checksDeferredConstraints)
       throws SQLException {
     try {
-      applyUndo(session, schema, record, /* reordersRows= */ false);
+      applyUndo(session, schema, record, /* reordersRows= */ false, checksDeferredConstraints);
     } catch (SQLFeatureNotSupportedException firstRefusal) {
       // As in phase two, only the second attempt needs to read the related tables.
       session.executeSql("ROLLBACK TO " + SAVEPOINT);
-      applyUndo(session, schema, record, /* reordersRows= */ true);
+      applyUndo(session, schema, record, /* reordersRows= */ true, checksDeferredConstraints);
     }
   }
 
   private static void applyUndo(
-      Session session, Schema schema, UndoRecord record, boolean reordersRows) throws SQLException {
+      Session session,
+      Schema schema,
+      UndoRecord record,
+      boolean reordersRows,
+      boolean checksDeferredConstraints)
+      throws SQLException {
     try {
       UndoPlanner.UndoPlan plan =
           UndoPlanner.planUndo(session, schema, record, /* skipsMissingCounters= */ false);
@@ -100,7 +112,8 @@ public final class UndoTrial {
         throw new UndoConflictException(plan.report().formatSummary());
       }
       OrderApplier.applyPlan(session, plan, reordersRows, /* verifiesRows= */ true);
-      if (session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL) {
+      if (checksDeferredConstraints
+          && session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL) {
         session.executeSql("SET CONSTRAINTS ALL IMMEDIATE");
       } else if (session.getDialect().getSingleWriter().isPresent()
           && plan.references().findViolatedKey() != null) {

@@ -38,7 +38,7 @@ public final class DefinitionParser {
           readsClock = true;
           sql.append(check.isKeyword(index, "CURRENT_DATE") ? "date" : "datetime")
               .append("('now', '+100 years')");
-        } else if (!check.isSymbol(index, ".") && !check.isSymbol(index + 1, ".")) {
+        } else if (!isQualifierDot(check, index) && !isQualifierDot(check, index + 1)) {
           sql.append(ddl, token.startOffset(), token.endOffset());
         }
       }
@@ -47,6 +47,13 @@ public final class DefinitionParser {
       }
     }
     return expressions.stream().distinct().toList();
+  }
+
+  /** The point of a literal such as {@code .5} is a token too. */
+  private static boolean isQualifierDot(Tokens check, int index) {
+    return check.isSymbol(index, ".")
+        && check.isIdentifier(index - 1)
+        && check.isIdentifier(index + 1);
   }
 
   private List<Tokens> listChecks() {

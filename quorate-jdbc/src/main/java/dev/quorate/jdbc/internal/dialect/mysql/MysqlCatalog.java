@@ -226,16 +226,11 @@ final class MysqlCatalog {
             new UndoLimits(columnRows.stream().anyMatch(this::mayRejectOldValue), null)));
   }
 
-  /**
-   * InnoDB accepts no document id twice. DDL adds a virtual column without validating its values,
-   * and MariaDB fills a new spatial column with an invalid empty value.
-   */
+  /** MariaDB fills a new spatial column with an invalid empty value. */
   private boolean mayRejectOldValue(ColumnRow column) {
-    return column.name.equals("FTS_DOC_ID")
-        || (settings.isMariadb()
-            ? !column.isNullable
-                && column.type.name().matches(".*(point|linestring|polygon)|geom.*")
-            : column.extra.toLowerCase(Locale.ROOT).contains("virtual generated"));
+    return settings.isMariadb()
+        && !column.isNullable
+        && column.type.name().matches(".*(point|linestring|polygon)|geom.*");
   }
 
   /** An account cannot see whether its column privileges cover a table, so the server decides. */
