@@ -21,6 +21,7 @@ The first version tried the whole record. Its undo of an insert into a table wit
 That refused a branch which had also changed the rows that a check reads (fixes22/06), so the whole record is tried before a refusal. A row that the branch has inserted
 causes no trial, in which 1 to 2% of such branches had deadlocked on MySQL (fixes22/07). This trial leaves deferred constraints alone, because `SET CONSTRAINTS` fired the
 deferred triggers of other tables twice (fixes23/03). SQLite's condition at first took the point of `.5` for a qualifier (fixes23/02).
+A trial on PostgreSQL now has the input formats of phase two; the session's `xmloption` had caused a refusal (fixes23/06).
 
 **Cost.** A branch that updates or deletes rows of such a table runs its undo once before it commits.
 
@@ -32,4 +33,4 @@ deferred triggers of other tables twice (fixes23/03). SQLite's condition at firs
 - A check can pass in the trial and fail in the undo, because of other rows, a session setting, or a clock in a function, a domain or a partition. PostgreSQL cannot skip a check, so no undo exists then.
   Refusing every such table would stop the many writes whose undo succeeds, as the [first attempt for domains](bug-clients6-03-unvalidated-constraint.md) did.
 
-**Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, `#deleteOfExplicitDocumentIdIsRefused`, `#trialCoversOnlyTheTablesOnWhichTheUndoDepends` and the three after it. Expected to fail: `#undoSucceedsAfterTheInputOfACheckHasChanged`, `#deleteOfRowWhoseDomainWillExpireIsRefused`, `#deleteOfRowWithInvalidVirtualValueIsRefused`.
+**Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, `#deleteOfExplicitDocumentIdIsRefused`, `#trialCoversOnlyTheTablesOnWhichTheUndoDepends` and the other tests of the trial. Expected to fail: `#undoSucceedsAfterTheInputOfACheckHasChanged`, `#deleteOfRowWhoseDomainWillExpireIsRefused`, `#deleteOfRowWithInvalidVirtualValueIsRefused`.

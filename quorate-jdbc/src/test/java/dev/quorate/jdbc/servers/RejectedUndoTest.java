@@ -179,6 +179,22 @@ final class RejectedUndoTest {
   }
 
   @Test
+  void trialIgnoresTheInputFormatsOfItsSession() throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
+    database.execute(
+        "CREATE FUNCTION is_positive(n INT) RETURNS BOOLEAN STABLE RETURN n > 0",
+        "CREATE TABLE item (id INT PRIMARY KEY CHECK (is_positive(id)), body XML)",
+        "INSERT INTO item VALUES (1, 'no document')");
+    try (WrappedDatabase wrapped =
+        new WrappedDatabase(
+            database,
+            pool -> pool.setConnectionInitSql("SET xmloption = document"),
+            DataSourceOptions.builder())) {
+      wrapped.assertUndone("item", "DELETE FROM item");
+    }
+  }
+
+  @Test
   void trialFiresNoDeferredTriggerOfAnotherTable() throws Exception {
     ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
     database.execute(

@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class UndoTrial {
   private static final String SAVEPOINT = "SAVEPOINT quorate_trial";
 
+  /** The input formats of PostgreSQL's phase two. The rollback to the savepoint reverts them. */
+  private static final String INPUT_SETTINGS_SQL =
+      "SELECT pg_catalog.set_config('lc_monetary', 'C', true), pg_catalog.set_config('array_nulls', 'on', true),"
+          + " pg_catalog.set_config('xmloption', 'content', true)";
+
   private UndoTrial() {}
 
   /**
@@ -106,6 +111,9 @@ public final class UndoTrial {
       boolean checksDeferredConstraints)
       throws SQLException {
     try {
+      if (session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL) {
+        session.executeSql(INPUT_SETTINGS_SQL);
+      }
       UndoPlanner.UndoPlan plan =
           UndoPlanner.planUndo(session, schema, record, /* skipsMissingCounters= */ false);
       if (!plan.report().isEmpty()) {
