@@ -5,6 +5,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,7 @@ public final class FutureWaits {
       throws InterruptedException {
     CountDownLatch completion = new CountDownLatch(1);
     var unused = future.whenComplete((result, failure) -> completion.countDown());
-    ForkJoinPool.managedBlock(
+    ForkJoinPool.ManagedBlocker blocker =
         new ForkJoinPool.ManagedBlocker() {
           @Override
           public boolean block() throws InterruptedException {
@@ -75,6 +76,12 @@ public final class FutureWaits {
           public boolean isReleasable() {
             return future.isDone();
           }
-        });
+        };
+    try {
+      ForkJoinPool.managedBlock(blocker);
+    } catch (RejectedExecutionException threadLimit) {
+      // The awaited operation has started, so the caller needs its result.
+      blocker.block();
+    }
   }
 }
