@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -82,6 +84,37 @@ class KnownIssueTest {
       testEnd.complete(null);
       initiator.get();
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void queuedTaskDoesNotWriteInTheOpenBranchOfItsWorker() throws Exception {
+    ForkJoinPool pool = new ForkJoinPool(1);
+    AtomicBoolean isConfirmed = new AtomicBoolean();
+    FutureTask<Void> initiator =
+        new FutureTask<>(
+            () -> {
+              transactions.runAndRollBack(
+                  () ->
+                      transactions.runLocal(
+                          () -> {
+                            Applications.insertEntry(database, "undone order");
+                            isConfirmed.set(
+                                CompletableFuture.runAsync(
+                                        () -> Applications.insertEntry(database, "audit"), pool)
+                                    .handle((result, failure) -> failure == null)
+                                    .join());
+                          }));
+              return null;
+            });
+    try {
+      pool.execute(initiator);
+      initiator.get(1, TimeUnit.MINUTES);
+    } finally {
+      pool.shutdownNow();
+    }
+    assertThat(Applications.readSettledEntries(database).contains("audit"))
+        .isEqualTo(isConfirmed.get());
   }
 
   private static void registerAfterCommit(Runnable callback) {
