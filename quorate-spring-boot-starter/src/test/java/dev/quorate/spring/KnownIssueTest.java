@@ -20,7 +20,7 @@ import org.springframework.context.annotation.Import;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
-/** The open limits of the starter. The README lists them as known issues. */
+/** Writes and callbacks at the limits of a context. The README lists the expected failures. */
 @SuppressWarnings("removal") // Spring Boot 4 deprecates RestTemplate.
 class KnownIssueTest {
   private static ConfigurableApplicationContext application;
@@ -87,7 +87,6 @@ class KnownIssueTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void queuedTaskDoesNotWriteInTheOpenBranchOfItsWorker() throws Exception {
     ForkJoinPool pool = new ForkJoinPool(1);
     AtomicBoolean isConfirmed = new AtomicBoolean();

@@ -86,6 +86,9 @@ public final class LocalTransaction {
     try {
       TransactionContext context = TransactionContext.getCurrent();
       if (context != null) {
+        if (step.getAccess() == Access.WRITE) {
+          context.verifyBinding();
+        }
         reads.joinContext(context);
       }
       reads.mergeExcessReads(log.isRecording());
