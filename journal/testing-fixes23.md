@@ -1,6 +1,6 @@
 # fixes23
 
-Tested the changes of `quorate-jdbc` from 32e22e77 to 36f493ed, and then 9a93ee01 (branch work/undo, which contains 11c1bd5e). The baseline was c552c87f.
+A model tested the changes of `quorate-jdbc` from 32e22e77 to 36f493ed, and then 9a93ee01 (which contains 11c1bd5e). The baseline was c552c87f.
 The databases were PostgreSQL 15 and 18, MariaDB, MySQL and SQLite. No find needs a fault. Each repeated, and its control passed. Causes come from reading.
 
 | Find | Regression | At 9a93ee01 |
