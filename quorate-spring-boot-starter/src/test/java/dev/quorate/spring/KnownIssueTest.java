@@ -1,6 +1,7 @@
 package dev.quorate.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -87,33 +88,32 @@ class KnownIssueTest {
   }
 
   @Test
-  void queuedTaskDoesNotWriteInTheOpenBranchOfItsWorker() throws Exception {
+  void queuedTaskDoesNotWriteInTheOpenBranchOfItsWorker() {
     ForkJoinPool pool = new ForkJoinPool(1);
     AtomicBoolean isConfirmed = new AtomicBoolean();
+    Transactions.Work work =
+        () -> {
+          Applications.insertEntry(database, "undone order");
+          isConfirmed.set(
+              CompletableFuture.runAsync(() -> Applications.insertEntry(database, "audit"), pool)
+                  .handle((result, failure) -> failure == null)
+                  .join());
+        };
     FutureTask<Void> initiator =
         new FutureTask<>(
             () -> {
-              transactions.runAndRollBack(
-                  () ->
-                      transactions.runLocal(
-                          () -> {
-                            Applications.insertEntry(database, "undone order");
-                            isConfirmed.set(
-                                CompletableFuture.runAsync(
-                                        () -> Applications.insertEntry(database, "audit"), pool)
-                                    .handle((result, failure) -> failure == null)
-                                    .join());
-                          }));
+              transactions.runAndFail(() -> transactions.runLocal(work));
               return null;
             });
     try {
       pool.execute(initiator);
-      initiator.get(1, TimeUnit.MINUTES);
+      assertThatThrownBy(() -> initiator.get(1, TimeUnit.MINUTES))
+          .hasMessageContaining("an unwrapped task that a ForkJoinPool worker runs");
     } finally {
       pool.shutdownNow();
     }
-    assertThat(Applications.readSettledEntries(database).contains("audit"))
-        .isEqualTo(isConfirmed.get());
+    assertThat(isConfirmed).isFalse();
+    assertThat(Applications.readSettledEntries(database)).doesNotContain("undone order", "audit");
   }
 
   private static void registerAfterCommit(Runnable callback) {
