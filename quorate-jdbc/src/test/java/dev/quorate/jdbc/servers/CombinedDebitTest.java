@@ -13,10 +13,12 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -152,6 +154,29 @@ final class CombinedDebitTest {
 
     assertThatThrownBy(rolledBack.transaction::commit).isInstanceOf(QuorateException.class);
     commitOthers(buyers, 3);
+    assertSold(1 + 1 + 20);
+  }
+
+  @Test
+  void queryInADependentStageRunsThePostponedDebit() throws Exception {
+    Buyer reader = new Buyer(20, 0);
+    reader.ending =
+        connection -> {
+          FutureTask<String> query =
+              new FutureTask<>(() -> Queries.queryString(connection, "SELECT sku FROM stock"));
+          CompletableFuture<Void> input = new CompletableFuture<>();
+          var unused = input.thenRun(query);
+          input.complete(null);
+          assertThat(query).succeedsWithin(Duration.ZERO).isEqualTo("cup");
+          connection.commit();
+        };
+    List<Buyer> buyers = runGroup(List.of(reader), () -> {});
+
+    for (Buyer buyer : buyers) {
+      buyer.work.join();
+      buyer.transaction.commit();
+    }
+    wrapped.waitUntilSettled();
     assertSold(1 + 1 + 20);
   }
 

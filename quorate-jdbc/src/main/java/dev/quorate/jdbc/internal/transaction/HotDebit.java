@@ -253,8 +253,8 @@ public final class HotDebit {
     }
     postponedStep = null;
     SQLException failure = null;
-    try (TransactionContext.Scope ignored =
-        context.equals(TransactionContext.getCurrent()) ? null : context.bind()) {
+    // The reservation has verified the binding, so the debit may run inside a dependent stage.
+    try (TransactionContext.Scope ignored = context.bind()) {
       transaction.runStep(step, precedesCommit);
       if (!hasReturnedCount || write.getResults().get(0).updateCount() == 1) {
         return;
