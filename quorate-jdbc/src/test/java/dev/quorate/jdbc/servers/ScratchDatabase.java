@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers;
 import com.zaxxer.hikari.util.DriverDataSource;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -136,10 +137,24 @@ public final class ScratchDatabase implements AutoCloseable {
       }
     }
     if (engine == Engine.SQLITE) {
-      for (String suffix : List.of("", "-wal", "-shm")) {
+      deleteSqliteDirectory();
+    }
+  }
+
+  /** A worker of a closed participant can still open a connection, which creates the files. */
+  private void deleteSqliteDirectory() throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      for (String suffix : List.of("", "-wal", "-shm", "-journal")) {
         Files.deleteIfExists(sqliteDirectory.resolve("scratch.db" + suffix));
       }
-      Files.delete(sqliteDirectory);
+      try {
+        Files.delete(sqliteDirectory);
+        return;
+      } catch (DirectoryNotEmptyException failure) {
+        if (attemptCount == 100) {
+          throw failure;
+        }
+      }
     }
   }
 }
