@@ -41,8 +41,11 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.http.client.BufferingClientHttpRequestFactory;
+import org.springframework.http.client.ClientHttpRequestInterceptor;
+import org.springframework.http.client.support.HttpRequestWrapper;
 import org.springframework.util.ClassUtils;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.client.ResourceAccessException;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
 import org.springframework.web.reactive.function.client.WebClient;
@@ -208,6 +211,55 @@ class HttpPropagationTest {
     template.setRequestFactory(new BufferingClientHttpRequestFactory(template.getRequestFactory()));
 
     remoteWriteFollowsTheOutcome(url -> template.getForObject(url, String.class));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void templateThatWrapsItsOwnFactoryCommitsWithChangedUrl(boolean isInterceptorLast)
+      throws Exception {
+    ClientHttpRequestInterceptor urlInterceptor =
+        (request, body, execution) ->
+            execution.execute(
+                new HttpRequestWrapper(request) {
+                  @Override
+                  public URI getURI() {
+                    return request.getURI().resolve(request.getURI().getRawPath() + "?tenant=1");
+                  }
+                },
+                body);
+    RestTemplate template = new RestTemplate();
+    TransactionRequestInterceptor.addTo(template);
+    template.getInterceptors().add(isInterceptorLast ? 2 : 1, urlInterceptor);
+    template.setRequestFactory(new BufferingClientHttpRequestFactory(template.getRequestFactory()));
+
+    remoteWriteFollowsTheOutcome(url -> template.getForObject(url, String.class));
+  }
+
+  @Test
+  void failedCallOfInterceptorRollsBackDespiteCopiedHeader() throws Exception {
+    try (Socket reservedPort = reservePort()) {
+      URI mirrorUrl = URI.create("http://127.0.0.1:" + reservedPort.getLocalPort());
+      RestTemplate template = new RestTemplate();
+      ClientHttpRequestInterceptor mirrorInterceptor =
+          (request, body, execution) -> {
+            if (!request.getURI().equals(mirrorUrl)) {
+              String headerValue = request.getHeaders().getFirst(TRANSACTION_ID_HEADER);
+              assertThatThrownBy(
+                      () ->
+                          template.execute(
+                              mirrorUrl,
+                              request.getMethod(),
+                              copy -> copy.getHeaders().set(TRANSACTION_ID_HEADER, headerValue),
+                              null))
+                  .isInstanceOf(ResourceAccessException.class);
+            }
+            return execution.execute(request, body);
+          };
+      template.getInterceptors().add(mirrorInterceptor);
+      TransactionRequestInterceptor.addTo(template);
+
+      transactions.assertRollback(() -> template.getForObject(baseUrl + "/context", String.class));
+    }
   }
 
   private static Object createTemplateBuilder(Class<?> type) throws ReflectiveOperationException {
