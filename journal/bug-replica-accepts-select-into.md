@@ -15,9 +15,12 @@
 **Fix.** `ReplicaStatements` refuses `SELECT ... INTO`. In a global transaction, `ReplicaSession` makes the database refuse any other write.
 PostgreSQL's local transaction becomes read-only. MariaDB and MySQL get a read-only session until the connection is closed, or used outside the global transaction.
 
-**Still open, after a failed attempt.** A routine still writes in autocommit mode on PostgreSQL. 2547ee28 put each such statement into a read-only transaction. The driver then no longer prepared a statement again after `ADD COLUMN` (fixes19/05),
+**Failed attempt for autocommit mode on PostgreSQL.** 2547ee28 put each statement into a read-only transaction. The driver then no longer prepared a statement again after `ADD COLUMN` (fixes19/05),
 and a repetition by the starter failed, because HikariCP had closed the connection. With `client_min_messages=error`, it also committed a transaction that the application had begun in SQL. That part was reverted.
-`routineDoesNotWriteInAutoCommitModeOnPostgresql` is expected to fail.
+4e370ccb removed three assertions with it: a function, a read-only pool's procedure, and a write after `BEGIN` in SQL. All three were right, and are restored.
+
+**Fix for that mode.** `PostgresqlReplica` uses the same transaction without those two faults. It turns the driver's `autosave=conservative` on for the statement, so the driver prepares it again before HikariCP sees an error.
+It reads the driver's transaction state instead of the server's warnings. A standby needs no transaction. On any other server, a script or batch that can end the transaction is refused.
 
 | Rejected without a run | Why |
 |---|---|
@@ -25,7 +28,7 @@ and a repetition by the starter failed, because HikariCP had closed the connecti
 | A read-only session on PostgreSQL | PgBouncer would pass it to other clients |
 | A transaction around each statement on MySQL | Its commit cannot run while a result streams |
 
-**Cost.** Only for such a connection in a global transaction: one more round trip for each statement on PostgreSQL; four for each use of a connection on MariaDB and MySQL, or one if the pool is read-only.
+**Cost.** Only for such a connection in a global transaction: one more round trip for each statement on PostgreSQL, or three in autocommit mode on a server that is not a standby; four for each use of a connection on MariaDB and MySQL, or one if the pool is read-only.
 Those two cannot make an active local transaction read-only, so a query with a function is refused in one that precedes the global transaction, unless the pool is read-only.
 
 **Test.** `LifecycleTest.unwrappedReplicaRefusesSelectInto` and `ReplicaWriteTest`

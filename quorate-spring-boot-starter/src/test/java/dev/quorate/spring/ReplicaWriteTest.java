@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
@@ -60,8 +59,7 @@ class ReplicaWriteTest {
   void functionWritesOnlyOutsideGlobalTransaction(DatabaseProduct product) throws Exception {
     DataSource proxy = createProxy(product, "replica_function");
 
-    for (boolean isAutoCommit :
-        product == DatabaseProduct.POSTGRESQL ? List.of(false) : List.of(true, false)) {
+    for (boolean isAutoCommit : List.of(true, false)) {
       transactions.runAndRollBack(
           () -> {
             try (Connection replica = openReplica(proxy, isAutoCommit)) {
@@ -85,7 +83,6 @@ class ReplicaWriteTest {
 
   /** PostgreSQL's driver ignores {@code setReadOnly} in autocommit mode. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void routineDoesNotWriteInAutoCommitModeOnPostgresql() throws Exception {
     DataSource proxy = createProxy(DatabaseProduct.POSTGRESQL, "replica_autocommit");
 
@@ -102,7 +99,7 @@ class ReplicaWriteTest {
     pool.setReadOnly(true);
     DataSource proxy = createProxy(product, "replica_procedure");
 
-    try (Connection replica = openReplica(proxy, product != DatabaseProduct.POSTGRESQL)) {
+    try (Connection replica = openReplica(proxy, true)) {
       transactions.runAndRollBack(() -> assertDatabaseRefuses(replica, "CALL insert_debit()"));
       if (product != DatabaseProduct.POSTGRESQL) {
         assertDatabaseRefuses(replica, WRITE);
@@ -136,6 +133,7 @@ class ReplicaWriteTest {
             statement.execute("BEGIN");
             statement.execute("DECLARE debits CURSOR FOR " + READ);
             assertThat(queryInt(replica, "FETCH debits")).isZero();
+            assertDatabaseRefuses(replica, WRITE);
             statement.execute("ROLLBACK");
             assertThat(queryInt(replica, READ)).isZero();
           });
@@ -179,6 +177,53 @@ class ReplicaWriteTest {
         });
 
     assertThat(new JdbcTemplate(pool).queryForObject(WRITE, Integer.class)).isOne();
+  }
+
+  @Test
+  void transactionThatSqlBeginsKeepsItsIsolationLevelWithoutWarnings() throws Exception {
+    pool.setConnectionInitSql("SET client_min_messages = error");
+    DataSource proxy = createProxy(DatabaseProduct.POSTGRESQL, "replica_isolation");
+    JdbcTemplate writer = new JdbcTemplate(new DriverManagerDataSource(pool.getJdbcUrl()));
+
+    try (Connection replica = openReplica(proxy, true);
+        Statement statement = replica.createStatement()) {
+      transactions.runGlobal(
+          () -> {
+            statement.execute("/* report */ BEGIN ISOLATION LEVEL REPEATABLE READ");
+            assertThat(queryInt(replica, READ)).isZero();
+            writer.execute(WRITE);
+            assertThat(queryInt(replica, READ)).isZero();
+            statement.execute("END");
+            assertThat(queryInt(replica, READ)).isOne();
+          });
+    }
+  }
+
+  @Test
+  void scriptThatEndsTheReadOnlyTransactionIsRefused() throws Exception {
+    pool.setReadOnly(true);
+    DataSource proxy = createProxy(DatabaseProduct.POSTGRESQL, "replica_script");
+    List<ThrowingConsumer<Statement>> scripts =
+        List.of(
+            statement -> statement.execute("COMMIT; " + WRITE),
+            statement -> statement.execute("BEGIN; " + WRITE + "; END"),
+            statement -> {
+              statement.addBatch("COMMIT -- comment");
+              statement.addBatch("CALL insert_debit()");
+              statement.executeBatch();
+            });
+
+    for (boolean isAutoCommit : List.of(true, false)) {
+      for (ThrowingConsumer<Statement> script : scripts) {
+        try (Connection replica = openReplica(proxy, isAutoCommit)) {
+          transactions.assertRollback(
+              () ->
+                  assertThatThrownBy(() -> script.accept(replica.createStatement()))
+                      .hasStackTraceContaining("cannot be undone"));
+          assertThat(queryInt(replica, READ)).isZero();
+        }
+      }
+    }
   }
 
   @Test

@@ -19,7 +19,6 @@ final class ReplicaSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSession.class);
 
   private static final String ACTIVE_TRANSACTION_STATE = "25001";
-  private static final String FAILED_TRANSACTION_STATE = "25P02";
 
   private static final Set<String> MYSQL_PRODUCTS = Set.of("MariaDB", "MySQL");
   private static final String READ_ONLY_SESSION_QUERY =
@@ -61,14 +60,17 @@ final class ReplicaSession {
     return !hasChangedAccessMode && connection.isReadOnly();
   }
 
-  @Nullable Object runStatement(Statement statement, Invocation execution) throws Throwable {
+  /** Returns whether {@code sql} could write on PostgreSQL despite {@link #runStatement}. */
+  boolean canWrite(String sql) throws SQLException {
+    return isPostgresql() && new PostgresqlReplica(getControlConnection()).canWrite(sql);
+  }
+
+  @Nullable Object runStatement(Statement statement, String sql, Invocation execution)
+      throws Throwable {
     if (TransactionContext.getCurrent() == null) {
       restoreAccessMode();
-    } else if (!connection.getAutoCommit() && getProductName().equals("PostgreSQL")) {
-      // A setting of the session would reach other clients behind PgBouncer.
-      try (Statement control = createControlStatement()) {
-        tryExecute(control, "SET TRANSACTION READ ONLY", FAILED_TRANSACTION_STATE);
-      }
+    } else if (isPostgresql()) {
+      return new PostgresqlReplica(getControlConnection()).runStatement(sql, execution);
     }
     latestStatement = statement;
     return execution.proceed();
@@ -97,8 +99,16 @@ final class ReplicaSession {
   }
 
   /** The connection of the metadata is below any other guard, which would refuse these commands. */
+  private Connection getControlConnection() throws SQLException {
+    return connection.getMetaData().getConnection();
+  }
+
   private Statement createControlStatement() throws SQLException {
-    return connection.getMetaData().getConnection().createStatement();
+    return getControlConnection().createStatement();
+  }
+
+  private boolean isPostgresql() throws SQLException {
+    return getProductName().equals("PostgreSQL");
   }
 
   private String getProductName() throws SQLException {
@@ -106,7 +116,7 @@ final class ReplicaSession {
   }
 
   /** Returns false if {@code sql} fails with {@code expectedState}. */
-  private static boolean tryExecute(Statement control, String sql, String expectedState)
+  static boolean tryExecute(Statement control, String sql, String expectedState)
       throws SQLException {
     try {
       control.execute(sql);

@@ -2,11 +2,14 @@ package dev.quorate.spring.internal.jdbc;
 
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.internal.sql.Scripts;
 import dev.quorate.jdbc.internal.sql.SqlEffects;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Classifies SQL for an unwrapped replica, which has neither a dialect nor a catalog. */
@@ -29,6 +32,8 @@ final class ReplicaStatements {
       Pattern.compile(
           "(?is)\\b(SET|START|BEGIN)\\b.*(\\bREAD\\s+WRITE|(tx|transaction)_read_only)\\b");
   private static final Pattern INTO_CLAUSE = Pattern.compile("(?i)\\bINTO\\b(?!\\s*@)");
+  private static final Set<String> TRANSACTION_VERBS =
+      Set.of("BEGIN", "START", "COMMIT", "END", "ROLLBACK", "ABORT");
 
   private ReplicaStatements() {}
 
@@ -58,6 +63,16 @@ final class ReplicaStatements {
     return SqlEffects.hasOnlyKnownVerbs(sql, syntax)
         && effects.procedureNames().isEmpty()
         && (effects.calls().isEmpty() || session.isPoolReadOnly());
+  }
+
+  /** Returns whether PostgreSQL's {@code sql} starts with the begin or end of a transaction. */
+  static boolean isTransactionControl(String sql) {
+    return TRANSACTION_VERBS.contains(MigrationEffects.findVerb(sql, DEFAULT_SYNTAX));
+  }
+
+  static boolean isScriptWithTransactionControl(String sql) {
+    return Scripts.splitStatements(sql, DEFAULT_SYNTAX).stream()
+        .anyMatch(statement -> isTransactionControl(statement.text()));
   }
 
   private static boolean isSelectInto(String sql, SqlSyntax syntax) {

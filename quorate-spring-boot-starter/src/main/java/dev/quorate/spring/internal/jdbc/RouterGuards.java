@@ -197,6 +197,10 @@ final class RouterGuards {
               if (name.startsWith("execute") || name.equals("addBatch")) {
                 guard.verifySql(ownSql == null ? preparedSql : ownSql);
               }
+              String executedSql = ownSql == null ? preparedSql : ownSql;
+              if (executedSql == null) {
+                executedSql = name.startsWith("execute") ? String.join("\n;", batch) : "";
+              }
               if (name.equals("addBatch") && ownSql != null) {
                 batch.add(ownSql);
               } else if (name.startsWith("execute") && name.endsWith("Batch")) {
@@ -207,9 +211,13 @@ final class RouterGuards {
               } else if (name.equals("clearBatch")) {
                 batch.clear();
               }
-              return name.startsWith("execute")
-                  ? session.runStatement((Statement) statement, call::proceed)
-                  : call.proceed();
+              if (!name.startsWith("execute")) {
+                return call.proceed();
+              }
+              if (context != null && session.canWrite(executedSql)) {
+                throw recordRefusal(context, beanName);
+              }
+              return session.runStatement((Statement) statement, executedSql, call::proceed);
             });
     return factory.getProxy(RouterGuards.class.getClassLoader());
   }
