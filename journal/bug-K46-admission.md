@@ -27,5 +27,3 @@ Single runs on six cores that other builds shared, at load averages of 60 to 130
 | c4c1f0dc | 50 | 933 | 0 |
 
 So the miss is an overload and not new. The goodput in it has halved, which was not traced.
-
-**An open seed.** `quorate simulate --seed 9300875` fails `OverloadKeepsGoodput` with the bottleneck `APPLICATION_QUEUE`: 6,672 commits and 25,638 failures. A model found it among 20,000 new seeds. Whether it has this cause is unknown.

@@ -43,6 +43,12 @@ class SimulationTest {
         .isGreaterThan(5 * SEED_COUNT);
   }
 
+  /** The bottleneck is a queue of the application, and each write of the log takes 16 ms. */
+  @Test
+  void overloadKeepsGoodputWithHighNetworkLatency() {
+    assertThat(Simulation.runSeed(9_300_875, null).failure()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void seedReproducesItsRun(long seed) {

@@ -1,5 +1,7 @@
 package dev.quorate.coordinator.leader.home;
 
+import static dev.quorate.coordinator.leader.channel.GroupChannel.MAX_TARGET_DELAY_MS;
+
 import dev.quorate.protocol.CongestionMeter;
 
 /**
@@ -27,6 +29,10 @@ final class CompletionMeter {
   private int logWriteCount;
   private long previousMinDurationMs;
   private long baseDurationMs = NO_COMMIT;
+
+  /** The part of the log's latency that the base includes. A slow log varies, so it is capped. */
+  private long baseLogLatencyMs = MAX_TARGET_DELAY_MS;
+
   private long lateDecisionCount;
   private long commitCount;
   private boolean hasTimelyCommit;
@@ -66,9 +72,11 @@ final class CompletionMeter {
       long increaseMs = minDurationMs - previousMinDurationMs;
       baseDurationMs =
           increaseMs > TARGET_EXCESS_MS ? minDurationMs : Math.min(baseDurationMs, minDurationMs);
+      baseLogLatencyMs = Math.min(baseLogLatencyMs, logLatencyMs);
       // A write may wait for the previous one. The excuse is bounded, as a saturated log is a
       // queue.
-      long logMs = logWriteCount * Math.min(2 * logLatencyMs, TARGET_EXCESS_MS);
+      long logMs =
+          logWriteCount * Math.min(2 * (logLatencyMs - baseLogLatencyMs), TARGET_EXCESS_MS);
       meter.recordDelay(Math.max(0, minDurationMs - baseDurationMs - logMs), 1);
       previousMinDurationMs = minDurationMs;
     }

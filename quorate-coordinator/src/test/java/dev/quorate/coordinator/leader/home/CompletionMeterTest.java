@@ -39,6 +39,15 @@ class CompletionMeterTest {
   }
 
   @Test
+  void constantLogLatencyDoesNotHideAQueue() {
+    logLatencyMs = 16;
+    for (int durationMs = 140; durationMs < 660; durationMs += 60) {
+      measureLevel(durationMs);
+    }
+    assertThat(measureLevel(660)).isGreaterThan(TARGET_LEVEL);
+  }
+
+  @Test
   void slowTransactionsAreNoCongestionAfterOrBetweenFastOnes() {
     for (long durationMs : new long[] {10, 10, 60_000, 60_000, 10, 60_000}) {
       assertThat(measureLevel(durationMs)).isZero();
