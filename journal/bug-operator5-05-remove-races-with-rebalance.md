@@ -27,7 +27,7 @@ Two pauses, within the last round of renewals and after it, thus leave every oth
 The cost is that a restart of the recipient at that moment fails the command, which can be repeated.
 
 Checking the members in the recipient's routes was rejected without a run: they are gossip, and can lack the latest addition.
-A leader that is cut off from the command, or from the recipient for those 30 s, still has no fence; the next rebalance replaces a forgotten voter.
+A leader that is cut off from the command, or from the recipient for those 30 s, still has no fence; an [exclusion](bug-removal-misses-unreachable-leader.md) covers that.
 
 On real processes, with the command stopped for 123 s at that request, the removed node stayed a voter of six groups before the fix; now the command fails, and its repetition succeeds.
 In one run of two concurrent removals, one timed out without removing its node, and succeeded when repeated.

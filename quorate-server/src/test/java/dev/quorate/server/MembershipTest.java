@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.quorate.raft.storage.disk.FileSystemDisk;
+import dev.quorate.raft.storage.node.NodeStorage;
 import dev.quorate.server.admin.AdminException;
 import dev.quorate.server.admin.AdminRequest;
 import dev.quorate.server.admin.ClusterStatus;
@@ -18,12 +20,17 @@ import dev.quorate.server.admin.ReplicaRequests;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.core.DataDirectory;
+import dev.quorate.server.wire.NodeMetadata;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -222,6 +229,79 @@ class MembershipTest {
 
     admin.removeNode(4);
     waitForPlacement(List.of(1, 2, 3), GROUP_COUNT);
+  }
+
+  @Test
+  void rebalanceOmitsANodeWhoseRemovalOnlyAnUnreachableNodeKnows() throws Exception {
+    startNewNode(4, 1);
+    admin.addNode(4);
+    admin.removeNode(4);
+    for (int nodeId = 1; nodeId <= 4; nodeId++) {
+      cluster.stopNode(nodeId);
+    }
+    for (int nodeId = 2; nodeId <= 4; nodeId++) {
+      clearStoredRemovals(nodeId);
+      cluster.startNode(nodeId);
+    }
+    cluster.waitUntil(
+        status ->
+            status.isAvailable()
+                && status.nodes().stream().filter(NodeStatus::isReachable).count() == 3);
+
+    admin.rebalanceReplicas();
+
+    assertThat(cluster.waitUntil(ClusterStatus::isAvailable).groups())
+        .allSatisfy(group -> assertThat(group.listMemberNodeIds()).doesNotContain(4));
+    assertThatThrownBy(() -> admin.addNode(4)).hasMessageContaining("has excluded it");
+    admin.removeNode(4);
+    assertThat(admin.describeCluster().listNodeIds()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void leaderThatHasMissedAnExclusionRefusesAStalePlan() throws Exception {
+    startNewNode(4, 1);
+    admin.addNode(4);
+    waitForPlacement(List.of(1, 2, 3, 4), 3);
+    GroupStatus group = getFirstGroup();
+    int excludedId =
+        Stream.of(1, 2, 3, 4)
+            .filter(id -> !group.voterNodeIds().contains(id))
+            .findFirst()
+            .orElseThrow();
+    for (int voterId : group.voterNodeIds()) {
+      if (voterId != group.leaderNodeId()) {
+        sendToNode(voterId, new AdminRequest.ExcludeNode(excludedId));
+      }
+    }
+
+    await()
+        .pollDelay(Duration.ZERO)
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> sendToLeader(new AdminRequest.AddReplica(0, excludedId)))
+                    .hasMessageContaining("has excluded it"));
+
+    assertThat(getFirstGroup().listMemberNodeIds()).doesNotContain(excludedId);
+  }
+
+  /** Gives a stopped node the state that it has if it receives no gossip about a removal. */
+  private void clearStoredRemovals(int nodeId) throws IOException {
+    try (DataDirectory dataDirectory =
+        DataDirectory.open(
+            cluster.getConfig(nodeId),
+            new FileSystemDisk(),
+            new SecureRandom(),
+            Runnable::run,
+            _ -> {})) {
+      NodeStorage storage = dataDirectory.getStorage();
+      NodeMetadata.Builder metadata =
+          NodeMetadata.parseFrom(storage.readMetadata().orElseThrow()).toBuilder();
+      for (int index = 0; index < metadata.getNodesCount(); index++) {
+        metadata.setNodes(index, metadata.getNodes(index).toBuilder().clearIsRemoved());
+      }
+      storage.writeMetadata(metadata.build().toByteString());
+    }
   }
 
   /** Repeats {@code request} until its group has {@code expectedVoterIds}. */

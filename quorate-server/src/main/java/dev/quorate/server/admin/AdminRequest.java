@@ -21,6 +21,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.ListDecisions.class, name = "list_decisions"),
   @JsonSubTypes.Type(value = AdminRequest.FindDiagnosticRecords.class, name = "find_records"),
   @JsonSubTypes.Type(value = AdminRequest.FenceNode.class, name = "fence_node"),
+  @JsonSubTypes.Type(value = AdminRequest.ExcludeNode.class, name = "exclude_node"),
   @JsonSubTypes.Type(value = AdminRequest.ForgetNode.class, name = "forget_node"),
   @JsonSubTypes.Type(value = AdminRequest.RevokeCertificate.class, name = "revoke_certificate"),
   @JsonSubTypes.Type(value = AdminRequest.AddReplica.class, name = "add_replica"),
@@ -73,6 +74,16 @@ public sealed interface AdminRequest {
    */
   record FenceNode(int nodeId, long commandId) implements Change {
     public FenceNode {
+      requireNodeId(nodeId);
+    }
+  }
+
+  /**
+   * Makes the recipient, and every leader that has it in its quorum, refuse {@link AddReplica} for
+   * a node permanently. Answered with whether the recipient has stored that durably.
+   */
+  record ExcludeNode(int nodeId) implements Change {
+    public ExcludeNode {
       requireNodeId(nodeId);
     }
   }

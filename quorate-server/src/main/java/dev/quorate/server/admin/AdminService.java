@@ -10,6 +10,7 @@ import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,7 @@ public final class AdminService {
           case AdminRequest.FenceNode fence ->
               CompletableFuture.completedFuture(
                   fences.renewFence(fence.nodeId(), fence.commandId(), System.nanoTime()));
+          case AdminRequest.ExcludeNode exclude -> excludeNode(exclude.nodeId());
           case AdminRequest.ForgetNode forget -> forgetNode(forget);
           case AdminRequest.RevokeCertificate revoke -> revokeCertificate(revoke.serialNumber());
           case AdminRequest.ToLeader toLeader -> callLeader(toLeader, operatorName);
@@ -131,6 +133,7 @@ public final class AdminService {
         cluster.groupCount(),
         cluster.replicasPerGroup(),
         core.listNodes(),
+        core.listExcludedNodeIds(),
         core.listGroupLoads(),
         core.listGroupTerms(),
         config.coordinator().outcomeRetention().toMillis());
@@ -145,15 +148,60 @@ public final class AdminService {
 
   /** Runs on the group's loop, so an addition that precedes a fence is visible to later checks. */
   private CompletableFuture<Object> answerLeaderRequest(
-      LoopCore core, AdminRequest.ToLeader request, String operatorName) {
+      LoopCore core, AdminRequest.ToLeader request, String operatorName, boolean mayProceed) {
     if (request instanceof AdminRequest.AddReplica add
         && fences.isNodeFenced(add.nodeId(), System.nanoTime())) {
       return refuseRequest(
           "Node %d is being removed; repeat the command after `node remove`, or %d minutes after its interruption"
               .formatted(add.nodeId(), NodeFences.DURATION.toMinutes()));
     }
+    if (request instanceof AdminRequest.AddReplica add
+        && core.listExcludedNodeIds().contains(add.nodeId())) {
+      return refuseRequest(formatExclusionRefusal(add.nodeId()));
+    }
+    if (!mayProceed) {
+      return CompletableFuture.failedFuture(
+          new IOException(
+              "The node does not lead group %d, or reaches no quorum"
+                  .formatted(request.groupId())));
+    }
     return LeaderRequests.answerRequest(
         core, request, operatorName, config.cluster().replicasPerGroup());
+  }
+
+  static String formatExclusionRefusal(int nodeId) {
+    return "Node %d gets no replica, because `node remove` has excluded it; repeat that command if it has failed"
+        .formatted(nodeId);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
+  private CompletableFuture<Boolean> excludeNode(int nodeId) {
+    return loops.callOnLoop(0, core -> core.excludeNode(nodeId)).thenCompose(isStored -> isStored);
+  }
+
+  /** A leader may have been unreachable during a removal, unlike one of every quorum. */
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
+  private CompletableFuture<Boolean> fetchExclusions(AdminRequest.AddReplica request) {
+    return loops
+        .callOnLoop(
+            loops.getLayout().getLoopIndex(request.groupId()),
+            core -> listLedVoterIds(core.findGroup(request.groupId())))
+        .thenCompose(
+            voterIds ->
+                voterIds.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : loops
+                        .callOnLoop(0, core -> core.fetchExclusions(voterIds, request.nodeId()))
+                        .thenCompose(isAnswered -> isAnswered));
+  }
+
+  /** Returns no ids unless this node leads {@code group}. */
+  private static List<Integer> listLedVoterIds(@Nullable HostedGroup group) {
+    return group == null || !group.getReplica().isLeading()
+        ? List.of()
+        : group.getReplica().getStatus().membership().getVoters().stream()
+            .map(Member::nodeId)
+            .toList();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
@@ -182,10 +230,16 @@ public final class AdminService {
     if (!loops.getLayout().containsGroup(request.groupId())) {
       return refuseRequest("The cluster has no group " + request.groupId());
     }
-    return loops
-        .callOnLoop(
-            loops.getLayout().getLoopIndex(request.groupId()),
-            core -> answerLeaderRequest(core, request, operatorName))
+    CompletableFuture<Boolean> precondition =
+        request instanceof AdminRequest.AddReplica add
+            ? fetchExclusions(add)
+            : CompletableFuture.completedFuture(true);
+    return precondition
+        .thenCompose(
+            mayProceed ->
+                loops.callOnLoop(
+                    loops.getLayout().getLoopIndex(request.groupId()),
+                    core -> answerLeaderRequest(core, request, operatorName, mayProceed)))
         .thenCompose(answer -> answer);
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * The cluster's constants, its nodes and the relative loads of its groups, as one node knows them.
  *
+ * @param excludedNodeIds see {@link AdminRequest.ExcludeNode}
  * @param groupTerms by group id, the highest term that a leader has announced
  */
 public record ClusterDescription(
@@ -13,6 +14,7 @@ public record ClusterDescription(
     int groupCount,
     int replicasPerGroup,
     List<NodeEndpoint> nodes,
+    List<Integer> excludedNodeIds,
     List<Long> groupLoads,
     List<Long> groupTerms,
     long outcomeRetentionMs) {

@@ -56,6 +56,10 @@ final class LeaderCaller {
         .orElseThrow(() -> new IOException("Group " + groupId + " has no leader"));
   }
 
+  void setCachedStatus(ClusterStatus status) {
+    this.status = status;
+  }
+
   ClusterStatus getCachedStatus() throws IOException {
     if (status == null) {
       status = client.getClusterStatus();

@@ -86,8 +86,7 @@ public final class MembershipAdmin {
         group ->
             group.voterNodeIds().isEmpty()
                 ? !missingIds.isEmpty()
-                : 2 * group.voterNodeIds().stream().filter(missingIds::contains).count()
-                    > group.voterNodeIds().size();
+                : hasQuorumAmong(group, missingIds::contains);
     if (status.groups().stream().anyMatch(hasUninformedQuorum)) {
       throw new IOException(
           "%s, and the nodes %s can serve %s without them; repeat it when those run"
@@ -151,8 +150,13 @@ public final class MembershipAdmin {
             plan.drainNode(nodeId, successorId);
             plan.restoreReplicaCount();
           });
+      // The fence is revocable and precedes the permanent exclusion, but only reachable nodes have
+      // it.
       if (confirmRemovals(fence)) {
-        break;
+        excludeNode(nodeId);
+        if (confirmRemovals(fence)) {
+          break;
+        }
       }
       if (attemptCount == MAX_CONFIRMATION_ATTEMPT_COUNT) {
         throw new IOException(
@@ -194,6 +198,38 @@ public final class MembershipAdmin {
     return true;
   }
 
+  /** Returns once no leader, present or future, can give {@code nodeId} a replica. */
+  private void excludeNode(int nodeId) throws IOException {
+    if (!describeCluster().listNodeIds().contains(nodeId)) {
+      return;
+    }
+    Retries.retryUntilTimeout(
+        stepTimeout,
+        () -> {
+          List<NodeStatus> nodes =
+              client.getClusterStatus().nodes().stream().filter(NodeStatus::isReachable).toList();
+          List<Integer> storedIds =
+              client.listConfirmingNodeIds(nodes, new AdminRequest.ExcludeNode(nodeId));
+          Predicate<GroupStatus> mayAddNode =
+              group ->
+                  !storedIds.contains(group.leaderNodeId())
+                      || hasQuorumAmong(group, id -> !storedIds.contains(id));
+          ClusterStatus status = client.getClusterStatus();
+          if (status.groups().stream().anyMatch(mayAddNode)) {
+            throw new IOException(
+                "Only the nodes %s stored the exclusion of node %d, which are too few for %s; repeat the command"
+                    .formatted(storedIds, nodeId, status.describeGroups(mayAddNode)));
+          }
+          leaders.setCachedStatus(status);
+          return storedIds;
+        });
+  }
+
+  private static boolean hasQuorumAmong(GroupStatus group, Predicate<Integer> nodeIdFilter) {
+    return 2 * group.voterNodeIds().stream().filter(nodeIdFilter).count()
+        > group.voterNodeIds().size();
+  }
+
   /** Sends {@code fence} to every reachable node, and returns whether all had it. */
   private boolean renewFence(AdminRequest.FenceNode fence) throws IOException {
     List<NodeStatus> nodes =
@@ -207,8 +243,11 @@ public final class MembershipAdmin {
     Retries.retryUntilTimeout(
         stepTimeout,
         () -> {
-          if (!listAvailableNodeIds(client.getClusterStatus(), describeCluster())
-              .contains(nodeId)) {
+          ClusterDescription cluster = describeCluster();
+          if (cluster.excludedNodeIds().contains(nodeId)) {
+            throw new AdminException(AdminService.formatExclusionRefusal(nodeId));
+          }
+          if (!listAvailableNodeIds(client.getClusterStatus(), cluster).contains(nodeId)) {
             throw new IOException(
                 "Node " + nodeId + " is not running, or cannot reach the cluster");
           }
@@ -268,6 +307,7 @@ public final class MembershipAdmin {
         .filter(NodeStatus::isReachable)
         .map(NodeStatus::nodeId)
         .filter(cluster.listNodeIds()::contains)
+        .filter(nodeId -> !cluster.excludedNodeIds().contains(nodeId))
         .toList();
   }
 

@@ -118,6 +118,20 @@ final class ClusterDirectory {
   }
 
   void mergeNode(NodeRecord received) {
+    NodeRecord known = nodes.getOrDefault(received.getNodeId(), received);
+    mergeAddressAndRemoval(received);
+    if (known.getIsExcluded() || received.getIsExcluded()) {
+      var _ = excludeNode(received.getNodeId());
+    }
+  }
+
+  /** Returns false if {@code id} is unknown. */
+  boolean excludeNode(int id) {
+    return nodes.computeIfPresent(id, (_, node) -> node.toBuilder().setIsExcluded(true).build())
+        != null;
+  }
+
+  private void mergeAddressAndRemoval(NodeRecord received) {
     NodeRecord known = nodes.get(received.getNodeId());
     if (known == null) {
       putNode(received);

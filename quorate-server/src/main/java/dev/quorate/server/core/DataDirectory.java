@@ -152,6 +152,11 @@ public final class DataDirectory implements Closeable {
         .anyMatch(node -> node.getNodeId() == nodeId && node.getIsRemoved());
   }
 
+  /** Returns the stored nodes that may get no new replica. Any thread may call it. */
+  List<NodeRecord> listExcludedNodes() {
+    return metadata.getNodesList().stream().filter(NodeRecord::getIsExcluded).toList();
+  }
+
   /** Returns the stored serial numbers of revoked certificates. Any thread may call it. */
   public List<String> listRevokedSerialNumbers() {
     return metadata.getRevokedSerialNumbersList();

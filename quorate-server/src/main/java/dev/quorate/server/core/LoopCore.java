@@ -249,6 +249,43 @@ public final class LoopCore {
   }
 
   /**
+   * Makes this node refuse new replicas on {@code nodeId}. Call it on the loop of group 0.
+   *
+   * @return completes with whether this node has stored the exclusion durably
+   */
+  public CompletableFuture<Boolean> excludeNode(int nodeId) {
+    if (!directory.excludeNode(nodeId)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    dataDirectory.saveNodes(directory.listNodes());
+    return dataDirectory.syncMetadata();
+  }
+
+  public List<Integer> listExcludedNodeIds() {
+    return dataDirectory.listExcludedNodes().stream().map(NodeRecord::getNodeId).toList();
+  }
+
+  /**
+   * Fetches the exclusions that a quorum of {@code voterNodeIds} has stored, and sends them to
+   * {@code newMemberNodeId}. Call it on the loop of group 0.
+   *
+   * @return completes with whether a quorum has answered
+   */
+  public CompletableFuture<Boolean> fetchExclusions(
+      List<Integer> voterNodeIds, int newMemberNodeId) {
+    VoterSet voters = VoterSet.newBuilder().addAllNodeIds(voterNodeIds).build();
+    return revocationQueries
+        .startQuorumQuery(random.nextLong(1, Long.MAX_VALUE), voters, runtime.getMonotonicTimeMs())
+        .whenComplete(
+            (_, _) -> {
+              dataDirectory.saveNodes(directory.listNodes());
+              if (directory.listPeerIds().contains(newMemberNodeId)) {
+                router.requestDirectory(newMemberNodeId);
+              }
+            });
+  }
+
+  /**
    * Makes this node refuse the certificate with {@code serialNumber}; gossip tells the others.
    *
    * @return completes with whether this node has stored the revocation durably
@@ -377,6 +414,7 @@ public final class LoopCore {
             Directory.newBuilder()
                 .setRevocationReplyId(received.getRevocationQueryId())
                 .addAllLedGroups(revocationSync.listLedGroups())
+                .addAllNodes(dataDirectory.listExcludedNodes())
                 .addAllRevokedSerialNumbers(dataDirectory.listRevokedSerialNumbers());
         router.sendToNode(
             gossip.senderNodeId(), new PeerMessage.Gossip(config.nodeId(), reply.build()));
@@ -386,6 +424,7 @@ public final class LoopCore {
     if (received.getRevocationReplyId() != 0) {
       if (acceptOrForward(/* groupId= */ 0, gossip)) {
         directory.mergeRevocations(received.getRevokedSerialNumbersList());
+        received.getNodesList().forEach(directory::mergeNode);
         revocationQueries.recordReply(
             received, gossip.senderNodeId(), runtime.getMonotonicTimeMs());
       }

@@ -8,12 +8,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Fetches the revocations that this node may have missed while it was down or cut off. A confirmed
  * revocation is stored by a majority of the nodes and by a member of every quorum of every group,
  * so either kind of set has it, if only {@linkplain RevocationSync#isIntactSource intact} nodes
- * count.
+ * count. The replies also have the excluded nodes.
  */
 final class RevocationQueries {
   /** Below the timeout of an operator's request, so that the refusal reaches the operator. */
@@ -29,7 +30,7 @@ final class RevocationQueries {
   private record Query(
       long id,
       long startMs,
-      boolean requiresMajority,
+      Predicate<Query> isAnswered,
       Set<Integer> sourceNodeIds,
       Set<VoterSet> groups,
       CompletableFuture<Boolean> result) {}
@@ -43,11 +44,26 @@ final class RevocationQueries {
   }
 
   CompletableFuture<Boolean> startQuery(long queryId, boolean requiresMajority, long nowMs) {
+    return startQueryUntil(
+        query ->
+            2 * query.sourceNodeIds().size() > directory.listPeerIds().size() + 1
+                || (!requiresMajority
+                    && query.groups().stream().anyMatch(voters -> hasQuorum(query, voters))),
+        queryId,
+        nowMs);
+  }
+
+  CompletableFuture<Boolean> startQuorumQuery(long queryId, VoterSet voters, long nowMs) {
+    return startQueryUntil(query -> hasQuorum(query, voters), queryId, nowMs);
+  }
+
+  private CompletableFuture<Boolean> startQueryUntil(
+      Predicate<Query> isAnswered, long queryId, long nowMs) {
     Query query =
         new Query(
             queryId,
             nowMs,
-            requiresMajority,
+            isAnswered,
             new HashSet<>(),
             new HashSet<>(sync.listLedGroups()),
             new CompletableFuture<>());
@@ -86,10 +102,7 @@ final class RevocationQueries {
     if (sync.isIntactSource() || directory.listPeerIds().isEmpty()) {
       query.sourceNodeIds().add(nodeId);
     }
-    boolean isAnswered =
-        2 * query.sourceNodeIds().size() > directory.listPeerIds().size() + 1
-            || (!query.requiresMajority()
-                && query.groups().stream().anyMatch(voters -> hasQuorum(query, voters)));
+    boolean isAnswered = query.isAnswered().test(query);
     return (isAnswered || elapsedMs >= TIMEOUT_MS) && query.result().complete(isAnswered);
   }
 
