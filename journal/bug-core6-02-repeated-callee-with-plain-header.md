@@ -10,9 +10,8 @@
 
 **Cost.** 17 bytes of header for each level of calls below the first. Behind a plain header, one marker for each caller with a receipt too.
 
-**What remains.** One execution writes only behind plain headers, and the one whose receipt arrives writes only counted branches. Those have random ids, so nothing contradicts the marker.
+**What remained**, until [receipts listed their executions](bug-repeated-call-with-mixed-writes.md). One execution writes only behind plain headers, and the one whose receipt arrives writes only counted branches. Those have random ids, so nothing contradicts the marker.
 
 **Failed attempt.** Markers for every counted branch made that test pass. But every call then took another round trip and member, and a transaction of 1,000 calls, which commits today, failed at the 501st with `LIMIT_EXCEEDED`.
-A receipt that lists its executions is untried: it would change the receipt, the commit request, the log and the snapshot.
 
-**Test.** `RepeatedCallTest`; `executionsThatWriteOnlyWithoutAndOnlyWithAReceiptRollBack` is expected to fail.
+**Test.** `RepeatedCallTest`.

@@ -256,7 +256,7 @@ public final class TransactionContext {
             getRemainingTime(),
             callId,
             isReceipted,
-            CallReceipts.forContext(this).listExecutionIds())
+            isReceipted ? List.of() : CallReceipts.forContext(this).recordUnreceiptedCall())
         .formatValue();
   }
 

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.TestClient.Call;
 import dev.quorate.protocol.BranchIds;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.DecideRequest;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import dev.quorate.protocol.wire.VoteRequest;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,17 +36,57 @@ class ReceiptTest {
       throws IOException {
     long branchId = BranchIds.createId(1_000, isReceipted);
     stock.acquire(stock.createAcquire(transactionId).setBranchId(branchId));
+
+    assertOutcomeAfterFailover(
+        DecideRequest.newBuilder().setReceiptedBranchCount(receiptedBranchCount),
+        branchId,
+        vote,
+        expectedOutcome);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, COMMITTED", "true, false, ROLLED_BACK", "false, false, COMMITTED"})
+  void markerIsVerifiedAtTheLastVoteAfterFailover(
+      boolean isCallerReceipted, boolean isCallerListed, Status expectedOutcome)
+      throws IOException {
+    long executionId = BranchIds.createTaggedId(-1, isCallerReceipted, 0x1234_5678, 0);
+    long markerId = BranchIds.createMarkerId(executionId, -1);
+    stock.acquire(stock.createAcquire(transactionId).setBranchId(markerId));
+    long listedKey = BranchIds.getExecutionKey(executionId) + (isCallerListed ? 0 : 1);
+
+    assertOutcomeAfterFailover(
+        DecideRequest.newBuilder()
+            .setReceiptedBranchCount(0)
+            .addAllReceiptedExecutionKeys(List.of(listedKey, 2L, 1L)),
+        markerId,
+        Vote.READ_ONLY,
+        expectedOutcome);
+  }
+
+  @Test
+  void commitWithTooManyExecutionKeysIsRefused() {
     Call commit =
-        cluster
-            .connectToHome()
-            .call(
-                (batch, id) ->
-                    batch.addDecides(
-                        DecideRequest.newBuilder()
-                            .setRequestId(id)
-                            .setTransactionId(transactionId)
-                            .setReceiptedBranchCount(receiptedBranchCount)));
-    assertThat(commit.isAnswered()).isFalse();
+        sendCommit(
+            DecideRequest.newBuilder()
+                .setReceiptedBranchCount(0)
+                .addAllReceiptedExecutionKeys(
+                    Collections.nCopies(Limits.MAX_EXECUTION_KEY_COUNT + 1, 1L)));
+
+    assertThat(commit.getStatus()).isEqualTo(Status.LIMIT_EXCEEDED);
+  }
+
+  private Call sendCommit(DecideRequest.Builder request) {
+    return cluster
+        .connectToHome()
+        .call(
+            (batch, id) ->
+                batch.addDecides(request.setRequestId(id).setTransactionId(transactionId)));
+  }
+
+  private void assertOutcomeAfterFailover(
+      DecideRequest.Builder request, long branchId, Vote vote, Status expectedOutcome)
+      throws IOException {
+    assertThat(sendCommit(request).isAnswered()).isFalse();
 
     cluster.replaceLeader(0);
     stock.call(

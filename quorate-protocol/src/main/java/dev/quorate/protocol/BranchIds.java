@@ -1,5 +1,6 @@
 package dev.quorate.protocol;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -13,7 +14,8 @@ import java.util.stream.LongStream;
  *
  * <p>Both bits are set in a marker: an empty branch with which a callee shows one execution of a
  * caller. It has 26 bits of that call's id and 18 of its execution; the other 18 identify the
- * callee.
+ * callee. The highest bit of that call is set if its receipt reaches the initiator. The 44 bits of
+ * the call and the execution are the <em>execution key</em>.
  */
 public final class BranchIds {
   public static final int BRANCH_COUNT_PER_CALL_TAG = 1 << 8;
@@ -24,6 +26,7 @@ public final class BranchIds {
   private static final long MARKER_BITS = TAGGED_BIT | RECEIPTED_BIT;
   private static final long MARKER_TAG_MASK = 0x03FF_FFFF_0000_0000L;
   private static final long MARKER_EXECUTION_MASK = 0xFFFF_C000L;
+  private static final long RECEIPTED_CALL_BIT = Long.highestOneBit(MARKER_TAG_MASK);
 
   private BranchIds() {}
 
@@ -34,8 +37,10 @@ public final class BranchIds {
   }
 
   /** {@code branchIndex} must be below {@link #BRANCH_COUNT_PER_CALL_TAG}. */
-  public static long createTaggedId(int callTag, long executionBits, int branchIndex) {
-    return (long) callTag << Integer.SIZE
+  public static long createTaggedId(
+      int callTag, boolean isReceipted, long executionBits, int branchIndex) {
+    return ((long) callTag << Integer.SIZE & ~RECEIPTED_CALL_BIT)
+        | (isReceipted ? RECEIPTED_CALL_BIT : 0)
         | (executionBits & EXECUTION_MASK)
         | (long) branchIndex << 2
         | TAGGED_BIT;
@@ -49,6 +54,22 @@ public final class BranchIds {
         | (long) (calleeTag >>> 12) << 58
         | (calleeTag & 0xFFFL) << 2
         | MARKER_BITS;
+  }
+
+  /** {@code id} is a marker's or a tagged one. */
+  public static long getExecutionKey(long id) {
+    return (id & (MARKER_TAG_MASK | MARKER_EXECUTION_MASK))
+        >>> Long.numberOfTrailingZeros(MARKER_EXECUTION_MASK);
+  }
+
+  /**
+   * Returns whether a marker shows an execution of a receipted call that is not among {@code
+   * sortedExecutionKeys}.
+   */
+  public static boolean hasUnreportedCaller(long[] markerIds, long[] sortedExecutionKeys) {
+    return LongStream.of(markerIds)
+        .filter(id -> (id & RECEIPTED_CALL_BIT) != 0)
+        .anyMatch(id -> Arrays.binarySearch(sortedExecutionKeys, getExecutionKey(id)) < 0);
   }
 
   public static boolean isMarker(long branchId) {

@@ -25,6 +25,9 @@ public final class Limits {
   /** Patterns of every table in one request. Each costs a leader one step per written table. */
   public static final int MAX_EVERY_TABLE_PATTERN_COUNT = 1_000;
 
+  /** Callees of one transaction that have a receipt, and make a call without one. */
+  public static final int MAX_EXECUTION_KEY_COUNT = 10_000;
+
   public static final int MAX_BRANCH_COUNT = 1_000;
   public static final int MAX_TIMEOUT_MS = 3_600_000;
   public static final int MAX_RESOURCE_NAME_LENGTH = 128;

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param callId the random id that the call's receipt must repeat, or 0 if the caller expects none
  * @param isReceipted whether the receipt reaches the initiator through every caller in between
  * @param callerExecutionIds the executions, as in {@link BranchIds}, of the direct and indirect
- *     callers other than the initiator
+ *     callers, from the last one that is receipted. Empty if {@code isReceipted}.
  */
 public record TransactionHeader(
     long transactionId,

@@ -14,10 +14,13 @@ import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,7 +28,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repetitions of a call that has a receipt, and whose callees have none (R13). */
 class RepeatedCallTest {
@@ -63,9 +65,59 @@ class RepeatedCallTest {
 
   /** Only the first execution has a marker, and only the second one a counted branch. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void executionsThatWriteOnlyWithoutAndOnlyWithAReceiptRollBack() {
     assertRepetitionRollsBack(RepeatedCallTest::debitWithoutReceipt, RepeatedCallTest::debitWallet);
+  }
+
+  @Test
+  void executionsThatWriteOnlyWithoutAndOnlyWithAReceiptRollBackBehindRelays() {
+    assertRepetitionRollsBack(
+        RepeatedCallTest::debitThroughRelay,
+        context -> runCall(context, List.of(RepeatedCallTest::debitWallet)));
+  }
+
+  @Test
+  void executionThatWritesBehindTwoCallsWithoutAReceiptRollsBack() {
+    assertRepetitionRollsBack(
+        context -> debitWithoutReceipt(TransactionContext.fromHeader(context.getHeaderValue())),
+        RepeatedCallTest::debitWallet);
+  }
+
+  /** Each relay adds one marker and one branch. */
+  @Test
+  void relaysUpToTheBranchLimitCommit() {
+    Consumer<TransactionContext> writer =
+        context -> {
+          for (int index = 0; index < Limits.MAX_BRANCH_COUNT / 2; index++) {
+            debitThroughRelay(context);
+          }
+        };
+    try (GlobalTransaction transaction = client.begin(Duration.ofMinutes(5))) {
+      runCall(transaction.getContext(), List.of(writer));
+
+      transaction.commit();
+
+      assertThat(client.queryOutcome(transaction.getId())).isEqualTo(Outcome.COMMITTED);
+    }
+  }
+
+  @Test
+  void redirectedCallCommitsTheCalleesOfBothRequests() {
+    try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
+      try (OutgoingCall call = transaction.getContext().beginCall()) {
+        TransactionContext source = TransactionContext.fromHeader(call.getHeaderValue());
+        debitWithoutReceipt(source);
+        TransactionContext target = TransactionContext.fromHeader(call.getHeaderValue());
+        assertThat(CallReceipts.forContext(target).tryAddRedirectReceipt(source.createReceipt()))
+            .isTrue();
+        debitWithoutReceipt(target);
+        call.recordReceipt(target.createReceipt());
+      }
+
+      transaction.commit();
+
+      assertThat(client.queryOutcome(transaction.getId())).isEqualTo(Outcome.COMMITTED);
+    }
   }
 
   @Test

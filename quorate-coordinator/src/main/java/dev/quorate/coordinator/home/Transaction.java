@@ -20,6 +20,8 @@ public final class Transaction {
   /** The receipted branch count of a transaction whose initiator has reported none. */
   public static final int NO_RECEIPTS = -1;
 
+  private static final long[] NO_EXECUTION_KEYS = {};
+
   private static final int BRANCH_ID = 0;
   private static final int RESOURCE_ID = 1;
   private static final int GROUP_ID_AND_VOTE = 2;
@@ -38,6 +40,9 @@ public final class Transaction {
   private int voteCount;
   private boolean hasAllMembers;
   private int receiptedBranchCount = NO_RECEIPTS;
+
+  /** Sorted, and never modified. */
+  private long[] receiptedExecutionKeys = NO_EXECUTION_KEYS;
 
   /** The number of snapshots that the table had captured when it stored this object. */
   int snapshotCount;
@@ -78,11 +83,13 @@ public final class Transaction {
       RollbackCause rollbackCause,
       List<Member> members,
       boolean hasAllMembers,
-      int receiptedBranchCount) {
+      int receiptedBranchCount,
+      List<Long> receiptedExecutionKeys) {
     this(id, initiatorToken, beginMs, deadlineMs, phase, rollbackCause);
     members.forEach(this::addMember);
     this.hasAllMembers = hasAllMembers;
     this.receiptedBranchCount = receiptedBranchCount;
+    setReceiptedExecutionKeys(receiptedExecutionKeys);
   }
 
   public long getId() {
@@ -129,6 +136,10 @@ public final class Transaction {
     return receiptedBranchCount;
   }
 
+  public List<Long> listReceiptedExecutionKeys() {
+    return Arrays.stream(receiptedExecutionKeys).boxed().toList();
+  }
+
   public int getMemberCount() {
     return memberCount;
   }
@@ -163,7 +174,7 @@ public final class Transaction {
 
   /** Includes the entries for this transaction in its table and in the leader's deadline queue. */
   int estimateSizeBytes() {
-    return OVERHEAD_BYTES + memberWords.length * Long.BYTES;
+    return OVERHEAD_BYTES + (memberWords.length + receiptedExecutionKeys.length) * Long.BYTES;
   }
 
   Transaction copy() {
@@ -174,11 +185,19 @@ public final class Transaction {
     copy.voteCount = voteCount;
     copy.hasAllMembers = hasAllMembers;
     copy.receiptedBranchCount = receiptedBranchCount;
+    copy.receiptedExecutionKeys = receiptedExecutionKeys;
     return copy;
   }
 
   void setReceiptedBranchCount(int receiptedBranchCount) {
     this.receiptedBranchCount = receiptedBranchCount;
+  }
+
+  void setReceiptedExecutionKeys(List<Long> executionKeys) {
+    receiptedExecutionKeys =
+        executionKeys.isEmpty()
+            ? NO_EXECUTION_KEYS
+            : executionKeys.stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
   /** Every branch in a receipt is a member, so equal counts mean equal sets (R13). */
@@ -195,6 +214,7 @@ public final class Transaction {
         listMembers().stream().mapToLong(Member::branchId).filter(BranchIds::isMarker).toArray();
     return receiptedBranchCount == Arrays.stream(preparedIds).filter(BranchIds::isReceipted).count()
         && !BranchIds.hasRepeatedCall(preparedIds)
+        && !BranchIds.hasUnreportedCaller(markerIds, receiptedExecutionKeys)
         && !BranchIds.hasRepeatedCaller(markerIds, preparedIds);
   }
 

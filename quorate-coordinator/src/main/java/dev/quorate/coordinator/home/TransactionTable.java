@@ -247,10 +247,14 @@ public final class TransactionTable {
   }
 
   /** Precedes the {@link #decide} of a commit request that has a {@code receiptedBranchCount}. */
-  public void recordReceipts(long transactionId, int receiptedBranchCount) {
+  public void recordReceipts(
+      long transactionId, int receiptedBranchCount, List<Long> executionKeys) {
     Transaction transaction = findForUpdate(transactionId);
     if (transaction != null && transaction.getPhase() == Phase.OPEN) {
       transaction.setReceiptedBranchCount(receiptedBranchCount);
+      transactionBytes -= transaction.estimateSizeBytes();
+      transaction.setReceiptedExecutionKeys(executionKeys);
+      transactionBytes += transaction.estimateSizeBytes();
     }
   }
 

@@ -313,7 +313,10 @@ public final class GroupState {
     for (int index = 0; index < commands.getDecidesCount(); index++) {
       Decide decide = commands.getDecides(index);
       if (decide.hasReceiptedBranchCount()) {
-        transactions.recordReceipts(decide.getTransactionId(), decide.getReceiptedBranchCount());
+        transactions.recordReceipts(
+            decide.getTransactionId(),
+            decide.getReceiptedBranchCount(),
+            decide.getReceiptedExecutionKeysList());
       }
       Status outcome =
           transactions.decide(

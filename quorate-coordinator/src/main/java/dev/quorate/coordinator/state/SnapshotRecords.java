@@ -56,6 +56,7 @@ final class SnapshotRecords {
             .setRollbackCause(transaction.getRollbackCause().getNumber());
     if (transaction.getReceiptedBranchCount() != Transaction.NO_RECEIPTS) {
       stored.setReceiptedBranchCount(transaction.getReceiptedBranchCount());
+      stored.addAllReceiptedExecutionKeys(transaction.listReceiptedExecutionKeys());
     }
     for (Member member : transaction.listMembers()) {
       stored.addMembers(
@@ -132,7 +133,8 @@ final class SnapshotRecords {
         !stored.getAllowsUnloggedMembers(),
         stored.hasReceiptedBranchCount()
             ? stored.getReceiptedBranchCount()
-            : Transaction.NO_RECEIPTS);
+            : Transaction.NO_RECEIPTS,
+        stored.getReceiptedExecutionKeysList());
   }
 
   static Participation decode(StoredParticipation stored, long snapshotTimeMs) {

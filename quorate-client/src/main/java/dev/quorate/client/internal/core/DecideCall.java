@@ -13,6 +13,7 @@ import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,7 @@ final class DecideCall extends FutureCall<Void> {
   private long failedResourceId;
   private String rollbackReason = "";
   private OptionalInt receiptedBranchCount = OptionalInt.empty();
+  private List<Long> receiptedExecutionKeys = List.of();
   private boolean isAlwaysAdmitted;
   private Runnable commitListener = () -> {};
 
@@ -74,6 +76,10 @@ final class DecideCall extends FutureCall<Void> {
   /** Makes the commit conditional on the sum of the calls' receipts (R13). */
   void setReceiptedBranchCount(OptionalInt receiptedBranchCount) {
     this.receiptedBranchCount = receiptedBranchCount;
+  }
+
+  void setReceiptedExecutionKeys(List<Long> receiptedExecutionKeys) {
+    this.receiptedExecutionKeys = receiptedExecutionKeys;
   }
 
   /** Runs {@code commitListener} before the result completes, if the outcome is a commit. */
@@ -141,6 +147,7 @@ final class DecideCall extends FutureCall<Void> {
     } else {
       request.setInitiatorToken(initiatorToken);
       receiptedBranchCount.ifPresent(request::setReceiptedBranchCount);
+      receiptedExecutionKeys.forEach(request::addReceiptedExecutionKeys);
     }
     frame.addRequest(RequestBatch.DECIDES_FIELD_NUMBER, request.build());
   }

@@ -153,6 +153,7 @@ final class TransactionHandle implements GlobalTransaction {
         new DecideCall(
             dispatcher, context, cause, expectedOutcome, dispatcher.getRequestTimeoutNanos());
     call.setReceiptedBranchCount(receipts.getCalleeBranchCount());
+    call.setReceiptedExecutionKeys(receipts.listExecutionKeys());
     if (cause != null) {
       var unused =
           call.getResult()

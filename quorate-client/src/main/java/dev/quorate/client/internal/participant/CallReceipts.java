@@ -6,11 +6,14 @@ import dev.quorate.protocol.TransactionHeader;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +27,16 @@ public final class CallReceipts {
 
   private static final int ODD_MULTIPLIER = 0x9E3779B9;
 
-  private static final Pattern SYNTAX = Pattern.compile("(\\p{XDigit}{16})-(\\d{1,6})");
+  private static final Pattern SYNTAX =
+      Pattern.compile("(\\p{XDigit}{16})-(\\d{1,6})((?:-\\p{XDigit}{1,11}+)*+)");
 
   private final long incomingCallId;
   private final boolean isReceipted;
   private final List<Long> callerExecutionIds;
   private final long executionBits = ThreadLocalRandom.current().nextLong();
+
+  /** The executions of this context and its callees that have made a call without a receipt. */
+  private final Set<Long> executionKeys = new TreeSet<>();
 
   /** The same in every execution of the incoming call. */
   private int callTag;
@@ -101,8 +108,14 @@ public final class CallReceipts {
     return createTaggedId(branchCount++);
   }
 
-  /** Returns {@link TransactionHeader#callerExecutionIds} for an outgoing call. */
-  public synchronized List<Long> listExecutionIds() {
+  /**
+   * Records an outgoing call whose receipt does not reach the initiator, and returns its {@link
+   * TransactionHeader#callerExecutionIds}.
+   */
+  public synchronized List<Long> recordUnreceiptedCall() {
+    if (isReceipted) {
+      executionKeys.add(BranchIds.getExecutionKey(createTaggedId(0)));
+    }
     return incomingCallId == 0
         ? List.of()
         : Stream.concat(callerExecutionIds.stream(), Stream.of(createTaggedId(0))).toList();
@@ -123,14 +136,14 @@ public final class CallReceipts {
     return markerEnlistment;
   }
 
-  /** The commit counts the branches of a receipted call, which only passes its callers on. */
   public boolean needsMarkers() {
-    return !isReceipted && !callerExecutionIds.isEmpty();
+    return !callerExecutionIds.isEmpty();
   }
 
   private long createTaggedId(int branchIndex) {
     return BranchIds.createTaggedId(
         deriveTag(-(branchIndex / BranchIds.BRANCH_COUNT_PER_CALL_TAG)),
+        isReceipted,
         executionBits,
         branchIndex % BranchIds.BRANCH_COUNT_PER_CALL_TAG);
   }
@@ -159,6 +172,10 @@ public final class CallReceipts {
       return false;
     }
     calleeBranchCount += Integer.parseInt(parts.group(2));
+    Stream.of(parts.group(3).split("-", -1))
+        .skip(1)
+        .map(HexFormat::fromHexDigitsToLong)
+        .forEach(executionKeys::add);
     return true;
   }
 
@@ -180,7 +197,16 @@ public final class CallReceipts {
   public synchronized String formatReceipt() {
     return hasOpenCalls()
         ? FAILURE_RECEIPT
-        : HexFormat.of().toHexDigits(incomingCallId) + '-' + countPreparedBranches();
+        : HexFormat.of().toHexDigits(incomingCallId)
+            + '-'
+            + countPreparedBranches()
+            + executionKeys.stream()
+                .map(key -> '-' + Long.toHexString(key))
+                .collect(Collectors.joining());
+  }
+
+  public synchronized List<Long> listExecutionKeys() {
+    return List.copyOf(executionKeys);
   }
 
   /** Returns the sum of the callees' receipts, or nothing if this context has made no call. */

@@ -105,7 +105,8 @@ public final class Proposals {
   }
 
   public void addDecide(Decide decide, Consumer<Status> onResult) {
-    add().addDecides(decide);
+    add(SMALL_COMMAND_BYTES + decide.getReceiptedExecutionKeysCount() * Long.BYTES)
+        .addDecides(decide);
     callbacks.decides().add(onResult);
   }
 

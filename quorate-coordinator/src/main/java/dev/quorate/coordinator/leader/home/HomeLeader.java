@@ -114,6 +114,13 @@ public final class HomeLeader implements HomeObserver {
               .formatted(TransactionIds.format(decide.getTransactionId())));
       return;
     }
+    if (decide.getReceiptedExecutionKeysCount() > Limits.MAX_EXECUTION_KEY_COUNT) {
+      request.refuse(
+          Status.LIMIT_EXCEEDED,
+          "%d callees have made a call without a receipt, and the limit is %d"
+              .formatted(decide.getReceiptedExecutionKeysCount(), Limits.MAX_EXECUTION_KEY_COUNT));
+      return;
+    }
     if (decide.getIsLate()) {
       admission.recordLateDecision();
     }
@@ -130,6 +137,7 @@ public final class HomeLeader implements HomeObserver {
           decide.getRollbackReason());
     } else if (decide.hasReceiptedBranchCount()) {
       command.setReceiptedBranchCount(decide.getReceiptedBranchCount());
+      command.addAllReceiptedExecutionKeys(decide.getReceiptedExecutionKeysList());
     }
     proposeDecide(request, command.build());
   }
