@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class InsertPlan implements Plan.Write {
   private static final Pattern QUOTED_COLUMN = Pattern.compile("'(?:[^']*\\.)?([^'.]+)'");
 
+  /** ER_UNKNOWN_TABLE, for the qualifier of a column. */
+  private static final int UNKNOWN_QUALIFIER = 1109;
+
   private final Insert statement;
   private final Table table;
   private final Dialect dialect;
@@ -219,8 +222,12 @@ final class InsertPlan implements Plan.Write {
 
   private boolean lacksColumnOfTable(SQLException failure) {
     Matcher matcher = QUOTED_COLUMN.matcher(String.valueOf(failure.getMessage()));
+    if (!matcher.find()) {
+      return false;
+    } else if (failure.getErrorCode() == UNKNOWN_QUALIFIER) {
+      return matcher.group(1).equalsIgnoreCase(table.getMetadata().name().name());
+    }
     return "42S22".equals(failure.getSQLState())
-        && matcher.find()
         && table.findColumn(new Identifier(matcher.group(1), false)) >= 0;
   }
 
