@@ -17,6 +17,4 @@ is too early hides a committed change. So the later time stays.
 
 ## Test
 
-`UndoKnownIssueTest#undoOfDebitRestoresModificationTime`, expected to fail. A time that a trigger always assigns is not restored
-either (`#undoRestoresModificationTimeThatTriggerAssigns`). That has no proof: on MariaDB, `SET timestamp` before the update made a trigger's `now()` return
-the old time. It was not built into the undo, and would not cover `SYSDATE()`, an old NULL, or PostgreSQL.
+`UndoKnownIssueTest#undoOfDebitRestoresModificationTime`, expected to fail. For a time that a trigger assigns, see `bug-trigger-modification-time.md`.

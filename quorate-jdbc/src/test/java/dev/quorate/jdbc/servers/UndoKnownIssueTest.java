@@ -51,15 +51,16 @@ final class UndoKnownIssueTest extends EngineTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void undoRestoresModificationTimeThatTriggerAssigns() throws Exception {
-    try (WrappedDatabase mariadb = new WrappedDatabase(Engine.MARIADB)) {
-      mariadb
+    try (WrappedDatabase postgresql = new WrappedDatabase(Engine.POSTGRESQL)) {
+      postgresql
           .getDatabase()
           .execute(
-              "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, updated_at DATETIME)",
+              "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, updated_at TIMESTAMP)",
               "INSERT INTO stock VALUES (1, 10, '2020-01-01')",
-              "CREATE TRIGGER touch BEFORE UPDATE ON stock FOR EACH ROW SET NEW.updated_at = now()");
+              "CREATE FUNCTION set_time() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.updated_at = now(); RETURN NEW; END$$",
+              "CREATE TRIGGER set_time BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION set_time()");
 
-      mariadb.assertUndone("stock", UPDATE_SQL);
+      postgresql.assertUndone("stock", UPDATE_SQL);
     }
   }
 

@@ -387,6 +387,11 @@ public interface Dialect {
     return null;
   }
 
+  /** Returns whether {@code SET timestamp} sets the time that a trigger reads. */
+  default boolean canSetSessionTime() {
+    return false;
+  }
+
   /**
    * Returns an expression that equals {@code valueSql} and makes its transaction as durable as the
    * durability check has seen, whatever the session has set.

@@ -13,6 +13,12 @@ final class BatchWriter {
   /** A group costs three round trips with its savepoint. */
   private static final int MIN_GROUP_SIZE = 4;
 
+  /** A write that returns whether it had the expected effect. */
+  @FunctionalInterface
+  interface VerifiedWrite {
+    boolean executeWrite() throws SQLException;
+  }
+
   private BatchWriter() {}
 
   /** After a failure the caller must roll back. */
@@ -38,13 +44,18 @@ final class BatchWriter {
 
   /** Returns false, and changes nothing, if the caller must apply each operation by itself. */
   static boolean tryApplyGroup(Session session, OperationGroup group) throws SQLException {
-    if (group.getOperations().size() < MIN_GROUP_SIZE) {
-      return false;
-    }
+    return group.getOperations().size() >= MIN_GROUP_SIZE
+        && tryWrite(session, () -> group.executeStatement(session));
+  }
+
+  /**
+   * Returns false, and changes nothing, if {@code write} returns false or a statement is rejected.
+   */
+  static boolean tryWrite(Session session, VerifiedWrite write) throws SQLException {
     session.executeSql(SAVEPOINT);
     boolean isApplied = false;
     try {
-      isApplied = group.executeStatement(session);
+      isApplied = write.executeWrite();
     } catch (SQLException failure) {
       FailureKind kind = session.getDialect().classifyFailure(failure);
       if (kind == FailureKind.CONNECTION

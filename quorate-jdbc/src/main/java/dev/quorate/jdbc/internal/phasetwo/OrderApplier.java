@@ -55,6 +55,7 @@ final class OrderApplier {
       checkReport(transactionId, record, plan.report(), restoresReportedRows, fingerprint);
     }
     applyPlan(session, plan, reordersRows, /* verifiesRows= */ !restoresReportedRows);
+    plan.restoredRows().restoreTriggerTimes(session, plan.timeZone());
     session.getWrittenTables().verifyDefinitions(null, null);
     LargeObjects.deleteCreatedObjects(session, record);
   }

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.phasetwo;
 
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.TablePolicy;
+import dev.quorate.jdbc.internal.catalog.TriggerEffects;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.session.Parameters;
@@ -28,10 +29,8 @@ final class RestoredRows {
   }
 
   void verifyRows(Session session) throws SQLException {
-    if (expectedImages.keySet().stream()
-        .map(Table::getPolicy)
-        .anyMatch(policy -> policy.hasSafeTriggers() && !policy.triggers().onlyAssignColumns())) {
-      return; // Such a trigger may write any row.
+    if (mayTriggerWriteAnyRow()) {
+      return;
     }
     for (Map.Entry<Table, Map<Tuple, @Nullable Tuple>> entry : expectedImages.entrySet()) {
       Table table = entry.getKey();
@@ -40,6 +39,27 @@ final class RestoredRows {
         verifyRow(table, row.getValue(), images.get(row.getKey()));
       }
     }
+  }
+
+  /** Follows the writes of the undo, on a session of phase two. */
+  void restoreTriggerTimes(Session session, @Nullable String timeZone) throws SQLException {
+    if (!session.getDialect().canSetSessionTime() || mayTriggerWriteAnyRow()) {
+      return;
+    }
+    for (Map.Entry<Table, Map<Tuple, @Nullable Tuple>> entry : expectedImages.entrySet()) {
+      TriggerEffects triggers = entry.getKey().getPolicy().triggers();
+      if (triggers.onlyAssignColumns() && !triggers.modificationTimes().isEmpty()) {
+        try (WriteTimeZone ignored = new WriteTimeZone(session, timeZone)) {
+          TriggerTimes.restoreTimes(session, entry.getKey(), entry.getValue());
+        }
+      }
+    }
+  }
+
+  private boolean mayTriggerWriteAnyRow() {
+    return expectedImages.keySet().stream()
+        .map(Table::getPolicy)
+        .anyMatch(policy -> policy.hasSafeTriggers() && !policy.triggers().onlyAssignColumns());
   }
 
   /** Returns the existing rows by key, and fails if two have the same one. */

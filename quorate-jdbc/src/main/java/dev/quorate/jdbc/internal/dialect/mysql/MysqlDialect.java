@@ -523,6 +523,11 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public boolean canSetSessionTime() {
+    return true;
+  }
+
+  @Override
   public String formatStalledBlockerQuery(Connection connection, Duration timeout)
       throws SQLException {
     return """
