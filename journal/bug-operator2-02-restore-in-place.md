@@ -26,6 +26,23 @@ retains no connection, these sessions skip the check, since they could exhaust t
 
 **Still open.** A dump restores one table at a time. Until it reaches `quorate_checkpoint`, a restored table is the same, in every stored
 byte, as one that a legitimate migration has rebuilt. No check can refuse one and accept the other.
-A copy of the checkpoint in a table whose name sorts first would cover a `mysqldump`, which is in alphabetical order, but no parallel or partial restore. It was not built.
+A copy of the checkpoint in a table whose name sorts first would cover a `mysqldump`, which is in alphabetical order, but no parallel or partial restore.
 
 **Test.** `InPlaceRestoreTest`. Expected to fail: `UndoKnownIssueTest#tableThatIsRestoredBeforeTheCheckpointTakesNoWrite`.
+
+## Third fix: a marker table that sorts first
+
+On MariaDB and MySQL, phase two stores its checkpoint about once per second in a row of `0_quorate_restore_marker` and in a row of `quorate_checkpoint`,
+by one statement. A dump restores the marker first, so the two differ until the real checkpoint is restored. The query of each commit compares them.
+
+Rejected: comparing the marker with the leader's checkpoint. An instance of an older release, or an account without the grant, raises only the checkpoint, and
+would get a healthy database refused. A missing or empty marker table is ignored, since a dump has replaced nothing else by then.
+
+**Failed attempt.** The first version reported the marker's value as the checkpoint. A dump under 2 s old then passed as an old snapshot, so it now reports 1.
+A rebind within a second of the restore also skipped the marker's repair, and the database was refused again.
+
+**Cost.** One optional table, two more key lookups in each commit's query, and at most one query and one write per second and instance.
+
+**Still open.** A partial or parallel restore, a dump without the marker, and one that was taken within about a second of the marker's last update and is restored before the next.
+
+**Test.** `RunningRestoreTest`.

@@ -3,6 +3,7 @@ package dev.quorate.jdbc;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.session.CheckpointTable;
+import dev.quorate.jdbc.internal.session.RestoreMarker;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -65,7 +66,10 @@ public final class QuorateSchema {
                             + getDialectNames()))
             .getSchemaStatements();
     return Stream.concat(
-            statements.stream(), Stream.of(CheckpointTable.getSchemaStatement(dialectName)))
+            statements.stream(),
+            Stream.concat(
+                Stream.of(CheckpointTable.getSchemaStatement(dialectName)),
+                RestoreMarker.findSchemaStatement(dialectName).stream()))
         .toList();
   }
 
