@@ -20,6 +20,7 @@ import dev.quorate.spring.internal.transaction.AnnotationValidator;
 import dev.quorate.spring.internal.transaction.GlobalTransactionAdvisor;
 import dev.quorate.spring.internal.transaction.Initiator;
 import io.micrometer.observation.ObservationRegistry;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.sql.SQLException;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.beans.factory.support.BeanDefinitionRegistryPostProcessor;
+import org.springframework.beans.factory.support.SimpleInstantiationStrategy;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
@@ -148,10 +150,18 @@ public final class QuorateAutoConfiguration {
     return createAdvisor(
         AsyncConfigurer.class,
         "getAsyncExecutor",
-        call ->
-            call.proceed() instanceof Executor executor
-                ? ExecutorPostProcessor.wrapExecutor(executor)
-                : null);
+        call -> {
+          Method factoryMethod = SimpleInstantiationStrategy.getCurrentlyInvokedFactoryMethod();
+          // The container must get the executor itself, to initialize it and to shut it down.
+          boolean isBeanCreation =
+              factoryMethod != null && factoryMethod.getName().equals(call.getMethod().getName());
+          Object result = call.proceed();
+          return result instanceof Executor executor
+                  && !isBeanCreation
+                  && call.getMethod().getReturnType() == Executor.class
+              ? ExecutorPostProcessor.wrapExecutor(executor)
+              : result;
+        });
   }
 
   /** It keeps a block of ids in memory, so an undo of the allocation would issue them twice. */
