@@ -42,15 +42,17 @@ public final class IsolatedWorkContributor implements ServiceContributor {
           if (result instanceof TransactionCoordinator coordinator) {
             return wrapFactory(TransactionCoordinator.class, coordinator);
           } else if (result instanceof IsolationDelegate isolator) {
-            return wrapIsolator(IsolationDelegate.class, isolator);
+            return createProxy(
+                IsolationDelegate.class,
+                isolator,
+                (call, work) -> ManagedDataSource.callUnwrapped(work));
           } else if (result instanceof DdlTransactionIsolator isolator) {
-            return wrapIsolator(DdlTransactionIsolator.class, isolator);
+            return createProxy(
+                DdlTransactionIsolator.class,
+                isolator,
+                (call, work) -> ManagedDataSource.callSchemaTool(work));
           }
           return result;
         });
-  }
-
-  private static <T> T wrapIsolator(Class<T> type, T isolator) {
-    return createProxy(type, isolator, (method, target) -> ManagedDataSource.callUnwrapped(target));
   }
 }

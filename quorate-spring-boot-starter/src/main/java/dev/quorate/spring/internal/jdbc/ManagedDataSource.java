@@ -37,6 +37,7 @@ import org.springframework.util.StringUtils;
  */
 public final class ManagedDataSource extends DelegatingDataSource {
   private static final ThreadLocal<Boolean> IS_UNWRAPPED = ThreadLocal.withInitial(() -> false);
+  private static final ThreadLocal<Boolean> IS_SCHEMA_TOOL = ThreadLocal.withInitial(() -> false);
   private static final String BUILDER_CLASS_NAME =
       "org.springframework.boot.jdbc.DataSourceBuilder";
   private static final StackWalker STACK_WALKER =
@@ -82,6 +83,17 @@ public final class ManagedDataSource extends DelegatingDataSource {
       return work.proceed();
     } finally {
       IS_UNWRAPPED.set(wasUnwrapped);
+    }
+  }
+
+  /** Like {@link #callUnwrapped}, but changes wait for global transactions, as a migration's do. */
+  public static @Nullable Object callSchemaTool(Invocation work) throws Throwable {
+    boolean wasSchemaTool = IS_SCHEMA_TOOL.get();
+    IS_SCHEMA_TOOL.set(true);
+    try {
+      return callUnwrapped(work);
+    } finally {
+      IS_SCHEMA_TOOL.set(wasSchemaTool);
     }
   }
 
@@ -230,17 +242,21 @@ public final class ManagedDataSource extends DelegatingDataSource {
   private Connection openConnection(ConnectionFactory factory) throws SQLException {
     DataSource source = selectSource();
     Dialect dialect =
-        (source instanceof QuorateDataSource || IS_UNWRAPPED.get())
+        (source instanceof QuorateDataSource || (IS_UNWRAPPED.get() && !IS_SCHEMA_TOOL.get()))
             ? null
             : MigrationConnection.findResourceDialect(source);
     if (dialect == null) {
       return openSourceConnection(factory, source);
-    } else if (!isMigrationRunning.getAsBoolean()) {
+    } else if (!IS_SCHEMA_TOOL.get() && !isMigrationRunning.getAsBoolean()) {
       return factory.openConnection(obtainWrapper()); // Another bean precedes the migration.
     }
     startPendingPhaseTwo();
-    return MigrationConnection.wrapConnection(
-        source, openSourceConnection(factory, source), dialect, options.lockWaitTimeout());
+    Connection pooled = openSourceConnection(factory, source);
+    Connection migration =
+        MigrationConnection.wrapConnection(source, pooled, dialect, options.lockWaitTimeout());
+    return IS_SCHEMA_TOOL.get()
+        ? SchemaToolConnection.wrapConnection(pooled, migration)
+        : migration;
   }
 
   private Connection openSourceConnection(ConnectionFactory factory, DataSource source)

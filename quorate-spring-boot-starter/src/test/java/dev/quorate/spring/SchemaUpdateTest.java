@@ -1,0 +1,89 @@
+package dev.quorate.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.testdatabases.DatabaseProduct;
+import jakarta.persistence.Column;
+import jakarta.persistence.Entity;
+import jakarta.persistence.GeneratedValue;
+import jakarta.persistence.Id;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.springframework.beans.factory.annotation.Value;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+
+/** Hibernate's {@code ddl-auto} runs while another instance has an undecided transaction. */
+class SchemaUpdateTest {
+  @Entity(name = "coupon")
+  public static class Coupon {
+    @Id @GeneratedValue Long id;
+  }
+
+  @Entity(name = "coupon")
+  public static class RankedCoupon {
+    @Id @GeneratedValue Long id;
+
+    @Column(nullable = false)
+    int priority;
+  }
+
+  @EnableAutoConfiguration
+  @Import(Transactions.class)
+  static class Service {
+    @Bean
+    PersistenceManagedTypes managedTypes(@Value("${entity-class}") String className) {
+      return PersistenceManagedTypes.of(className);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(DatabaseServers.PRODUCTS)
+  void onlySchemaChangeWaitsForUndecidedWrite(DatabaseProduct product) throws Exception {
+    String url = DatabaseServers.createDatabase(product, "schema_update");
+    try (var first = startService(product, url, Coupon.class, "update", "60s")) {
+      JdbcTemplate jdbc = first.getBean(JdbcTemplate.class);
+      first
+          .getBean(Transactions.class)
+          .runGlobal(() -> jdbc.update("INSERT INTO coupon VALUES (1)"));
+      GlobalTransaction transaction =
+          first.getBean(QuorateClient.class).beginAsync(Duration.ofMinutes(5)).join();
+      try (TransactionContext.Scope ignored = transaction.getContext().bind()) {
+        jdbc.update("DELETE FROM coupon WHERE id = 1");
+      }
+
+      startService(product, url, Coupon.class, "update", "500ms").close();
+      assertThatThrownBy(
+              () -> startService(product, url, RankedCoupon.class, "update", "500ms").close())
+          .hasStackTraceContaining("could invalidate the undo");
+
+      transaction.rollback();
+      Applications.waitUntilAsserted(
+          () -> assertThat(jdbc.queryForList("SELECT id FROM coupon")).hasSize(1));
+      startService(product, url, RankedCoupon.class, "create", "60s").close();
+      assertThat(jdbc.queryForList("SELECT priority FROM coupon")).isEmpty();
+    }
+  }
+
+  private static ConfigurableApplicationContext startService(
+      DatabaseProduct product, String url, Class<?> entityClass, String action, String timeout) {
+    return Applications.startApplication(
+        Service.class,
+        "spring.autoconfigure.exclude=",
+        "spring.datasource.url=" + url,
+        "spring.jpa.hibernate.ddl-auto=" + action,
+        "entity-class=" + entityClass.getName(),
+        "quorate.data-source.strict=true",
+        "quorate.data-source.lock-wait-timeout=" + timeout,
+        "quorate.resource-name=schema-update-" + product);
+  }
+}
