@@ -23,6 +23,7 @@ final class MappedVersions {
       // A persistence unit declares its own, but may be starting in the background.
       for (var factory : beanFactory.getBeansOfType(EntityManagerFactoryInfo.class).values()) {
         factory.getNativeEntityManagerFactory();
+        PersistenceProviders.verifyUnit(factory);
       }
     }
     // A mapping of Spring Data JDBC does not name its data source.
