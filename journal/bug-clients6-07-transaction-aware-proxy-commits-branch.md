@@ -12,6 +12,6 @@
 
 **Regression and gaps**, which another model found on the real system. The first version wrapped only the proxy's target, so Quorate's own connections missed the schema or credentials of a data source above the proxy (fixes19/07).
 It also missed a proxy below a bean from `QuorateDataSource.wrap`, or behind a decorator without `isWrapperFor` (fixes19/02). Both now stop the startup; the second is recognized by its connection's `toString`.
-Without the starter, nothing checks the pool that `wrap` gets.
+For `wrap` without the starter, see bug-shared-connection-commits-branch.md.
 
 **Test.** `TransactionAwareProxyTest`

@@ -8,6 +8,6 @@
 
 **Fix.** The failure of an interrupted thread is not recorded. Any thread's new connection or committed write also ends an assumed outage.
 
-**Limit.** If a connection of a busy pool is really lost, branches still fail from 100 ms after the probe's start until one of those two happens. The pool does not tell why a borrow waits.
+**Limit.** If a connection of a busy pool is really lost, branches still fail from 100 ms after the probe's start until one of those two happens. The pool does not tell why a borrow waits. bug-lost-connection-counts-as-outage.md narrows this.
 
 **Test.** `SessionSourceTest.interruptedWaitForThePoolIsNoOutage` and `newConnectionOfAnotherCallerEndsTheOutage`.

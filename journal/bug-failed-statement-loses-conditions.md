@@ -11,6 +11,6 @@ The first version lost the error after `setMaxRows` and with `max_error_count=0`
 
 **Cost.** One round trip for each error of MariaDB and MySQL.
 
-**Limit.** `GET DIAGNOSTICS` and a `LIMIT` with an offset still reach the server. MySQL also still loses the conditions of an autocommit batch, and of an autocommit write with `setMaxRows`.
+**Limit.** `GET DIAGNOSTICS` and a `LIMIT` with an offset still reach the server. MySQL also still loses the conditions of an autocommit batch, and of an autocommit write with `setMaxRows`. Such queries are now refused: bug-cleared-conditions-read-as-none.md.
 
 **Test.** `FailureDiagnosticsTest`.

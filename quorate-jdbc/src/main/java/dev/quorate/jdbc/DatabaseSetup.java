@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.CheckpointTable;
+import dev.quorate.jdbc.internal.session.ConnectionLease;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.DurabilityCheck;
 import dev.quorate.jdbc.internal.session.RestoreMarker;
@@ -53,7 +54,8 @@ record DatabaseSetup(
     PoolDefaults poolDefaults;
     DatabaseGuard guard;
     String userName;
-    try (Connection connection = pool.getConnection()) {
+    try (Connection connection = ConnectionLease.borrowConnection(pool)) {
+      SharedConnectionCheck.verifyDataSource(pool, connection);
       boolean isAutoCommit = connection.getAutoCommit();
       connection.setAutoCommit(true);
       DialectProvider provider = Dialects.findProvider(connection.getMetaData());

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc;
 
+import dev.quorate.jdbc.internal.session.ConnectionLease;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -33,7 +34,7 @@ final class FunctionRepair {
       return;
     }
     participant.undoTable().resetSchemaFailure();
-    try (Connection connection = pool.getConnection()) {
+    try (Connection connection = ConnectionLease.borrowConnection(pool)) {
       boolean isAutoCommit = connection.getAutoCommit();
       connection.setAutoCommit(true);
       try {

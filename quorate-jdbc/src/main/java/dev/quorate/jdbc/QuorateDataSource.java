@@ -97,6 +97,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
                 options.phaseTwoDataSource(), dialect, options.idleTransactionTimeout());
     PhaseTwoSession phaseTwoSession =
         new PhaseTwoSession(phaseTwoSessions, options.retainsPhaseTwoConnection());
+    setup.sessions().setConnectivityCheck(phaseTwoSession::isConnected);
     PhaseTwoWorker worker =
         new PhaseTwoWorker(
             phaseTwoSession,

@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +90,55 @@ final class FailureDiagnosticsTest extends UndecidedWriteTest {
       ResultSet rows = statement.executeQuery("SELECT @@error_count");
       assertThat(rows.next()).isTrue();
       assertThat(rows.getInt(1)).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"statement", "maxRows", "batch"})
+  void errorOfAutoCommitWriteIsReportedOrItsQueryIsRefused(String writeKind) throws Exception {
+    createStock();
+    for (String query :
+        List.of(
+            "GET DIAGNOSTICS @count = NUMBER",
+            "/* note */ get current diagnostics @count = NUMBER",
+            "SHOW WARNINGS",
+            "SHOW ERRORS LIMIT 0, 1",
+            "SHOW COUNT(*) ERRORS",
+            "SELECT @@error_count")) {
+      WrappedDatabase.ConnectionAction action =
+          connection -> assertErrorIsNotHidden(connection, writeKind, query);
+      try (Connection local = wrapped.getInstance().getDataSource().getConnection()) {
+        action.runAction(local);
+      }
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.runInTransaction(transaction, action);
+      wrapped.rollBack(transaction);
+    }
+  }
+
+  private static void assertErrorIsNotHidden(Connection connection, String writeKind, String query)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setMaxRows(writeKind.equals("maxRows") ? 5 : 0);
+      if (writeKind.equals("batch")) {
+        statement.addBatch("UPDATE stock SET depot = 3 WHERE id = 3");
+        statement.addBatch(FAILING_STATEMENTS.get(0));
+        var unused = catchSqlFailure(statement::executeBatch);
+      } else {
+        var unused = catchSqlFailure(() -> statement.execute(FAILING_STATEMENTS.get(0)));
+      }
+      try {
+        ResultSet rows =
+            statement.execute(query)
+                ? statement.getResultSet()
+                : statement.executeQuery("SELECT @count");
+        assertThat(rows.next()).as(query).isTrue();
+        assertThat(rows.getString(1)).as(query).isIn("1", "Error");
+      } catch (SQLFeatureNotSupportedException refusal) {
+        assertThat(refusal.getMessage()).contains("Quorate refuses");
+        statement.execute("SELECT 1");
+        assertThat(statement.execute("SHOW WARNINGS")).isTrue();
+      }
     }
   }
 

@@ -49,7 +49,7 @@ public final class PhaseTwoSession implements AutoCloseable {
   private final boolean retainsConnection;
   private final boolean setsNetworkTimeout;
   private final Lock lock = new ReentrantLock(/* fair= */ true);
-  private @Nullable RetainedSession retained;
+  private volatile @Nullable RetainedSession retained;
   private boolean isClosed;
   private long lastUseNanos = System.nanoTime();
 
@@ -102,6 +102,27 @@ public final class PhaseTwoSession implements AutoCloseable {
     } finally {
       lock.unlock();
     }
+  }
+
+  /**
+   * Returns whether the retained connection is valid, or in use by an action that has not lost it.
+   * It never waits for the pool.
+   */
+  public boolean isConnected() {
+    if (!retainsConnection) {
+      return false;
+    } else if (lock.tryLock()) {
+      try {
+        RetainedSession current = retained;
+        if (current != null
+            && !isUsable(current.session.getConnectionForSettings(), /* wasIdle= */ true)) {
+          releaseSession(/* closesConnection= */ true);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+    return retained != null;
   }
 
   /** Waits for the current action and returns the connection. */

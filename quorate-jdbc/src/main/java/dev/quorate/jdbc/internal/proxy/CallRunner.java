@@ -16,6 +16,7 @@ import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
 import java.sql.BatchUpdateException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLWarning;
@@ -163,14 +164,14 @@ record CallRunner(StatementRouter router) {
     if (warningRows != null) {
       return new Result(new Execution(List.of(-1L), warningRows, null, null), null);
     }
+    Connection connection = requireNonNull(holder.findSession()).getConnectionForSettings();
     String sql;
     try {
-      sql =
-          diagnostics.substituteValues(
-              command.sql(), requireNonNull(holder.findSession()).getConnectionForSettings());
+      sql = diagnostics.substituteValues(command.sql(), connection);
     } catch (SQLFeatureNotSupportedException refusal) {
       throw router.connection().recordRefusal(refusal);
     }
+    diagnostics.verifyConditions(sql, connection);
     return runCommands(List.of(new Command(sql, command.parameters())), false);
   }
 

@@ -51,6 +51,12 @@ public final class Diagnostics {
   /** The error among {@link #warningRows}, or 0. */
   private int errorCode;
 
+  /** Whether a database transaction has ended since the last call's result. */
+  private boolean hasEndedTransaction;
+
+  /** Whether statements of the wrapper have followed the error of the last call. */
+  private boolean mayHaveLostError;
+
   private @Nullable Long rowCount;
   private @Nullable Long foundRowCount;
 
@@ -192,11 +198,14 @@ public final class Diagnostics {
 
   void endTransaction() {
     hasGeneratedKey = false;
+    hasEndedTransaction = true;
   }
 
   /** Follows a successful call. {@code count} is -1 after a query. */
   public void recordRowCount(long count) {
     rowCount = count;
+    hasEndedTransaction = false;
+    mayHaveLostError = false;
     if (errorCode != 0) {
       clearConditions();
     }
@@ -221,6 +230,22 @@ public final class Diagnostics {
     warnings = null;
     if (errorCode == 0 || errorCode != failure.getErrorCode()) {
       clearConditions();
+    }
+    mayHaveLostError =
+        dialect.hasDiagnosticsArea()
+            && failure.getErrorCode() > 0
+            && (hasEndedTransaction || warningRows != null);
+    hasEndedTransaction = false;
+  }
+
+  /** Refuses {@code sql} if it asks the server for an error that the wrapper has cleared there. */
+  public void verifyConditions(String sql, Connection connection) throws SQLException {
+    if (mayHaveLostError
+        && DiagnosticCalls.readsConditions(sql, dialect.getSyntax())
+        && Queries.queryString(connection, "SHOW COUNT(*) ERRORS").equals("0")) {
+      throw SqlErrors.createRefusal(
+          "this query of a failed statement's conditions, which its own statements have cleared;"
+              + " read the SQLException instead");
     }
   }
 

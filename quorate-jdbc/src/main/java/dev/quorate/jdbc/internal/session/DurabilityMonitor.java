@@ -67,7 +67,7 @@ public final class DurabilityMonitor {
   }
 
   private List<String> queryPool() throws SQLException {
-    try (Connection connection = pool.getConnection()) {
+    try (Connection connection = ConnectionLease.borrowConnection(pool)) {
       List<String> currentRisks = DurabilityCheck.listFailoverRisks(connection);
       if (!connection.getAutoCommit()) {
         connection.rollback();

@@ -61,6 +61,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private final DefinitionLocks definitionLocks;
   private final Map<String, Dialect.SessionReset> resets = new LinkedHashMap<>();
   private final boolean isPoolAutoCommit;
+  private @Nullable ConnectionLease lease;
   private boolean commitsByAutoCommit;
   private boolean needsExplicitCommit;
   private boolean isAutoCommit;
@@ -81,11 +82,13 @@ public final class Session implements SqlExecutor, AutoCloseable {
 
   Session(
       Connection connection,
+      ConnectionLease lease,
       Dialect dialect,
       @Nullable StatementCache statementCache,
       Duration phaseTwoIdleTimeout)
       throws SQLException {
     this.connection = connection;
+    this.lease = lease;
     this.dialect = dialect;
     this.singleWriter = dialect.getSingleWriter().orElse(null);
     this.phaseTwoIdleTimeout = phaseTwoIdleTimeout;
@@ -511,8 +514,15 @@ public final class Session implements SqlExecutor, AutoCloseable {
   @Override
   public void close() throws SQLException {
     try (connection) {
-      rollback();
-      restoreProperties();
+      try {
+        rollback();
+        restoreProperties();
+      } finally {
+        if (lease != null) {
+          lease.releaseLease(connection);
+          lease = null;
+        }
+      }
     }
   }
 

@@ -9,11 +9,11 @@ import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +37,14 @@ public final class SessionSource {
     }
   }
 
+  private record KnownConnection(ConnectionLease lease, @Nullable StatementCache statementCache) {}
+
   private final DataSource pool;
   private final Dialect dialect;
   private final Duration idleTransactionTimeout;
 
   /** The driver connections whose session is initialized. */
-  private final Map<Connection, Optional<StatementCache>> knownConnections =
-      new ConcurrentHashMap<>();
+  private final Map<Connection, KnownConnection> knownConnections = new ConcurrentHashMap<>();
 
   private final Lock probeLock = new ReentrantLock();
 
@@ -54,6 +55,8 @@ public final class SessionSource {
 
   private long nextProbeNanos = System.nanoTime();
   private volatile @Nullable SQLException connectionFailure;
+  private volatile boolean hasBorrowFailed;
+  private volatile BooleanSupplier connectivityCheck = () -> false;
 
   public SessionSource(DataSource pool, Dialect dialect, Duration idleTransactionTimeout) {
     this.pool = pool;
@@ -73,25 +76,48 @@ public final class SessionSource {
     return dialect;
   }
 
+  /** {@code check} returns whether a connection that needs no borrow still reaches the database. */
+  public void setConnectivityCheck(BooleanSupplier check) {
+    connectivityCheck = check;
+  }
+
   public Session openSession() throws SQLException {
     Connection connection = null;
+    KnownConnection known;
     try {
       connection = pool.getConnection();
-      return new Session(
-          connection, dialect, initializeOnce(connection).orElse(null), idleTransactionTimeout);
+      known = initializeOnce(connection);
     } catch (SQLException failure) {
-      if (mayBeOutage(failure)) {
-        connectionFailure = failure;
-      }
-      closeAfterFailure(connection, failure);
-      throw failure;
+      throw abortBorrow(connection, failure);
     }
+    known.lease.acquireLease(connection);
+    try {
+      return new Session(
+          connection, known.lease, dialect, known.statementCache, idleTransactionTimeout);
+    } catch (SQLException failure) {
+      known.lease.releaseLease(connection);
+      throw abortBorrow(connection, failure);
+    }
+  }
+
+  private SQLException abortBorrow(@Nullable Connection connection, SQLException failure) {
+    if (mayBeOutage(failure)) {
+      recordBorrowFailure(failure);
+    }
+    closeAfterFailure(connection, failure);
+    return failure;
+  }
+
+  private void recordBorrowFailure(SQLException failure) {
+    hasBorrowFailed = true;
+    connectionFailure = failure;
   }
 
   /** Classifies {@code failure}, and remembers a lost connection for {@link #checkAvailable}. */
   public FailureKind recordFailure(SQLException failure) {
     FailureKind kind = dialect.classifyFailure(failure);
     if (kind == FailureKind.CONNECTION
+        && dialect.getSingleWriter().isEmpty() // SQLite has no server that could be lost.
         && !"25P03".equals(failure.getSQLState()) // A running server ended an idle transaction.
         && !(failure instanceof KnownOutageException)
         && mayBeOutage(failure)) {
@@ -129,7 +155,8 @@ public final class SessionSource {
       }
     }
     SQLException failure = connectionFailure;
-    if (failure != null) {
+    // A slow probe may only be waiting for an exhausted pool.
+    if (failure != null && (hasBorrowFailed || !connectivityCheck.getAsBoolean())) {
       throw new KnownOutageException(failure);
     }
   }
@@ -172,6 +199,7 @@ public final class SessionSource {
 
   private void endOutage() {
     connectionFailure = null;
+    hasBorrowFailed = false;
     outageAssumedUntilNanos = System.nanoTime();
   }
 
@@ -189,7 +217,7 @@ public final class SessionSource {
       } else if (isInterruption(failure)) {
         throw failure;
       }
-      connectionFailure = failure;
+      recordBorrowFailure(failure);
     }
     assumeOutage();
     nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
@@ -224,9 +252,9 @@ public final class SessionSource {
     }
   }
 
-  private Optional<StatementCache> initializeOnce(Connection connection) throws SQLException {
+  private KnownConnection initializeOnce(Connection connection) throws SQLException {
     Connection driverConnection = connection.unwrap(Connection.class);
-    Optional<StatementCache> known = knownConnections.get(driverConnection);
+    KnownConnection known = knownConnections.get(driverConnection);
     if (known != null) {
       return known;
     }
@@ -237,15 +265,15 @@ public final class SessionSource {
       knownConnections.clear();
     }
     knownConnections.keySet().removeIf(SessionSource::isClosed);
-    Optional<StatementCache> cache =
-        dialect.needsStatementCache()
-            ? Optional.of(StatementCache.forConnection(driverConnection))
-            : Optional.empty();
-    knownConnections.put(driverConnection, cache);
-    return cache;
+    known =
+        new KnownConnection(
+            ConnectionLease.findLease(connection),
+            dialect.needsStatementCache() ? StatementCache.forConnection(driverConnection) : null);
+    knownConnections.put(driverConnection, known);
+    return known;
   }
 
-  private static boolean isClosed(Connection connection) {
+  static boolean isClosed(Connection connection) {
     try {
       return connection.isClosed();
     } catch (SQLException unusable) {

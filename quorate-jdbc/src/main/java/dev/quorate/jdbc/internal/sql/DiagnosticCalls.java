@@ -67,6 +67,15 @@ public final class DiagnosticCalls {
         .hasKind(SessionEffects.Kind.LOCKS_ROWS);
   }
 
+  /** Returns whether {@code sql} lists or counts the conditions of the previous statement. */
+  public static boolean readsConditions(String sql, SqlSyntax syntax) throws SQLException {
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    return tokens.isKeyword(0, "GET")
+        || (tokens.isKeyword(0, "SHOW") && tokens.isKeyword(1, "WARNINGS", "ERRORS", "COUNT"))
+        || !substituteValue(sql, syntax, ERROR_COUNT, 0).equals(sql)
+        || !substituteValue(sql, syntax, WARNING_COUNT, 0).equals(sql);
+  }
+
   /** Replaces each call of the function, or use of the system variable, {@code name}. */
   public static String substituteValue(String sql, SqlSyntax syntax, String name, long value)
       throws SQLException {

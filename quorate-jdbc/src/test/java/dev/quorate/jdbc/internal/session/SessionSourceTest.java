@@ -67,6 +67,20 @@ class SessionSourceTest {
     }
   }
 
+  @Test
+  void lostSqliteConnectionIsNoOutage() throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(Engine.SQLITE);
+        HikariDataSource pool = new HikariDataSource()) {
+      SessionSource sessions = createSessions(database, pool);
+      Connection lost = pool.getConnection();
+      lost.unwrap(Connection.class).close();
+      sessions.recordFailure((SQLException) catchThrowable(lost::createStatement));
+      var unused = catchThrowable(lost::close);
+
+      assertThat(catchThrowable(sessions::checkAvailable)).isNull();
+    }
+  }
+
   private static SessionSource createSessions(ScratchDatabase database, HikariDataSource pool)
       throws SQLException {
     pool.setJdbcUrl(database.getUrl());
