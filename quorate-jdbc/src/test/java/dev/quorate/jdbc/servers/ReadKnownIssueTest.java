@@ -51,24 +51,6 @@ final class ReadKnownIssueTest extends UndecidedWriteTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void writersThatBeginAfterAScanFailNoWrite() throws Exception {
-    createStock();
-    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
-      // An undecided writer keeps the background validation from confirming the scan.
-      GlobalTransaction holder = beginWriter("UPDATE stock SET depot = 0 WHERE id = 3");
-      queryString(connection, "SELECT SUM(quantity) FROM stock");
-      beginWriter("UPDATE stock SET quantity = 11 WHERE id = 1").commit();
-      beginWriter("UPDATE stock SET quantity = 21 WHERE id = 2").rollback();
-      WrappedDatabase.createWait().until(() -> readQuantities().contains("20"));
-      holder.commit();
-      wrapped.waitUntilSettled();
-      var unused = catchThrowable(() -> executeSql(connection, COPY));
-    }
-    assertThat(readQuantities()).containsExactly("11", "20", "30", "7");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void readOnlyRequestReturnsNoUndoneValue() throws Exception {
     createStock();
     GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");

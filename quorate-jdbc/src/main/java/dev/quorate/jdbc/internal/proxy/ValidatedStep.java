@@ -55,6 +55,9 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
     namespace = holder.getNamespace();
     tracker = connection.getTransaction().getReads();
     statement.getResults().setRead(read);
+    if (statement.mayHaveFurtherResults()) {
+      read.expectFurtherResults();
+    }
     if (plan.hasUncapturedWrites()) {
       tracker.requestScopeReads();
     }

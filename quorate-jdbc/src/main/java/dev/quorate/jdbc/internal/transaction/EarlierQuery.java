@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class EarlierQuery {
   private volatile @Nullable ReadKeys queryKeys;
   private volatile @Nullable ReadKeys resultKeys;
   private volatile @Nullable Long rejectionNanos;
+  private volatile @Nullable CompletableFuture<Void> scanValidation;
   private volatile boolean isConfirmed;
   private volatile boolean isResultValidated;
 
@@ -215,7 +217,32 @@ final class EarlierQuery {
     }
   }
 
-  /** Returns {@code keys}, or only those of debits if a write has validated the others. */
+  /** Follows the end of both the result and the transaction. {@code keys} cover any result. */
+  void startScanValidation(ScanValidator validator, ReadKeys keys) {
+    if (getState() != TransactionState.EXEMPT) {
+      scanValidation =
+          validator
+              .validateScan(snapshot.position(), keys.getKeys())
+              .thenAccept(
+                  isValid -> {
+                    if (isValid) {
+                      recordValidation(keys, Set.of());
+                    }
+                  });
+    }
+  }
+
+  @Nullable CompletableFuture<Void> findPendingScanValidation() {
+    CompletableFuture<Void> validation = scanValidation;
+    return validation == null || validation.isDone() ? null : validation;
+  }
+
+  /** Returns whether it has seen no undone write, except perhaps a debit. */
+  boolean isResultValidated() {
+    return isResultValidated;
+  }
+
+  /** Returns {@code keys}, or only those of debits if the others are validated. */
   ReadKeys removeValidatedKeys(ReadKeys keys) {
     return isResultValidated ? keys.limitToRows(List.of()) : keys;
   }

@@ -3,16 +3,24 @@ package dev.quorate.jdbc.internal.transaction;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** One step's waits for other global transactions, which share one timeout. */
 final class GlobalWait {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** Bounds a wait that the coordinator's deadlock detection does not see. */
+  private static final Duration MAX_SCAN_VALIDATION_WAIT = Duration.ofSeconds(1);
 
   private final Participant participant;
   private final SessionHolder holder;
@@ -20,6 +28,7 @@ final class GlobalWait {
   private final Duration timeout;
   private final boolean isQueryTimeout;
   private final long deadlineNanos;
+  private long remainingScanWaitNanos = MAX_SCAN_VALIDATION_WAIT.toNanos();
 
   GlobalWait(
       Participant participant, SessionHolder holder, CommitConditions conditions, WaitLimit limit) {
@@ -47,6 +56,7 @@ final class GlobalWait {
    */
   boolean awaitConditions(LockSet missing) throws SQLException {
     ReadTracker tracker = conditions.getReads();
+    awaitScanValidations(tracker);
     List<RecordedRead> reads = tracker.listReads();
     ReadTracker.RequestBatch batch = tracker.createRequestBatch(reads, conditions.getLocks());
     while (batch.needsPolling()) {
@@ -60,7 +70,34 @@ final class GlobalWait {
     boolean isConfirmed =
         (CommitConditions.isEmpty(awaited) && requests.isEmpty())
             || awaitConfirmation(awaited, requests);
-    return isConfirmed && reads.stream().noneMatch(RecordedRead::isStale);
+    if (reads.stream().anyMatch(RecordedRead::isStale)) {
+      awaitScanValidations(tracker);
+      return false;
+    }
+    return isConfirmed;
+  }
+
+  /** Waits for the answers of {@link ScanValidator}, which ignore writers that followed a scan. */
+  private void awaitScanValidations(ReadTracker tracker) throws SQLException {
+    List<CompletableFuture<Void>> validations = tracker.listPendingScanValidations();
+    long startNanos = System.nanoTime();
+    long timeoutNanos = Math.min(remainingScanWaitNanos, (deadlineNanos - startNanos) / 2);
+    // The wait is optional, so it must not fail for lack of a permit.
+    if (!validations.isEmpty() && timeoutNanos > 0 && !holder.isPinned()) {
+      holder.releaseSession();
+      try {
+        FutureWaits.getResult(
+            CompletableFuture.allOf(validations.toArray(CompletableFuture[]::new)),
+            timeoutNanos,
+            TimeUnit.NANOSECONDS);
+      } catch (InterruptedException interruption) {
+        Thread.currentThread().interrupt();
+      } catch (ExecutionException | TimeoutException ignored) {
+        // The transaction's own request validates the scans.
+      }
+      remainingScanWaitNanos -= System.nanoTime() - startNanos;
+    }
+    tracker.applyScanValidations();
   }
 
   private boolean awaitConfirmation(LockSet missing, List<RecordedRead.Request> requests)

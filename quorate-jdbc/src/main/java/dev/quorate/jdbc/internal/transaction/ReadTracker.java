@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class ReadTracker {
   private boolean needsScopeReads;
   private boolean hasRollbackError;
   private final List<Runnable> commitActions = new ArrayList<>(0);
+  private final CompletableFuture<Void> transactionEnd = new CompletableFuture<>();
   private final Set<ReadPlan> plans = new HashSet<>();
   private final Set<ReadKey> overwrittenKeys = new HashSet<>();
   private final Set<ReadKey> rereadKeys = new HashSet<>();
@@ -184,6 +186,44 @@ public final class ReadTracker {
 
   void addCommitAction(Runnable action) {
     commitActions.add(action);
+  }
+
+  /** Runs {@code optionalAction} after the transaction, unless too many wait. Thread-safe. */
+  void runAfterEnd(Runnable optionalAction) {
+    if (transactionEnd.getNumberOfDependents() < PendingReads.MAX_SEPARATE_READ_COUNT) {
+      var unused = transactionEnd.thenRun(optionalAction);
+    }
+  }
+
+  /**
+   * Returns the background validations that can spare this transaction a failure, or a wait for
+   * later writers. A branch waits at the coordinator first, where deadlocks are detected.
+   */
+  List<CompletableFuture<Void>> listPendingScanValidations() throws SQLException {
+    List<CompletableFuture<Void>> validations = new ArrayList<>();
+    for (Map.Entry<EarlierQuery, ScopeRead> entry : scopeReads.entrySet()) {
+      CompletableFuture<Void> validation = entry.getKey().findPendingScanValidation();
+      RecordedRead read = entry.getValue().read;
+      if (validation == null || read.isValid() || !TransactionContext.listSuspended().isEmpty()) {
+        continue;
+      }
+      Set<ReadKey> awaitedKeys = entry.getKey().getCoveringKeys().getKeys();
+      if (read.isStale()
+          || (contextReads == null && entry.getValue().keys.getKeys().containsAll(awaitedKeys))) {
+        validations.add(validation);
+      }
+    }
+    return validations;
+  }
+
+  /** Adopts the validations of earlier queries that have ended since this transaction got them. */
+  void applyScanValidations() {
+    scopeReads.forEach(
+        (query, scopeRead) -> {
+          if (query.isResultValidated() && !scopeRead.read.isValid()) {
+            scopeRead.read.recordValidKeys(scopeRead.keys.getKeys());
+          }
+        });
   }
 
   void recordCommit() {
@@ -429,6 +469,7 @@ public final class ReadTracker {
     if (hasFailure) {
       scopes.forEach(ReadScope::recordFailure);
     }
+    transactionEnd.complete(null);
     // An ended transaction stays reachable from its queries.
     rejectionActions.clear();
     scopeReads.clear();

@@ -6,6 +6,7 @@ import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.transaction.EarlierQuery.TransactionState;
@@ -21,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecentQueries {
   private final QueryConfirmer confirmer;
+  private final ScanValidator scanValidator;
   private final Cache<Thread, ThreadQueries> queriesByThread =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
   public RecentQueries(Resource resource) {
     confirmer = new QueryConfirmer(resource);
+    scanValidator = new ScanValidator(resource);
   }
 
   ReadScope createConnectionScope() {
@@ -42,7 +45,16 @@ public final class RecentQueries {
       throws SQLException {
     AtomicReference<TransactionState> state =
         tracker == null ? new AtomicReference<>(TransactionState.READ_ONLY) : tracker.getState();
-    recordQuery(holder, plan, new EarlierQuery(plan, command, read, state));
+    EarlierQuery query = new EarlierQuery(plan, command, read, state);
+    recordQuery(holder, plan, query);
+    if (plan.getReadTables().isEmpty() || query.isObsolete()) {
+      return;
+    }
+    ReadKeys keys = query.getCoveringKeys();
+    if (keys.getRemedy() != null) {
+      Runnable validation = () -> query.startScanValidation(scanValidator, keys);
+      read.setCloseAction(tracker == null ? validation : () -> tracker.runAfterEnd(validation));
+    }
   }
 
   /** Follows a locking read, which is already validated, and may be the new read of a retry. */

@@ -73,6 +73,8 @@ public final class RecordedRead {
   private ReadStatus status = ReadStatus.VALID;
   private @Nullable StatementRead openResult;
   private @Nullable Repetition repetition;
+  private @Nullable Runnable closeAction;
+  private boolean mayHaveFurtherResults;
   private boolean mayLoseValidation;
   private boolean awaitsCredits;
   private int creditWaitCount;
@@ -207,6 +209,33 @@ public final class RecordedRead {
   public synchronized void closeRows() {
     mayLoseValidation = false;
     openResult = null;
+    if (closeAction != null && !mayHaveFurtherResults) {
+      closeAction.run();
+    }
+    closeAction = null;
+  }
+
+  /** Notes that the statement may continue to read after {@link #closeRows}. */
+  public synchronized void expectFurtherResults() {
+    mayHaveFurtherResults = true;
+  }
+
+  /** Runs {@code action} once the application can certainly receive no further value. */
+  synchronized void setCloseAction(Runnable action) {
+    closeAction = action;
+  }
+
+  /**
+   * Notes that another request has validated {@code keys}. The other keys need a new answer,
+   * because the previous one may have been caused by {@code keys}.
+   */
+  synchronized void recordValidKeys(Set<ReadKey> keys) {
+    if (!validatedKeys.containsAll(keys)) {
+      validatedKeys = new HashSet<>(validatedKeys);
+      validatedKeys.addAll(keys);
+      status = ReadStatus.UNDECIDED;
+      changeCount++;
+    }
   }
 
   public synchronized void setRepetition(Repetition repetition) {
