@@ -125,14 +125,23 @@ final class EarlierReadTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void independentWriteIgnoresTwoSuspendedWriters() throws Exception {
+    assertWriteIgnoresTwoSuspendedWriters("SELECT SUM(quantity) FROM stock WHERE id IN (1, 2)");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void independentWriteIgnoresTwoSuspendedWritersOfAScan() throws Exception {
+    assertWriteIgnoresTwoSuspendedWriters("SELECT SUM(quantity) FROM stock");
+  }
+
+  private void assertWriteIgnoresTwoSuspendedWriters(String query) throws Exception {
     createStock();
     try (Connection connection = openConnection()) {
       GlobalTransaction outer = beginOtherWriter();
       GlobalTransaction inner = wrapped.beginTransaction();
       wrapped.executeAsync(inner, SAVE + 2).join();
-      queryString(connection, "SELECT SUM(quantity) FROM stock WHERE id IN (1, 2)");
+      queryString(connection, query);
       try (TransactionContext.Scope ignoredOuterBinding = outer.getContext().bind();
           TransactionContext.Scope ignoredOuterSuspension = TransactionContext.join(null);
           TransactionContext.Scope ignoredInnerBinding = inner.getContext().bind();
@@ -142,6 +151,7 @@ final class EarlierReadTest extends UndecidedWriteTest {
         inner.rollback();
         wrapped.rollBack(outer);
       }
+      assertSerializationFailure(() -> executeUpdate(connection, SAVE + 3));
     }
   }
 

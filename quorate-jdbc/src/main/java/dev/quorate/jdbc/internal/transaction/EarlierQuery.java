@@ -37,7 +37,7 @@ final class EarlierQuery {
   }
 
   /** For how long a query that has failed a write keeps failing those without a new read. */
-  private static final Duration REJECTION_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration REJECTION_TIMEOUT = Duration.ofSeconds(30);
 
   /** Bounds the keys of the queries that one thread or one scope retains separately. */
   static final int MAX_KEY_COUNT = 4_096;
@@ -130,17 +130,18 @@ final class EarlierQuery {
 
   /** Returns a value that is equal for the runs of one statement with the same parameters. */
   Object createSignature() {
-    if (execution == null) {
-      return this;
-    }
-    List<@Nullable Object> signature = new ArrayList<>();
     // Plans are replaced with each generation of the catalog.
-    signature.add(execution.command.sql());
-    signature.add(tables);
-    for (Parameters.Argument argument : execution.command.parameters().arguments()) {
+    return execution == null ? this : List.of(createSignature(execution.command), tables);
+  }
+
+  /** Returns a value that is equal for commands with the same text and the same known values. */
+  static Object createSignature(WriteStep.Command command) {
+    List<@Nullable Object> signature = new ArrayList<>();
+    signature.add(command.sql());
+    for (Parameters.Argument argument : command.parameters().arguments()) {
       signature.add(argument == null ? null : argument.value());
     }
-    return signature.contains(Parameters.UNKNOWN_VALUE) ? this : signature;
+    return signature.contains(Parameters.UNKNOWN_VALUE) ? new Object() : signature;
   }
 
   /** Returns keys that cover any result, and that take no round trip to compute. */
@@ -178,6 +179,12 @@ final class EarlierQuery {
   /** Returns the keys for a write of {@code rows}. */
   ReadKeys computeRowKeys(SessionSupplier sessions, Collection<LockKey> rows) throws SQLException {
     ReadKeys keys = getQueryKeys(sessions).limitToRows(rows);
+    return execution == null ? keys : execution.plan.includeUsedDebits(keys);
+  }
+
+  /** Like {@link #getCoveringKeys}, and they match the debits of the columns that it may use. */
+  ReadKeys computeUsedKeys() throws SQLException {
+    ReadKeys keys = computeKeys(null);
     return execution == null ? keys : execution.plan.includeUsedDebits(keys);
   }
 

@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,12 @@ import java.util.Set;
  * scope may store their values, and so validates them. Used by one thread at a time.
  */
 final class ReadScope {
+  private static final int MAX_FAILED_TRANSACTION_COUNT = 8;
+
   private final QueryConfirmer confirmer;
+
+  /** The local transactions that failed with class 40, and whose tables no query has read since. */
+  private final List<StatementHistory> failedTransactions = new ArrayList<>(0);
 
   /** Maps each query to its sequence number. */
   private final Map<EarlierQuery, Long> queries = new LinkedHashMap<>();
@@ -49,8 +55,24 @@ final class ReadScope {
     mayHaveRejectedQuery = true;
   }
 
+  void addFailedTransaction(StatementHistory history) {
+    if (failedTransactions.size() == MAX_FAILED_TRANSACTION_COUNT) {
+      failedTransactions.remove(0);
+    }
+    failedTransactions.add(history);
+  }
+
+  /** Returns the queries that the write with {@code signature} followed in failed transactions. */
+  List<EarlierQuery> listOmittedQueries(Object signature) {
+    failedTransactions.removeIf(StatementHistory::isExpired);
+    return failedTransactions.stream()
+        .flatMap(history -> history.listQueriesBefore(signature).stream())
+        .toList();
+  }
+
   /** Follows each query, with which a retry may replace the rejected values. */
   void removeRejectedQueries(EarlierQuery newQuery) throws SQLException {
+    failedTransactions.removeIf(history -> history.sharesTableWith(newQuery));
     if (queries.isEmpty()) {
       return;
     }

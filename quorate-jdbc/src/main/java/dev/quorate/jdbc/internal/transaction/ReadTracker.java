@@ -16,6 +16,8 @@ import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +54,9 @@ public final class ReadTracker {
   /** The reads that may have seen undecided writes of a suspended transaction. */
   private final Set<RecordedRead> unconfirmedReads = new HashSet<>();
 
+  private final StatementHistory history = new StatementHistory();
   private List<ReadScope> scopes = List.of();
+  private List<WriteStep.Command> nextCommands = List.of();
   private boolean needsScopeReads;
   private boolean hasRollbackError;
   private final List<Runnable> commitActions = new ArrayList<>(0);
@@ -159,6 +164,12 @@ public final class ReadTracker {
     needsScopeReads = true;
   }
 
+  /** Like {@link #requestScopeReads()}, for a captured write of {@code commands}. */
+  void requestScopeReads(List<WriteStep.Command> commands) {
+    requestScopeReads();
+    nextCommands = commands;
+  }
+
   /** Adds the earlier queries of the connection and the request, if a write needs them. */
   void addScopeReads() throws SQLException {
     if (needsScopeReads) {
@@ -166,6 +177,24 @@ public final class ReadTracker {
       scopes = participant.recentQueries().listScopes(holder);
       for (ReadScope scope : scopes) {
         scope.addReadsTo(this, holder);
+      }
+      if (contextReads == null) {
+        for (WriteStep.Command command : nextCommands) {
+          recordLocalWrite(EarlierQuery.createSignature(command));
+        }
+      }
+      nextCommands = List.of();
+    }
+  }
+
+  /** A retry that repeats the write with {@code signature} without a query has the old values. */
+  private void recordLocalWrite(Object signature) throws SQLException {
+    history.addWrite(signature);
+    for (ReadScope scope : scopes) {
+      for (EarlierQuery query : scope.listOmittedQueries(signature)) {
+        if (!scopeReads.containsKey(query)) {
+          addScopeRead(query, query.computeUsedKeys());
+        }
       }
     }
   }
@@ -182,6 +211,10 @@ public final class ReadTracker {
 
   AtomicReference<TransactionState> getState() {
     return state;
+  }
+
+  StatementHistory getHistory() {
+    return history;
   }
 
   void addCommitAction(Runnable action) {
@@ -376,31 +409,42 @@ public final class ReadTracker {
         continue;
       }
       // One answer decides both outcomes, because a writer can commit between two checks.
-      List<ReadStatus> statuses = checkAsSuspendedTransactions(request);
-      if (statuses.contains(ReadStatus.VALID)) {
+      ReadStatus status = checkAsSuspendedTransactions(request);
+      if (status == ReadStatus.VALID) {
         read.recordStatus(request, ReadStatus.VALID);
         unconfirmedReads.add(read);
       } else {
         requests.add(request);
-        needsPolling |= statuses.contains(ReadStatus.UNDECIDED);
+        needsPolling |= status == ReadStatus.UNDECIDED;
       }
     }
     return new RequestBatch(requests, needsPolling);
   }
 
   /** An earlier query of a scope ignores a suspended transaction, for which no write can wait. */
-  private List<ReadStatus> checkAsSuspendedTransactions(RecordedRead.Request request) {
+  private @Nullable ReadStatus checkAsSuspendedTransactions(RecordedRead.Request request) {
     List<TransactionContext> suspended =
         scopeReads.isEmpty() ? List.of() : TransactionContext.listSuspended();
     if (suspended.isEmpty()
         || scopeReads.values().stream().noneMatch(added -> added.read.equals(request.read()))) {
-      return List.of();
+      return null;
     }
-    List<ReadSet> reads = List.of(new ReadSet(request.snapshot().position(), request.keys()));
-    return suspended.stream()
-        .map(context -> participant.resource().openBranch(context).check(List.of(), reads))
-        .flatMap(result -> result.readStatuses().stream())
-        .toList();
+    // A check ignores only one transaction, but that can be another one for each key.
+    long position = request.snapshot().position();
+    List<ReadSet> reads =
+        suspended.size() == 1 || request.keys().size() > PendingReads.MAX_SEPARATE_READ_COUNT
+            ? List.of(new ReadSet(position, request.keys()))
+            : request.keys().stream().map(key -> new ReadSet(position, Set.of(key))).toList();
+    Map<Integer, ReadStatus> bestStatusesByIndex = new HashMap<>();
+    for (TransactionContext context : suspended) {
+      List<ReadStatus> statuses =
+          participant.resource().openBranch(context).check(List.of(), reads).readStatuses();
+      for (int index = 0; index < statuses.size(); index++) {
+        bestStatusesByIndex.merge(
+            index, statuses.get(index), BinaryOperator.minBy(Comparator.naturalOrder()));
+      }
+    }
+    return Collections.max(bestStatusesByIndex.values());
   }
 
   /** Follows a request that has left some of {@code reads} undecided or stale. */
@@ -465,6 +509,10 @@ public final class ReadTracker {
               action.run();
             }
           });
+    }
+    if (hasRollbackError && contextReads == null && history.hasWriteAfterQuery()) {
+      history.recordFailure();
+      scopes.forEach(scope -> scope.addFailedTransaction(history));
     }
     if (hasFailure) {
       scopes.forEach(ReadScope::recordFailure);

@@ -50,6 +50,9 @@ public final class RecentQueries {
     if (plan.getReadTables().isEmpty() || query.isObsolete()) {
       return;
     }
+    if (tracker != null && TransactionContext.listSuspended().isEmpty()) {
+      tracker.getHistory().addQuery(query);
+    }
     ReadKeys keys = query.getCoveringKeys();
     if (keys.getRemedy() != null) {
       Runnable validation = () -> query.startScanValidation(scanValidator, keys);

@@ -87,7 +87,7 @@ public final class WriteStep implements Step {
     this.participant = participant;
     this.holder = holder;
     this.tracker = tracker;
-    tracker.requestScopeReads();
+    tracker.requestScopeReads(commands);
     this.namespace = holder.getNamespace();
     for (Command command : commands) {
       if (groups.isEmpty() || !groups.get(groups.size() - 1).sql.equals(command.sql)) {
