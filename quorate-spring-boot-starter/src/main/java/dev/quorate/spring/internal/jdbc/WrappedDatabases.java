@@ -1,7 +1,10 @@
 package dev.quorate.spring.internal.jdbc;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.internal.proxy.MapperConnections;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +31,17 @@ public final class WrappedDatabases {
 
   public boolean isEmpty() {
     return targets.isEmpty();
+  }
+
+  /** Makes {@code context} validate the earlier queries of the calling thread's request. */
+  public void addRequestReads(TransactionContext context) {
+    for (DataSource target : targets) {
+      try (Connection connection = target.getConnection()) {
+        MapperConnections.addRequestReads(connection, context);
+      } catch (SQLException failure) {
+        throw new UncategorizedSQLException("Computing the keys of earlier queries", null, failure);
+      }
+    }
   }
 
   public void addVersionColumn(VersionColumn version) {

@@ -2,6 +2,8 @@ package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.hibernate.ManagedEntities;
+import dev.quorate.spring.internal.hibernate.SessionReads;
+import dev.quorate.spring.internal.jdbc.WrappedDatabases;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import java.util.Collections;
@@ -11,6 +13,7 @@ import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.springframework.orm.jpa.EntityManagerFactoryInfo;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.IllegalTransactionStateException;
@@ -37,6 +40,29 @@ public final class PersistenceContexts {
     for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
       if (IS_JPA_PRESENT && resource instanceof EntityManagerHolder holder) {
         holder.getEntityManager().clear();
+      }
+    }
+  }
+
+  /** Follows the begin of {@code context}, which can get earlier entities without a query. */
+  public static void addEntityReads(TransactionContext context) {
+    TransactionSynchronizationManager.getResourceMap()
+        .forEach(
+            (key, resource) -> {
+              if (IS_JPA_PRESENT
+                  && resource instanceof EntityManagerHolder holder
+                  && key instanceof EntityManagerFactoryInfo unit
+                  && !(IS_HIBERNATE_PRESENT
+                      && SessionReads.isEmptySession(holder.getEntityManager()))) {
+                WrappedDatabases.findTargets(unit.getDataSource()).addRequestReads(context);
+              }
+            });
+  }
+
+  static void validateOmittedWrites() {
+    for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
+      if (IS_HIBERNATE_PRESENT && isPersistenceContext(resource)) {
+        SessionReads.validateAtCommit(((EntityManagerHolder) resource).getEntityManager());
       }
     }
   }

@@ -123,6 +123,7 @@ public final class Initiator {
       try (transaction;
           TransactionScope ignored = TransactionScope.bindContext(transaction.getContext())) {
         earlyResults.observeResults(call, resultBeans);
+        PersistenceContexts.addEntityReads(transaction.getContext());
         result = invokeMethod(call);
         if (!MethodResults.isFailedResult(call, result)) {
           MethodResults.refuseDeferredWork(call, result);

@@ -1,0 +1,38 @@
+package dev.quorate.spring.internal.hibernate;
+
+import dev.quorate.jdbc.internal.proxy.MapperConnections;
+import jakarta.persistence.EntityManager;
+import jakarta.transaction.Synchronization;
+import org.hibernate.engine.spi.SessionImplementor;
+
+/** The reads whose results a Hibernate session keeps. */
+public final class SessionReads {
+  private record CommitCheck(SessionImplementor session) implements Synchronization {
+    /** Follows the last flush. */
+    @Override
+    public void beforeCompletion() {
+      session.doWork(MapperConnections::validateOmittedWrite);
+    }
+
+    @Override
+    public void afterCompletion(int status) {}
+  }
+
+  private SessionReads() {}
+
+  public static boolean isEmptySession(EntityManager entityManager) {
+    return entityManager.getDelegate() instanceof SessionImplementor session
+        && session.getPersistenceContextInternal().getNumberOfManagedEntities() == 0;
+  }
+
+  /** Makes the commit of the open local transaction validate its reads, even without a write. */
+  public static void validateAtCommit(EntityManager entityManager) {
+    if (entityManager.getDelegate() instanceof SessionImplementor session
+        && session.isTransactionInProgress()) {
+      session
+          .getTransactionCoordinator()
+          .getLocalSynchronizations()
+          .registerSynchronization(new CommitCheck(session));
+    }
+  }
+}

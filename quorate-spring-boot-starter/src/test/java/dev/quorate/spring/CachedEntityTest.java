@@ -1,0 +1,199 @@
+package dev.quorate.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.transaction.RequestReads;
+import dev.quorate.testdatabases.DatabaseProduct;
+import jakarta.persistence.Entity;
+import jakarta.persistence.EntityManager;
+import jakarta.persistence.EntityManagerFactory;
+import jakarta.persistence.Id;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.ComponentScan;
+import org.springframework.context.annotation.FilterType;
+import org.springframework.context.annotation.Import;
+import org.springframework.data.jpa.repository.JpaRepository;
+import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.orm.jpa.EntityManagerHolder;
+import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/** Hibernate omits a query or a write, because it has loaded an entity with an undecided write. */
+@ParameterizedClass
+@MethodSource(DatabaseServers.PRODUCTS)
+class CachedEntityTest {
+  private static ConfigurableApplicationContext application;
+  private static Transactions transactions;
+  private static Bookings bookings;
+
+  @Parameter DatabaseProduct product;
+
+  private final String id = UUID.randomUUID().toString();
+  private GlobalTransaction cancellation;
+
+  @Entity(name = "booking")
+  public static class Booking {
+    @Id String id;
+    String state;
+  }
+
+  interface Bookings extends JpaRepository<Booking, String> {}
+
+  @EnableAutoConfiguration
+  @EnableJpaRepositories(
+      considerNestedRepositories = true,
+      includeFilters =
+          @ComponentScan.Filter(type = FilterType.ASSIGNABLE_TYPE, classes = Bookings.class))
+  @Import(Transactions.class)
+  static class Service {
+    @Bean
+    PersistenceManagedTypes managedTypes() {
+      return PersistenceManagedTypes.of(Booking.class.getName());
+    }
+  }
+
+  @BeforeParameterizedClassInvocation
+  static void startService(DatabaseProduct product) throws Exception {
+    application =
+        Applications.startApplication(
+            Service.class,
+            "spring.autoconfigure.exclude=",
+            "spring.datasource.url=" + DatabaseServers.createDatabase(product, "bookings"),
+            "spring.jpa.hibernate.ddl-auto=update",
+            "quorate.data-source.lock-wait-timeout=60s",
+            "quorate.resource-name=bookings-" + product);
+    transactions = application.getBean(Transactions.class);
+    bookings = application.getBean(Bookings.class);
+  }
+
+  @AfterParameterizedClassInvocation
+  static void stopService() {
+    application.close();
+  }
+
+  @BeforeEach
+  void beginCancellation() {
+    JdbcTemplate jdbc = application.getBean(JdbcTemplate.class);
+    jdbc.update("INSERT INTO booking (id, state) VALUES (?, 'new')", id);
+    cancellation = application.getBean(QuorateClient.class).beginAsync(Applications.TIMEOUT).join();
+    try (TransactionContext.Scope ignored = cancellation.getContext().bind()) {
+      jdbc.update("UPDATE booking SET state = 'cancelled' WHERE id = ?", id);
+    }
+  }
+
+  @Test
+  void globalTransactionThatFindsUndoneEntityRollsBack() throws Exception {
+    runRequest(
+        () -> {
+          assertThat(findBooking().state).isEqualTo("cancelled");
+          transactions.assertRollback(
+              () -> {
+                assertThat(findBooking().state).isEqualTo("cancelled");
+                cancellation.rollback();
+              });
+          transactions.runGlobal(() -> assertThat(findBooking().state).isEqualTo("new"));
+        });
+  }
+
+  @Test
+  void transactionsThatUseCommittedEntityCommit() throws Exception {
+    runRequest(
+        () -> {
+          Booking booking = findBooking();
+          transactions.runGlobalAndLocal(
+              () -> {
+                cancellation.commit();
+                booking.state = "refunded";
+              });
+          bookings.save(booking);
+          bookings.deleteById("absent");
+        });
+
+    assertThat(findBooking().state).isEqualTo("refunded");
+  }
+
+  @Test
+  void unchangedSaveOfEntityOfRequestFails() throws Exception {
+    runRequest(
+        () -> {
+          Booking booking = findBooking();
+          cancellation.rollback();
+
+          assertSerializationFailure(() -> bookings.saveAll(List.of(booking)));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void omittedWriteOfRepositoryFails(boolean isDeletion) {
+    if (isDeletion) {
+      try (TransactionContext.Scope ignored = cancellation.getContext().bind()) {
+        application.getBean(JdbcTemplate.class).update("DELETE FROM booking WHERE id = ?", id);
+      }
+    }
+    assertLocalCommitFails(
+        isDeletion ? () -> bookings.deleteById(id) : () -> bookings.save(findBooking()));
+    assertThat(findBooking().state).isEqualTo("new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing observes an assignment of an equal value",
+      withExceptions = AssertionError.class)
+  void omittedWriteWithoutSaveFails() {
+    assertLocalCommitFails(() -> findBooking().state = "cancelled");
+  }
+
+  private void assertLocalCommitFails(Runnable write) {
+    assertSerializationFailure(
+        () ->
+            transactions.runLocal(
+                () -> {
+                  write.run();
+                  cancellation.rollback();
+                }));
+  }
+
+  private static void assertSerializationFailure(Transactions.Work work) {
+    assertThatThrownBy(work::run)
+        .rootCause()
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
+  }
+
+  private Booking findBooking() {
+    return bookings.findById(id).orElseThrow();
+  }
+
+  /** Binds what a servlet request with open-in-view binds. */
+  private static void runRequest(Transactions.Work handler) throws Exception {
+    EntityManagerFactory factory = application.getBean(EntityManagerFactory.class);
+    try (RequestReads ignored = RequestReads.beginRequest();
+        EntityManager entities = factory.createEntityManager()) {
+      TransactionSynchronizationManager.bindResource(factory, new EntityManagerHolder(entities));
+      handler.run();
+    } finally {
+      TransactionSynchronizationManager.unbindResource(factory);
+    }
+  }
+}
