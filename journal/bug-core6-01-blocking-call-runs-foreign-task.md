@@ -15,4 +15,7 @@ The awaited task itself, and the caller's part of its own parallel stream, keep 
 
 **Cost.** A transaction that joins its own futures on such a worker can roll back for another task's write. The detection depends on the name of a JDK method, which the test checks.
 
+**Why that rollback stays.** A task of the JDK does not record who submitted it. An unrelated task and the transaction's own unwrapped one thus reach the library with the same thread, context and stack.
+The write of the latter must not commit alone, and its transaction must not commit without it, so both are treated that way. `TransactionContextTest.unrelatedTaskThatAJoiningWorkerRunsCanWrite` is expected to fail.
+
 **Tests.** `NettyRuntimeTest.blockingCallRunsNoQueuedTaskOfItsForkJoinWorker`, `TransactionContextTest.taskThatAJoiningWorkerRunsCanWriteOnlyIfItIsWrapped`.

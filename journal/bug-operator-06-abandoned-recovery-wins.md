@@ -17,4 +17,7 @@ epoch halts both sides, and between two such epochs only a leader supersedes. A 
 **Costs.** Raft messages have format 2 and 8 more bytes. Archives take disk space until they are deleted. A recovery on a clock that is behind an earlier recovery, of which no running node knows, gets a term
 that databases refuse, and must be repeated. Between two survivors that never had a second voter, or two epochs that both have a leader, the clocks decide which log is archived.
 
+**Why a wrong clock has no fix.** Each of two isolated recoveries computes its term from its own disk and clock. Run them in the other order with the same clock readings: the terms are the same, so in one order the later term is not the higher.
+`ForcedRecoveryTest.laterRecoveryHasAHigherTermThanOneWithAFastClock` is expected to fail.
+
 **Tests.** `RandomRecoveryTest`; `ForcedRecoveryTest.abandonedRecoveryYieldsToLaterOne`, `abandonedRecoveryWithFastClockHaltsUntilOperatorChooses`, `supersededLogIsArchived`; `OfflineRecoveryTest.secondRecoveryFromTheSameStateReissuesNoId`.

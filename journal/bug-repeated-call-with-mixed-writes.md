@@ -18,6 +18,8 @@ Such a marker must be in the list. The receipt of a discarded execution takes th
 **Cost.** One field each in the commit request, the log and the snapshot, and 12 bytes of receipt for each listed execution; the limit is 10,000. Other transactions are unchanged.
 Markers confuse two calls once in 33 million instead of 67 million. A write behind a plain header now rolls back like a counted one if its execution's receipt is discarded, or was created before the header.
 
+Of the same 4,000 call trees, those 33 now roll back, and all 1,705 without a repetition commit. 26 in which only the discarded execution wrote, behind a plain header, roll back too.
+
 **Stored logs.** The check runs only for a commit with `receipted_branch_count`, which releases 0.1 and 0.2 never wrote.
 
 **Tests.** `RepeatedCallTest.executionsThatWriteOnlyWithoutAndOnlyWithAReceiptRollBack*` and `relaysUpToTheBranchLimitCommit`; `ReceiptTest.markerIsVerifiedAtTheLastVoteAfterFailover`.

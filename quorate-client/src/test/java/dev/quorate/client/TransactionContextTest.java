@@ -16,6 +16,7 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionContextTest {
   private final TransactionContext context = TransactionContext.forTransaction(42);
@@ -86,6 +87,35 @@ class TransactionContextTest {
     }
 
     assertThat(context.isRollbackOnly()).isTrue();
+  }
+
+  /** The task is queued before the binding, so it does not belong to the transaction. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void unrelatedTaskThatAJoiningWorkerRunsCanWrite() throws Exception {
+    ForkJoinPool pool = new ForkJoinPool(1);
+    Runnable write =
+        () -> {
+          TransactionContext current = TransactionContext.getCurrent();
+          if (current != null) {
+            current.verifyBinding();
+          }
+        };
+    try {
+      CompletableFuture.runAsync(
+              () -> {
+                CompletableFuture<Void> unrelatedTask = CompletableFuture.runAsync(write, pool);
+                try (TransactionContext.Scope ignored = context.bind()) {
+                  unrelatedTask.exceptionally(failure -> null).join();
+                }
+              },
+              pool)
+          .get();
+    } finally {
+      pool.shutdown();
+    }
+
+    assertThat(context.isRollbackOnly()).isFalse();
   }
 
   @Test

@@ -49,6 +49,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   private final BranchFinisher finisher;
 
   private final ExecutorService workers;
+  private final WorkerQueue queue;
 
   /** The transactions with a queued or running order. It bounds the queue of {@code workers}. */
   private final Set<Long> pendingTransactionIds = ConcurrentHashMap.newKeySet();
@@ -72,6 +73,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
           return thread;
         };
     workers = Executors.newFixedThreadPool(options.workerCount(), threadFactory);
+    queue = new WorkerQueue(workers);
     dispatchers = Executors.newScheduledThreadPool(2, threadFactory);
     long intervalMs = options.firstCancelRepeatDelay().toMillis();
     var unused =
@@ -183,9 +185,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
         execution.thenAcceptBoth(
             reportedResult,
             (actual, reported) -> {
-              if (reported.equals(UNFINISHED)
-                  && actual instanceof PhaseTwoReport.Applied applied
-                  && applied.blockedTransactionIds().isEmpty()) {
+              if (reported.equals(UNFINISHED) && isSuccess(actual)) {
                 lateSuccessCount.incrementAndGet();
               }
             });
@@ -199,7 +199,19 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       return CompletableFuture.completedFuture(UNFINISHED);
     }
     // A timeout completes the copy. On the original, it would cancel the queued task.
-    return CompletableFuture.supplyAsync(() -> runTask(transactionId, task), workers).copy();
+    return CompletableFuture.supplyAsync(
+            () -> {
+              PhaseTwoReport report = runTask(transactionId, task);
+              queue.recordResult(transactionId, isSuccess(report));
+              return report;
+            },
+            command -> queue.submitTask(transactionId, command))
+        .copy();
+  }
+
+  private static boolean isSuccess(PhaseTwoReport report) {
+    return report instanceof PhaseTwoReport.Applied applied
+        && applied.blockedTransactionIds().isEmpty();
   }
 
   private PhaseTwoReport runTask(long transactionId, Supplier<PhaseTwoReport> task) {

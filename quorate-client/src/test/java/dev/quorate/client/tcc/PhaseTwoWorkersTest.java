@@ -13,18 +13,27 @@ import dev.quorate.protocol.ResourceName;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a batch waits for an order that does not end. No other batch runs meanwhile. */
 class PhaseTwoWorkersTest {
   private static final long BLOCKED_ID = 1;
+  private static final long HEALTHY_ID = 2;
+
+  /** Orders from this id on fail, each after it has taken one of {@link #failurePermits}. */
+  private static final long MIN_SLOW_ID = 100;
 
   private final CountDownLatch testEnd = new CountDownLatch(1);
+  private final Semaphore failurePermits = new Semaphore(0);
+  private final CompletableFuture<Boolean> healthyStart = new CompletableFuture<>();
   private volatile long setupDelayMs;
   private final TccStore store =
       (TccStore)
@@ -41,6 +50,7 @@ class PhaseTwoWorkersTest {
   @AfterEach
   void stopWorkers() {
     testEnd.countDown();
+    failurePermits.release(Short.MAX_VALUE);
     workers.close();
   }
 
@@ -68,6 +78,38 @@ class PhaseTwoWorkersTest {
 
     await().atMost(Duration.ofMinutes(1)).until(() -> takeLateSuccessCount() == 1);
     assertThat(takeLateSuccessCount()).isZero();
+  }
+
+  @Test
+  void queuedRetriesDoNotDelayAFirstAttempt() {
+    Undo[] undos = createSlowUndos(2 * TccOptions.DEFAULTS.workerCount());
+    failurePermits.release(undos.length);
+    deliverUndos(undos).toCompletableFuture().join();
+    // A delivery queues only the orders whose earlier attempt has ended.
+    await().atMost(Duration.ofMinutes(1)).until(() -> failurePermits.availablePermits() == 0);
+    deliverUndos(undos).toCompletableFuture().join();
+    deliverUndos(createUndo(HEALTHY_ID, 0)).toCompletableFuture().join();
+
+    failurePermits.release();
+
+    assertThat(healthyStart).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  /** An order does not name its action, so nothing shows that these first attempts will fail. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void firstAttemptsThatFailSlowlyDoNotDelayAnotherOrder() {
+    deliverUndos(createSlowUndos(TccOptions.DEFAULTS.workerCount())).toCompletableFuture().join();
+
+    deliverUndos(createUndo(HEALTHY_ID, 0)).toCompletableFuture().join();
+
+    assertThat(healthyStart).succeedsWithin(Duration.ofSeconds(1));
+  }
+
+  private static Undo[] createSlowUndos(int undoCount) {
+    return LongStream.range(MIN_SLOW_ID, MIN_SLOW_ID + undoCount)
+        .mapToObj(id -> createUndo(id, 0))
+        .toArray(Undo[]::new);
   }
 
   private int takeLateSuccessCount() {
@@ -110,6 +152,11 @@ class PhaseTwoWorkersTest {
       case "readRecords" -> {
         if (arguments[0].equals(BLOCKED_ID)) {
           testEnd.await();
+        } else if (arguments[0].equals(HEALTHY_ID)) {
+          healthyStart.complete(true);
+        } else if ((Long) arguments[0] >= MIN_SLOW_ID) {
+          failurePermits.acquire();
+          throw new IllegalStateException("The provider has timed out");
         }
         yield List.of();
       }

@@ -328,6 +328,18 @@ class ElectionTest {
   }
 
   @Property(seed = "8", tries = 5)
+  void leadershipDoesNotCirculateWhileAllLogsAreFull(@ForAll long seed) {
+    SimulatedCluster cluster = startLoadedGroup(seed);
+    long initialTerm = cluster.getNode(1).getStatus().term();
+    cluster.getNodes().subList(0, 3).forEach(node -> node.setMinBackgroundDelayMs(600_000));
+    cluster.startLoad(5, 64 << 10);
+
+    cluster.runFor(60_000);
+
+    assertThat(cluster.getNode(1).getStatus().term() - initialTerm).isLessThanOrEqualTo(3);
+  }
+
+  @Property(seed = "8", tries = 5)
   void shortPausesAndSlowDisksCauseNoElection(@ForAll long seed) {
     SimulatedCluster cluster = startLoadedGroup(seed);
     long term = cluster.getNode(1).getStatus().term();

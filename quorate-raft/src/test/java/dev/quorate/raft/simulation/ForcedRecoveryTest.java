@@ -209,6 +209,20 @@ class ForcedRecoveryTest {
     assertThat(cluster.getNode(3).getStatus().role()).isEqualTo(Role.HALTED);
   }
 
+  /** A database that has seen the term of the earlier recovery refuses a lower one. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void laterRecoveryHasAHigherTermThanOneWithAFastClock() {
+    SimulatedCluster cluster = recoverAfterAbandonedRecovery(1, 3_600_000);
+    long laterTerm = cluster.waitForLeader().getStatus().term();
+    getFounders(cluster).subList(0, 2).forEach(SimulatedNode::kill);
+    cluster.runFor(100);
+
+    cluster.getNode(3).start();
+
+    assertThat(laterTerm).isGreaterThan(cluster.waitForLeader().getStatus().term());
+  }
+
   /** Nodes 1 and 2 have the same input as if node 3 had only crashed. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
