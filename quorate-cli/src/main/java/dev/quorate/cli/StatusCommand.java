@@ -42,7 +42,7 @@ final class StatusCommand extends Subcommand {
       printGroups(status, output);
       printBacklogs(status, output);
     }
-    return status.isAvailable() ? ExitCode.OK : ExitCode.SOFTWARE;
+    return status.hasLeaderlessGroup() ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 
   private static void printNodes(ClusterStatus status, PrintWriter output) {
@@ -73,9 +73,10 @@ final class StatusCommand extends Subcommand {
             "UNSETTLED",
             "BACKLOG");
     for (GroupStatus group : status.groups()) {
+      int leaderNodeId = status.findLeaderNodeId(group);
       table.addRow(
           group.groupId(),
-          group.hasLeader() ? group.leaderNodeId() : "none",
+          leaderNodeId == 0 ? "none" : leaderNodeId,
           group.term(),
           formatIds(group.voterNodeIds()),
           formatIds(group.learnerNodeIds()),

@@ -28,7 +28,38 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
     return new ClusterStatus(clusterId, nodes, groups);
   }
 
-  /** Returns whether every group has a leader. */
+  /**
+   * Returns the leader of {@code group}, or 0. Unlike {@link GroupStatus#leaderNodeId}, it can be
+   * an unreachable node, if a majority of the voters follows that.
+   */
+  public int findLeaderNodeId(GroupStatus group) {
+    if (group.hasLeader()) {
+      return group.leaderNodeId();
+    }
+    return nodes.stream()
+        .filter(node -> !node.isReachable())
+        .map(NodeStatus::nodeId)
+        .filter(nodeId -> 2 * countFollowers(group, nodeId) > group.voterNodeIds().size())
+        .findFirst()
+        .orElse(0);
+  }
+
+  private long countFollowers(GroupStatus group, int leaderNodeId) {
+    return nodes.stream()
+        .filter(node -> group.voterNodeIds().contains(node.nodeId()))
+        .flatMap(node -> node.replicas().stream())
+        .filter(replica -> replica.groupId() == group.groupId() && replica.term() == group.term())
+        .filter(
+            replica -> replica.role() == Role.FOLLOWER && replica.leaderNodeId() == leaderNodeId)
+        .count();
+  }
+
+  /** Returns whether a group has no {@linkplain #findLeaderNodeId leader}, reachable or not. */
+  public boolean hasLeaderlessGroup() {
+    return groups.stream().anyMatch(group -> findLeaderNodeId(group) == 0);
+  }
+
+  /** Returns whether every group has a reachable leader. */
   public boolean isAvailable() {
     return groups.stream().allMatch(GroupStatus::hasLeader);
   }
@@ -43,10 +74,10 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
   /** Returns why the cluster is not healthy, the most severe reason first. */
   public List<Problem> listProblems() {
     List<Problem> problems = new ArrayList<>();
-    if (!isAvailable()) {
+    if (hasLeaderlessGroup()) {
       problems.add(
           new Problem(
-              "No leader in " + describeGroups(group -> !group.hasLeader()),
+              "No leader in " + describeGroups(group -> findLeaderNodeId(group) == 0),
               "Every group has a leader"));
     }
     for (NodeStatus node : nodes) {
@@ -91,7 +122,7 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
    */
   public String describeHealth() {
     if (!isFullyReplicated()) {
-      return isAvailable() ? "degraded" : "unavailable";
+      return hasLeaderlessGroup() ? "unavailable" : "degraded";
     }
     return listProblems().isEmpty() ? "healthy" : "unhealthy";
   }
