@@ -11,6 +11,7 @@ The remaining time stays unsigned, since the header's holder may roll back anywa
 
 The starter cannot turn redirects off for one request: a JDK client's policy is fixed when it is built, and `ClientHttpRequestFactory` has no such setting.
 In a standalone trial, JDK 25's client kept a custom header on a redirect to another host, and dropped `Cookie` and `Authorization`. A credential in a cookie would therefore fix that client.
-It was not built: existing participants read only the header, and the other transports were not tried. `proxyRedirectDoesNotSendTheHeaderToExternalHost` is expected to fail.
+It was not built: existing participants read only the header, and the other transports were not tried.
+That client would also drop the cookie when one participant redirects to another, which is supported. It sees the same response in both cases. `proxyRedirectDoesNotSendTheHeaderToExternalHost` is expected to fail.
 
 **Test.** `CallFaultTest.redirectDoesNotSendTheHeaderToExternalHost` and `manuallyWrappedClientSendsNoHeaderToExternalHost`

@@ -116,6 +116,30 @@ class KnownIssueTest {
     assertThat(Applications.readSettledEntries(database)).doesNotContain("undone order", "audit");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "An unwrapped task does not record which transaction has forked it",
+      withExceptions = AssertionError.class)
+  void ownTaskThatJoiningWorkerRunsCommits() {
+    ForkJoinPool pool = new ForkJoinPool(1);
+    Transactions.Work work =
+        () ->
+            CompletableFuture.runAsync(() -> Applications.insertEntry(database, "subtask"), pool)
+                .join();
+    FutureTask<Void> initiator =
+        new FutureTask<>(
+            () -> {
+              transactions.runGlobal(work);
+              return null;
+            });
+    try {
+      pool.execute(initiator);
+      assertThat(initiator).succeedsWithin(Applications.TIMEOUT);
+    } finally {
+      pool.shutdownNow();
+    }
+  }
+
   private static void registerAfterCommit(Runnable callback) {
     TransactionSynchronizationManager.registerSynchronization(
         new TransactionSynchronization() {
