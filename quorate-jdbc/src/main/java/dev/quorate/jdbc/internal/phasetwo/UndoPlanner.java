@@ -263,6 +263,9 @@ final class UndoPlanner {
     LayoutBinding binding = bindings.getCounterBinding(change);
     Table table = binding.table();
     int columnIndex = binding.getCounterIndex();
+    if (columnIndex == versions.findColumnIndex(new RowId(table, change.key()))) {
+      return Optional.empty(); // The record predates the declaration, and a version only advances.
+    }
     BigDecimal amount = change.amount().negate();
     Tuple current = getRows(table).get(change.key());
     if (current != null) {
