@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ public final class MigrationConnection extends JdbcProxy {
 
   /** The writers that a statement still awaits after this may be blocked by earlier DDL. */
   private static final Duration DDL_REPLAY_DELAY = Duration.ofSeconds(1);
+
+  private static final Pattern DIAGNOSTIC_CALL =
+      Pattern.compile("(?i)\\b(row_count|found_rows)\\s*\\(");
 
   private final Connection delegate;
   private final DataSource pool;
@@ -295,7 +299,9 @@ public final class MigrationConnection extends JdbcProxy {
     }
     boolean needsGuard =
         effects.kind() != MigrationEffects.Kind.NONE || mayWrite(statements, effects);
-    if (needsGuard && hasDroppedObject && !holdsTableLocks && !hasUndoTable()) {
+    // A query on the delegate would replace the values that the statement reads.
+    boolean readsDiagnostics = readsDiagnostics(statements);
+    if (needsGuard && hasDroppedObject && !holdsTableLocks && !hasUndoTable(readsDiagnostics)) {
       statement.runStatement(); // No branch can commit.
       return;
     }
@@ -309,7 +315,10 @@ public final class MigrationConnection extends JdbcProxy {
       return;
     }
 
-    MigrationGuard guard = createGuard(effects, timeout);
+    MigrationGuard guard =
+        createGuard(
+            readsDiagnostics ? MigrationGuard.avoidCatalogQueries(dialect, effects) : effects,
+            timeout);
     isRestartable &= guard.isEmpty() || !isInTransaction;
     guard.awaitCurrentWriters();
     if (holdsTableLocks || guard.isEmpty()) {
@@ -340,12 +349,24 @@ public final class MigrationConnection extends JdbcProxy {
         guardTimeout);
   }
 
-  /** MariaDB and MySQL hide a table from an account that has no privilege on it. */
+  private boolean readsDiagnostics(List<String> statements) {
+    return dialect.hasDiagnosticsArea()
+        && statements.stream()
+            .anyMatch(
+                sql -> DIAGNOSTIC_CALL.matcher(sql).find() && !hasVerb(sql, "CREATE", "ALTER"));
+  }
+
   private boolean hasUndoTable() throws SQLException {
+    return hasUndoTable(/* usesOtherConnection= */ false);
+  }
+
+  /** MariaDB and MySQL hide a table from an account that has no privilege on it. */
+  private boolean hasUndoTable(boolean usesOtherConnection) throws SQLException {
     CatalogReader.CatalogQuery<Boolean> query =
         connection -> dialect.loadTable(connection, getUndoTable(dialect)).isPresent();
-    return (recordPool != null && dialect.getConstraintControl() == ConstraintControl.MYSQL)
-        ? queryPool(recordPool, query)
+    return (usesOtherConnection
+            || (recordPool != null && dialect.getConstraintControl() == ConstraintControl.MYSQL))
+        ? queryPool(requireNonNullElse(recordPool, pool), query)
         : query.runQuery(delegate);
   }
 

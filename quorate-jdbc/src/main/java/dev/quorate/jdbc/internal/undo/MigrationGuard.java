@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.undo;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -36,7 +38,7 @@ public final class MigrationGuard {
   /** Catalogs, and the tables of Quorate and of migration tools, which no branch writes. */
   private static final Pattern SYSTEM_TABLE =
       Pattern.compile(
-          "(?i)(pg_catalog|information_schema|performance_schema|mysql|sys)\\..*|.*\\.(quorate_.*|sqlite_.*|flyway_schema_history|databasechangelog(lock)?)");
+          "(?i)(pg_catalog|information_schema|performance_schema|mysql|sys)\\..*|.*\\.((0_)?quorate_.*|sqlite_.*|flyway_schema_history|databasechangelog(lock)?)");
 
   /** The transaction of a record may itself wait for a branch that the lock delays. */
   private static final Duration MIN_LOCKED_WAIT = Duration.ofSeconds(1);
@@ -122,6 +124,13 @@ public final class MigrationGuard {
       }
     }
     return resolved;
+  }
+
+  /** Returns {@code effects}, or those on any table if their guard would query the catalog. */
+  public static MigrationEffects avoidCatalogQueries(Dialect dialect, MigrationEffects effects) {
+    return effects.relations().isEmpty() && listUnknownFunctions(dialect, effects.calls()).isEmpty()
+        ? effects
+        : new MigrationEffects(Kind.UNKNOWN, List.of(), List.of(), List.of());
   }
 
   private boolean hasTimedOut() {
@@ -306,9 +315,16 @@ public final class MigrationGuard {
   }
 
   private boolean callsStoredFunction(List<Call> calls) throws SQLException {
+    List<String> names = listUnknownFunctions(dialect, calls);
+    return !names.isEmpty()
+        && requireNonNull(dialect.getStoredCode()).findFunctions(connection, names).stream()
+            .anyMatch(function -> !function.schema().equals("pg_catalog"));
+  }
+
+  private static List<String> listUnknownFunctions(Dialect dialect, List<Call> calls) {
     StoredCode storedCode = dialect.getStoredCode();
     if (storedCode == null) {
-      return false;
+      return List.of();
     }
     List<String> names = new ArrayList<>();
     for (Call call : calls) {
@@ -317,9 +333,7 @@ public final class MigrationGuard {
         names.add(name);
       }
     }
-    return !names.isEmpty()
-        && storedCode.findFunctions(connection, names.stream().distinct().toList()).stream()
-            .anyMatch(function -> !function.schema().equals("pg_catalog"));
+    return names.stream().distinct().toList();
   }
 
   /** Returns the ids of the transactions with a record of the tables, or of any table. */
