@@ -121,11 +121,16 @@ final class InsertRows {
 
   /** Returns the statement up to its conflict clause. */
   SqlBuilder composeHead(Parameters parameters) throws SQLException {
+    return composeHead(statement.source(), parameters);
+  }
+
+  /** Like {@link #composeHead(Parameters)}, with {@code source} as its rows or query. */
+  SqlBuilder composeHead(SqlFragment source, Parameters parameters) throws SQLException {
     return new SqlBuilder("")
         .appendFragment("", statement.prefix(), parameters)
         .appendFragment(" ", statement.verb(), parameters)
         .appendFragment(" ", statement.target(), parameters)
-        .appendFragment(" ", statement.source(), parameters);
+        .appendFragment(" ", source, parameters);
   }
 
   Operand getOperand(InsertRow row, int columnIndex) {

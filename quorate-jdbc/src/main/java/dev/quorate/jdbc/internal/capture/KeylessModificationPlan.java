@@ -13,6 +13,7 @@ import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.RowSelection;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.sql.WriteSyntax;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -63,7 +64,9 @@ final class KeylessModificationPlan implements Plan.Write {
     SqlFragment returningList =
         WriteExecutor.getReturningList(session.getDialect(), statement.returningList(), keyRequest);
     boolean returnsImages =
-        deletesSelectedRows && session.getDialect().supportsReturning(WriteKind.DELETE);
+        deletesSelectedRows
+            && session.getDialect().supportsReturning(WriteKind.DELETE)
+            && !WriteSyntax.isMultiTableDelete(statement.head(), session.getDialect().getSyntax());
     Outcome outcome =
         WriteExecutor.executeWrite(
             capture, sql, table, selector.getQualifier(), returnsImages, returningList, parameters);

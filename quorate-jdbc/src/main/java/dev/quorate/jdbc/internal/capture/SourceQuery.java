@@ -16,6 +16,7 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.sql.Subqueries;
 import dev.quorate.jdbc.internal.sql.Volatility;
+import dev.quorate.jdbc.internal.sql.WriteSyntax;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,6 +129,24 @@ record SourceQuery(
       String names = formatNames(countValues(capture.getSession(), parameters));
       SnapshotCheck.verifyLatestRows(capture, table, composeQuery(names, "*", parameters), columns);
     }
+  }
+
+  /**
+   * Returns the statement up to its conflict clause, in which the query's tables are out of scope.
+   */
+  SqlBuilder composeIsolatedHead(Session session, Parameters parameters) throws SQLException {
+    if (WriteSyntax.containsOrderClause(statement.source(), session.getDialect().getSyntax())) {
+      throw SqlErrors.createRefusal(
+          "an upsert from an ordered query of " + table + " itself; give that table an alias");
+    }
+    String names = formatNames(countValues(session, parameters));
+    return rows.composeHead(
+        statement
+            .source()
+            .enclose(
+                "SELECT * FROM (WITH quorate_source " + names + " AS (",
+                ") SELECT * FROM quorate_source) AS quorate_rows"),
+        parameters);
   }
 
   private static String formatNames(int valueCount) {

@@ -20,6 +20,7 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.InsertRow;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.sql.Volatility;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,6 +44,9 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
 
   /** A larger statement lists its rows in the guard only after a key has repeated. */
   private static final int MAX_EAGER_GUARD_ROW_COUNT = 100;
+
+  /** ER_NON_UNIQ_ERROR of MariaDB and MySQL. */
+  private static final int AMBIGUOUS_COLUMN = 1052;
 
   private record Execution(
       Capture capture,
@@ -236,11 +240,12 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
 
   private SqlBuilder composeGuardedSql(SqlBuilder guard, Parameters parameters)
       throws SQLException {
-    SqlBuilder sql =
-        insertPlan
-            .getRows()
-            .composeHead(parameters)
-            .appendFragment(" ", clauseParts.get(0), parameters);
+    return appendGuardedClause(insertPlan.getRows().composeHead(parameters), guard, parameters);
+  }
+
+  private SqlBuilder appendGuardedClause(SqlBuilder sql, SqlBuilder guard, Parameters parameters)
+      throws SQLException {
+    sql.appendFragment(" ", clauseParts.get(0), parameters);
     for (SqlFragment part : clauseParts.subList(1, clauseParts.size())) {
       sql.appendSql(guard).appendFragment("", part, parameters);
     }
@@ -378,7 +383,7 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     }
     Outcome outcome;
     try {
-      outcome = executeWrite(execution, composeGuardedSql(guard, execution.parameters));
+      outcome = executeGuardedWrite(execution, guard);
     } catch (SQLException failure) {
       if (dialect.isDeadlock(failure) && dialect.canUpsertRowTwice() && sourceQuery == null) {
         hasDeadlocked = true;
@@ -423,6 +428,29 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     }
     recordChanges(capture, before, after, inserted);
     return outcome;
+  }
+
+  /** The guard's columns are ambiguous if the source query has a table with the target's name. */
+  private Outcome executeGuardedWrite(Execution execution, SqlBuilder guard) throws SQLException {
+    Parameters parameters = execution.parameters;
+    try {
+      return executeWrite(execution, composeGuardedSql(guard, parameters));
+    } catch (SQLException failure) {
+      if (sourceQuery == null || failure.getErrorCode() != AMBIGUOUS_COLUMN) {
+        throw failure;
+      }
+      Session session = execution.capture.getSession();
+      // This fails if a column of the application's own statement is ambiguous.
+      session.executeQuery(
+          new SqlBuilder("EXPLAIN ")
+              .appendSql(insertPlan.getRows().composeHead(parameters))
+              .appendFragment(" ", statement.conflictClause(), parameters),
+          ResultSet::next);
+      return executeWrite(
+          execution,
+          appendGuardedClause(
+              sourceQuery.composeIsolatedHead(session, parameters), guard, parameters));
+    }
   }
 
   private Outcome executeWrite(Execution execution, SqlBuilder sql) throws SQLException {
