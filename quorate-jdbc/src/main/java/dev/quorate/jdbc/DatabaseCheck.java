@@ -48,7 +48,8 @@ final class DatabaseCheck implements CatalogReader {
     schema =
         new Catalog(
                 dialect,
-                DatabaseSetup.createDeclarations(connection.getMetaData().getUserName(), options))
+                DatabaseSetup.createDeclarations(
+                    connection.getMetaData().getUserName(), options, Set.of()))
             .getSchema();
     schemaPattern = dialect.getHomeSchema().replaceAll("[\\\\_%]", "\\\\$0");
   }

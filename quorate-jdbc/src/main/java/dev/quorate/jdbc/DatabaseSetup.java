@@ -15,6 +15,7 @@ import dev.quorate.jdbc.internal.session.RestoreMarker;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.transaction.Participant.PoolDefaults;
+import dev.quorate.jdbc.internal.undo.RecordedCounters;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.ResourceName;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +56,7 @@ record DatabaseSetup(
     PoolDefaults poolDefaults;
     DatabaseGuard guard;
     String userName;
+    Set<Declarations.RecordedCounter> recordedCounters;
     try (Connection connection = ConnectionLease.borrowConnection(pool)) {
       SharedConnectionCheck.verifyDataSource(pool, connection);
       boolean isAutoCommit = connection.getAutoCommit();
@@ -72,6 +75,7 @@ record DatabaseSetup(
       if (ensureRestoreMarker(connection, provider, dialect, options.createsTables())) {
         guard.enableRestoreMarker();
       }
+      recordedCounters = RecordedCounters.readCounters(connection, dialect);
       userName = connection.getMetaData().getUserName();
       poolDefaults =
           new PoolDefaults(
@@ -84,7 +88,7 @@ record DatabaseSetup(
     SessionSource sessions = new SessionSource(pool, dialect, options.idleTransactionTimeout());
     ResourceTable resourceTable = new ResourceTable(dialect, name.value(), client.getClusterId());
     // The data source of phase two may share the pool's only connection, which is free here.
-    Catalog catalog = new Catalog(dialect, createDeclarations(userName, options));
+    Catalog catalog = new Catalog(dialect, createDeclarations(userName, options, recordedCounters));
     try (Session session = sessions.openSession()) {
       catalog.getVerifiedSchema(session);
       resourceTable.verifyResource(session);
@@ -190,7 +194,10 @@ record DatabaseSetup(
     }
   }
 
-  static Declarations createDeclarations(@Nullable String userName, DataSourceOptions options)
+  static Declarations createDeclarations(
+      @Nullable String userName,
+      DataSourceOptions options,
+      Set<Declarations.RecordedCounter> recordedCounters)
       throws SQLException {
     List<String> excludedTables = new ArrayList<>(options.excludedTables());
     excludedTables.addAll(TABLE_NAMES);
@@ -211,6 +218,7 @@ record DatabaseSetup(
         excludedTables,
         options.tablesWithSafeTriggers(),
         options.safeFunctions(),
-        findOtherAccount(userName, options));
+        findOtherAccount(userName, options),
+        recordedCounters);
   }
 }

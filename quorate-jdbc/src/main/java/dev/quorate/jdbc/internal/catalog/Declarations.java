@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.catalog;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unversionedTables null unless a column that is named like a version needs a declaration
  * @param phaseTwoDataSource null if the application's account applies the undos
+ * @param recordedCounters those of the undo records that existed when the instance started
  */
 public record Declarations(
     List<Counter> counters,
@@ -21,7 +23,11 @@ public record Declarations(
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions,
-    @Nullable DataSource phaseTwoDataSource) {
+    @Nullable DataSource phaseTwoDataSource,
+    Set<RecordedCounter> recordedCounters) {
+  /** A column that a reservation has debited or added to. */
+  public record RecordedCounter(TableName table, String column, boolean isDebit) {}
+
   /** A reservable column. */
   public record Counter(String table, String column, BigDecimal lowerBound) {}
 
@@ -48,7 +54,8 @@ public record Declarations(
         excludedTables,
         tablesWithSafeTriggers,
         safeFunctions,
-        phaseTwoDataSource);
+        phaseTwoDataSource,
+        Set.of());
   }
 
   @Nullable Version findVersion(TableName table) {

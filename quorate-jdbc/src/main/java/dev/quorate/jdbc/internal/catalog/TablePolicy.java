@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaultRefusal describes a call that may write in a column default, if there is one
  * @param immutableColumns the key, and the columns whose change would cascade to child rows
  * @param lowerBounds the bound of each reservable column, by column index
+ * @param debitedColumns the reservable columns, and those with an unsettled debit at startup
+ * @param increasedColumns the columns with an unsettled addition of a reservation at startup
  * @param version null unless one is declared
  * @param undeclaredVersions the columns that may be versions, and need a declaration either way
  * @param hasSafeTriggers whether it has triggers and they are declared safe
@@ -39,6 +41,8 @@ public record TablePolicy(
     @Nullable String defaultRefusal,
     Set<String> immutableColumns,
     Map<Integer, BigDecimal> lowerBounds,
+    Set<Integer> debitedColumns,
+    Set<Integer> increasedColumns,
     @Nullable VersionColumn version,
     List<String> undeclaredVersions,
     TriggerEffects triggers,
@@ -110,13 +114,18 @@ public record TablePolicy(
                 name -> CallInspector.describeCall(name, " in a column default of " + table.name()))
             .findFirst()
             .orElse(null);
+    Map<Integer, BigDecimal> lowerBounds = findBounds(table, declarations);
+    Set<Integer> debitedColumns = findRecordedColumns(table, declarations, /* isDebit= */ true);
+    debitedColumns.addAll(lowerBounds.keySet());
     return new TablePolicy(
         keyColumns,
         isExcluded,
         refusalReason,
         defaultRefusal,
         immutableColumns,
-        findBounds(table, declarations),
+        lowerBounds,
+        debitedColumns,
+        findRecordedColumns(table, declarations, /* isDebit= */ false),
         version,
         declared == null && refusalReason == null
             ? listUndeclaredVersions(table, declarations)
@@ -237,6 +246,18 @@ public record TablePolicy(
       }
     }
     return lowerBounds;
+  }
+
+  private static Set<Integer> findRecordedColumns(
+      TableMetadata table, Declarations declarations, boolean isDebit) {
+    Set<Integer> columnIndexes = new HashSet<>();
+    for (Declarations.RecordedCounter counter : declarations.recordedCounters()) {
+      if (counter.isDebit() == isDebit && counter.table().equals(table.name())) {
+        columnIndexes.add(findDeclaredColumn(table, counter.column()));
+      }
+    }
+    columnIndexes.remove(-1);
+    return columnIndexes;
   }
 
   private static int findDeclaredColumn(TableMetadata table, String name) {

@@ -148,7 +148,7 @@ final class KeyComputation {
     if (usesMarks) {
       keys.addKey(table.getMarkFormat().getIncompleteTableKey());
     }
-    if (!table.getPolicy().lowerBounds().isEmpty()) {
+    if (!table.getPolicy().debitedColumns().isEmpty()) {
       keys.addDebitKey(table.getName(), index.createDebitReadKey(tuple));
       if (usesMarks) {
         table

@@ -91,7 +91,7 @@ public final class ReadKeys {
 
   void addTable(Table table) {
     addKey(table.getMarkFormat().getTableKey());
-    if (!table.getPolicy().lowerBounds().isEmpty()) {
+    if (!table.getPolicy().debitedColumns().isEmpty()) {
       table.getMarkFormat().getDebitKeys().forEach(key -> addDebitKey(table.getName(), key));
     }
     if (remedy == null) {

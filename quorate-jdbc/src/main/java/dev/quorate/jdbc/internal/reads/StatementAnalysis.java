@@ -203,7 +203,7 @@ final class StatementAnalysis {
     for (SourceRead source : sources) {
       Table table = source.read().table();
       Set<Integer> counters = new HashSet<>(table.getPolicy().lowerBounds().keySet());
-      if (counters.isEmpty()) {
+      if (table.getPolicy().debitedColumns().isEmpty()) {
         continue;
       }
       // The buyers of a sold-out row would deadlock if their guards waited for each other.
@@ -217,6 +217,9 @@ final class StatementAnalysis {
         if (isAddition) {
           findAdditionReads(table, write);
         }
+      }
+      if (!isAddition) {
+        counters.addAll(table.getPolicy().debitedColumns());
       }
       for (int index = 0; !isAddition && index < table.getColumnCount(); index++) {
         if (table.getColumn(index).hasTrait(Column.Trait.GENERATED)) {
@@ -247,8 +250,13 @@ final class StatementAnalysis {
     for (int index = 0; index < table.getColumnCount(); index++) {
       int columnIndex = index;
       Column column = table.getColumn(index);
-      if (uses.containsName(column.name())
-          && !table.getPolicy().lowerBounds().containsKey(index)
+      boolean isReservable = table.getPolicy().lowerBounds().containsKey(index);
+      boolean isUsed = uses.containsName(column.name());
+      if (isUsed && !isReservable && table.getPolicy().debitedColumns().contains(index)) {
+        others.addCounterRead(table);
+      }
+      // Only a reservation from before the declaration can have added to a reservable column.
+      if ((isReservable ? table.getPolicy().increasedColumns().contains(index) : isUsed)
           && TablePolicy.findAdditionProblem(table.getMetadata(), column) == null
           && table.getMarkFormat().getIndexes().stream()
               .noneMatch(marked -> marked.getColumns().contains(columnIndex))) {
@@ -404,7 +412,7 @@ final class StatementAnalysis {
 
   /** A delete discards the counters of its rows, and of those that it cascades to. */
   private void findDeletedCounters(Table table, Set<TableName> visitedTables) throws SQLException {
-    if (!table.getPolicy().lowerBounds().isEmpty()) {
+    if (!table.getPolicy().debitedColumns().isEmpty()) {
       assignedCounterTables.add(table.getName());
     }
     for (ForeignKey key : table.getChildKeys()) {
@@ -421,7 +429,7 @@ final class StatementAnalysis {
     for (Assignment assignment : assignments) {
       int columnIndex = table.findColumn(assignment.column().name());
       // A reservation may also add to a number that is not declared reservable.
-      if (!table.getPolicy().lowerBounds().isEmpty()
+      if (!table.getPolicy().debitedColumns().isEmpty()
           && columnIndex >= 0
           && table.getColumn(columnIndex).hasTrait(Column.Trait.EXACT_NUMERIC)
           && !(assignment.value() instanceof Operand.Delta delta

@@ -361,9 +361,7 @@ public final class MigrationGuard {
   }
 
   private boolean namesTable(byte[] payload) throws SQLException {
-    String recordedHomeSchema = UndoEncoding.readHomeSchema(payload);
-    return UndoEncoding.decodeRecord(
-            payload, schema -> schema.equals(recordedHomeSchema) ? dialect.getHomeSchema() : schema)
+    return UndoEncoding.decodeInHomeSchema(payload, dialect.getHomeSchema())
         .listChanges(Change.class)
         .stream()
         .anyMatch(change -> tables.contains(change.layout().table()));

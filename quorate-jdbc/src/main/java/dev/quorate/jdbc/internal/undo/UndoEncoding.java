@@ -113,6 +113,12 @@ public final class UndoEncoding {
     return decodeRecord(payload, UnaryOperator.identity());
   }
 
+  /** Decodes {@code payload} with {@code homeSchema} in place of the recorded one. */
+  static UndoRecord decodeInHomeSchema(byte[] payload, String homeSchema) throws SQLDataException {
+    String recordedHomeSchema = readHomeSchema(payload);
+    return decodeRecord(payload, schema -> schema.equals(recordedHomeSchema) ? homeSchema : schema);
+  }
+
   /**
    * Like {@link #decodeRecord(byte[])}, and replaces the schema of each table by {@code
    * schemaMapper}.
