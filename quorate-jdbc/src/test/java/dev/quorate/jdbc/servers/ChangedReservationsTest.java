@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.servers;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An instance starts with other reservable columns than those of an undecided debit. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -101,7 +101,9 @@ final class ChangedReservationsTest extends EngineTest {
     Throwable result = catchThrowable(() -> executeInTransaction(instance, later, sql));
     later.rollback();
     wrapped.rollBack(earlier);
-    assertThat(result).isInstanceOfSatisfying(SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
   }
 
   private static void executeInTransaction(
