@@ -6,9 +6,10 @@
 
 **Fix.** The interceptor passes on a request whose header, method and URL are those of the call that its thread is sending.
 
-That left an application's interceptor that changes the URL between the two runs. Each template now has its own instance of the interceptor, and its initializer marks the requests that it creates.
-An unmarked request that reaches the same instance with the header of the active call is the second run, whatever its URL is.
+The starter's innermost interceptor updates that request, so an application's interceptor before it may change the URL.
 
-**Rejected.** Comparing only the header: a call that an interceptor makes with copied headers could then fail without a rollback.
+**Still open, after a failed attempt.** An interceptor that is appended after the starter's, and changes the URL. 12a59003 ignored the URL of a request that the template's initializer had not marked.
+A model that tested it found that a second template with the same factory lacks that initializer: its call with copied headers failed without a rollback (fixes26/03). That is worse, so it was reverted.
 
-**Test.** In `HttpPropagationTest`: `templateThatWrapsItsOwnFactoryCommits`, `templateThatWrapsItsOwnFactoryCommitsWithChangedUrl` and `failedCallOfInterceptorRollsBackDespiteCopiedHeader`
+**Test.** In `HttpPropagationTest`: `templateThatWrapsItsOwnFactoryCommits`, `templateThatWrapsItsOwnFactoryCommitsWithChangedUrl` and, for fixes26/03, `failedCallOfInterceptorRollsBackDespiteCopiedHeader`.
+`templateThatWrapsItsOwnFactoryCommitsIfLastInterceptorChangesUrl` is expected to fail.

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.cloud.openfeign.EnableFeignClients;
 import org.springframework.cloud.openfeign.FeignClient;
@@ -213,10 +214,28 @@ class HttpPropagationTest {
     remoteWriteFollowsTheOutcome(url -> template.getForObject(url, String.class));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void templateThatWrapsItsOwnFactoryCommitsWithChangedUrl(boolean isInterceptorLast)
-      throws Exception {
+  @Test
+  void templateThatWrapsItsOwnFactoryCommitsWithChangedUrl() throws Exception {
+    RestTemplate template = createTemplateThatChangesUrls(/* interceptorIndex= */ 1);
+
+    remoteWriteFollowsTheOutcome(url -> template.getForObject(url, String.class));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The second interception equals a nested call with copied headers",
+      withExceptions = AssertionError.class)
+  void templateThatWrapsItsOwnFactoryCommitsIfLastInterceptorChangesUrl() {
+    RestTemplate template = createTemplateThatChangesUrls(/* interceptorIndex= */ 2);
+
+    assertThat(
+            catchThrowable(
+                () ->
+                    remoteWriteFollowsTheOutcome(url -> template.getForObject(url, String.class))))
+        .isNull();
+  }
+
+  private static RestTemplate createTemplateThatChangesUrls(int interceptorIndex) {
     ClientHttpRequestInterceptor urlInterceptor =
         (request, body, execution) ->
             execution.execute(
@@ -229,14 +248,15 @@ class HttpPropagationTest {
                 body);
     RestTemplate template = new RestTemplate();
     TransactionRequestInterceptor.addTo(template);
-    template.getInterceptors().add(isInterceptorLast ? 2 : 1, urlInterceptor);
+    template.getInterceptors().add(interceptorIndex, urlInterceptor);
     template.setRequestFactory(new BufferingClientHttpRequestFactory(template.getRequestFactory()));
-
-    remoteWriteFollowsTheOutcome(url -> template.getForObject(url, String.class));
+    return template;
   }
 
-  @Test
-  void failedCallOfInterceptorRollsBackDespiteCopiedHeader() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedCallOfInterceptorRollsBackDespiteCopiedHeader(boolean usesSecondTemplate)
+      throws Exception {
     try (Socket reservedPort = reservePort()) {
       URI mirrorUrl = URI.create("http://127.0.0.1:" + reservedPort.getLocalPort());
       RestTemplate template = new RestTemplate();
@@ -244,9 +264,11 @@ class HttpPropagationTest {
           (request, body, execution) -> {
             if (!request.getURI().equals(mirrorUrl)) {
               String headerValue = request.getHeaders().getFirst(TRANSACTION_ID_HEADER);
+              RestTemplate mirror =
+                  usesSecondTemplate ? new RestTemplate(template.getRequestFactory()) : template;
               assertThatThrownBy(
                       () ->
-                          template.execute(
+                          mirror.execute(
                               mirrorUrl,
                               request.getMethod(),
                               copy -> copy.getHeaders().set(TRANSACTION_ID_HEADER, headerValue),

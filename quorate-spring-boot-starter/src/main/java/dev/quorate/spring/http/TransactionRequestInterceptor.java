@@ -27,15 +27,8 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
   private static final ClientHttpRequestInterceptor RESPONSE_OBSERVER =
       TransactionRequestInterceptor::observeResponse;
 
-  /** Marks a request that a template has created, until its first interception. */
-  private static final String NEW_REQUEST_ATTRIBUTE = TransactionRequestInterceptor.class.getName();
-
   /** The request of the call that this thread is sending. */
-  private static final ThreadLocal<@Nullable ActiveRequest> ACTIVE_REQUEST = new ThreadLocal<>();
-
-  /** {@code templateInterceptor} is that of the template that created {@code request}, if any. */
-  private record ActiveRequest(
-      HttpRequest request, @Nullable TransactionRequestInterceptor templateInterceptor) {}
+  private static final ThreadLocal<@Nullable HttpRequest> ACTIVE_REQUEST = new ThreadLocal<>();
 
   private final ParticipantHosts hosts;
 
@@ -69,17 +62,10 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
 
   void enlistTemplate(RestTemplate template) {
     List<ClientHttpRequestInterceptor> interceptors = new ArrayList<>(template.getInterceptors());
-    // The instance identifies the template.
-    new TransactionRequestInterceptor(hosts).insertFirst(interceptors);
+    insertFirst(interceptors);
     template.setInterceptors(interceptors);
     StreamingRequestFactory.installInTemplate(template);
-    template
-        .getClientHttpRequestInitializers()
-        .add(
-            request -> {
-              verifyTemplate(template, request);
-              request.getAttributes().put(NEW_REQUEST_ATTRIBUTE, true);
-            });
+    template.getClientHttpRequestInitializers().add(request -> verifyTemplate(template, request));
   }
 
   static boolean isOwnInterceptor(ClientHttpRequestInterceptor interceptor) {
@@ -103,18 +89,17 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
   @Override
   public ClientHttpResponse intercept(
       HttpRequest request, byte[] body, ClientHttpRequestExecution execution) throws IOException {
-    boolean isNewRequest = request.getAttributes().remove(NEW_REQUEST_ATTRIBUTE) != null;
-    if (isCopyOfActiveRequest(request, isNewRequest)) {
+    if (isCopyOfActiveRequest(request)) {
       return execution.execute(request, body);
     }
-    ActiveRequest outerRequest = ACTIVE_REQUEST.get();
+    HttpRequest outerRequest = ACTIVE_REQUEST.get();
     try (RemoteCall call =
         hosts.beginCall(TransactionContext.getCurrent(), request.getURI().getRawAuthority())) {
       if (call == null) {
         return execution.execute(request, body);
       }
       addHeaders(request, call);
-      ACTIVE_REQUEST.set(new ActiveRequest(request, isNewRequest ? this : null));
+      ACTIVE_REQUEST.set(request);
       request.getAttributes().put(RemoteCall.class.getName(), call);
       ClientHttpResponse response = execution.execute(request, body);
       call.recordHttpResponse(response.getStatusCode().value(), response.getHeaders()::getFirst);
@@ -127,19 +112,17 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
   }
 
   /**
-   * A factory that wraps its template's {@code getRequestFactory()} runs each interceptor twice. An
-   * application's interceptor may change the method or the URL in between.
+   * A factory that wraps its template's {@code getRequestFactory()} runs each interceptor twice.
    */
-  private boolean isCopyOfActiveRequest(HttpRequest request, boolean isNewRequest) {
-    ActiveRequest active = ACTIVE_REQUEST.get();
+  private static boolean isCopyOfActiveRequest(HttpRequest request) {
+    HttpRequest active = ACTIVE_REQUEST.get();
     String headerValue = request.getHeaders().getFirst(TransactionContext.TRANSACTION_ID_HEADER);
     return active != null
         && headerValue != null
         && headerValue.equals(
-            active.request().getHeaders().getFirst(TransactionContext.TRANSACTION_ID_HEADER))
-        && ((!isNewRequest && equals(active.templateInterceptor()))
-            || (active.request().getMethod().equals(request.getMethod())
-                && active.request().getURI().equals(request.getURI())));
+            active.getHeaders().getFirst(TransactionContext.TRANSACTION_ID_HEADER))
+        && active.getMethod().equals(request.getMethod())
+        && active.getURI().equals(request.getURI());
   }
 
   /** A call to a participant that is closed without a response marks its transaction. */
@@ -194,7 +177,15 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     }
     call.beginAttempt();
     addHeaders(request, call);
-    ClientHttpResponse response = execution.execute(request, body);
+    // An application's interceptor may have changed the method or the URL.
+    HttpRequest originalRequest = ACTIVE_REQUEST.get();
+    ACTIVE_REQUEST.set(request);
+    ClientHttpResponse response;
+    try {
+      response = execution.execute(request, body);
+    } finally {
+      ACTIVE_REQUEST.set(originalRequest);
+    }
     call.observeHttpResponse(response.getStatusCode().value(), response.getHeaders()::getFirst);
     return observeBody(request, response, call);
   }
