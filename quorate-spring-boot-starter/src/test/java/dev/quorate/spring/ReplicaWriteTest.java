@@ -105,6 +105,31 @@ class ReplicaWriteTest {
         assertDatabaseRefuses(replica, WRITE);
       }
     }
+    try (Connection replica = openReplica(proxy, false)) {
+      transactions.runAndRollBack(() -> assertDatabaseRefuses(replica, "CALL insert_debit()"));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(DatabaseServers.PRODUCTS)
+  void sqlEndsTheTransactionThatItBegins(DatabaseProduct product) throws Exception {
+    DataSource proxy = createProxy(product, "replica_end");
+
+    for (String endSql : List.of("COMMIT", "ROLLBACK")) {
+      transactions.runGlobal(
+          () -> {
+            try (Connection replica = openReplica(proxy, true)) {
+              replica.createStatement().execute("BEGIN");
+              assertThat(queryInt(replica, "SELECT 1")).isOne();
+              replica.createStatement().execute(endSql);
+              if (product == DatabaseProduct.POSTGRESQL) {
+                replica.createStatement().execute("DISCARD ALL");
+              }
+            }
+          });
+
+      assertThat(new JdbcTemplate(pool).queryForObject(WRITE, Integer.class)).isOne();
+    }
   }
 
   @ParameterizedTest
@@ -206,6 +231,10 @@ class ReplicaWriteTest {
     List<ThrowingConsumer<Statement>> scripts =
         List.of(
             statement -> statement.execute("COMMIT; " + WRITE),
+            statement -> statement.execute("RESET transaction_read_only; " + WRITE),
+            statement ->
+                statement.execute(
+                    "SELECT set_config('transaction_read_only', NULL, true), add_debit()"),
             statement -> statement.execute("BEGIN; " + WRITE + "; END"),
             statement -> {
               statement.addBatch("COMMIT -- comment");

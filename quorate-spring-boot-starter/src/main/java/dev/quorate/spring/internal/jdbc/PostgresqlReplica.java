@@ -38,7 +38,9 @@ final class PostgresqlReplica {
       }
       return execution.proceed();
     }
-    return ReplicaStatements.isTransactionControl(sql) || isStandby()
+    return ReplicaStatements.isTransactionControl(sql)
+            || ReplicaStatements.isDiscard(sql)
+            || isStandby()
         ? execution.proceed()
         : runInOwnTransaction(() -> runWithAutosave(driver, execution));
   }

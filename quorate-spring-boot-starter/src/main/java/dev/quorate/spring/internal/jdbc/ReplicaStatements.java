@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.internal.sql.Scripts;
 import dev.quorate.jdbc.internal.sql.SqlEffects;
 import dev.quorate.jdbc.internal.sql.StatementParser;
+import dev.quorate.jdbc.internal.sql.TransactionControl;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Set;
@@ -31,6 +32,8 @@ final class ReplicaStatements {
   private static final Pattern ACCESS_MODE_CHANGE =
       Pattern.compile(
           "(?is)\\b(SET|START|BEGIN)\\b.*(\\bREAD\\s+WRITE|(tx|transaction)_read_only)\\b");
+  private static final Pattern ACCESS_MODE_RESET =
+      Pattern.compile("(?i)\\b(RESET|set_config)\\W+transaction_read_only\\b");
   private static final Pattern INTO_CLAUSE = Pattern.compile("(?i)\\bINTO\\b(?!\\s*@)");
   private static final Set<String> TRANSACTION_VERBS =
       Set.of("BEGIN", "START", "COMMIT", "END", "ROLLBACK", "ABORT");
@@ -47,10 +50,17 @@ final class ReplicaStatements {
         "`".equals(replica.getMetaData().getIdentifierQuoteString())
             ? MYSQL_SYNTAX
             : DEFAULT_SYNTAX;
+    TransactionControl control = TransactionControl.parseControl(sql, syntax);
+    if (control != null
+        && (control.kind() == TransactionControl.Kind.COMMIT
+            || control.kind() == TransactionControl.Kind.ROLLBACK)) {
+      return true;
+    }
     SqlEffects effects = SqlEffects.findEffects(sql, syntax);
     if (!effects.writtenRelations().isEmpty()
         || StatementParser.isAdministration(sql, syntax)
         || isSelectInto(sql, syntax)
+        || ACCESS_MODE_RESET.matcher(sql).find()
         || ACCESS_MODE_CHANGE.matcher(StatementParser.removeLiterals(sql, syntax)).find()) {
       return false;
     }
@@ -68,6 +78,12 @@ final class ReplicaStatements {
   /** Returns whether PostgreSQL's {@code sql} starts with the begin or end of a transaction. */
   static boolean isTransactionControl(String sql) {
     return TRANSACTION_VERBS.contains(MigrationEffects.findVerb(sql, DEFAULT_SYNTAX));
+  }
+
+  /** Returns whether PostgreSQL's {@code sql} is one DISCARD, which a transaction can refuse. */
+  static boolean isDiscard(String sql) {
+    return MigrationEffects.findVerb(sql, DEFAULT_SYNTAX).equals("DISCARD")
+        && Scripts.splitStatements(sql, DEFAULT_SYNTAX).isEmpty();
   }
 
   static boolean isScriptWithTransactionControl(String sql) {

@@ -1,0 +1,11 @@
+# A reset of `transaction_read_only` let a replica's function write
+
+**Found by** a model, testing the real system (fixes26/05).
+
+**Symptom.** After `RESET` or `set_config` of that setting, a function's write on an unwrapped PostgreSQL 15 connection survived the rollback.
+
+**Cause.** That server accepts the reset in a read-only transaction, and the guard knew only `SET`.
+
+**Fix.** `ReplicaStatements` refuses both forms. It reads the statement's text, so it misses a reset in a routine's body or with a computed name.
+
+**Test.** `ReplicaWriteTest.scriptThatEndsTheReadOnlyTransactionIsRefused`
