@@ -42,6 +42,7 @@ public final class MarkFormat {
   private final Mark incompleteTableMark;
   private final Mark debitMark;
   private final Mark incompleteDebitMark;
+  private final Mark debitIndexListMark;
   private final ReadKey tableKey;
   private final ReadKey incompleteTableKey;
   private final List<ReadKey> debitKeys;
@@ -76,13 +77,20 @@ public final class MarkFormat {
     LockKey incompleteDebit = LockKey.inNamespace("incomplete reservation in " + table).build();
     debitMark = Mark.ofCounter(debit);
     incompleteDebitMark = Mark.ofCounter(incompleteDebit);
+    debitIndexListMark = Mark.ofTable(debit, indexListHash);
     ReadKey incompleteDebitKey = ReadKey.ofCounter(incompleteDebit);
     ReadKey legacyKey = ReadKey.ofCounter(LockKey.inNamespace("debit of " + table).build());
     ReadKey incompleteLegacyKey =
         ReadKey.ofCounter(LockKey.inNamespace("incomplete debit of " + table).build());
     debitKeys =
         List.of(ReadKey.ofCounter(debit), incompleteDebitKey, legacyKey, incompleteLegacyKey);
-    incompleteDebitKeys = List.of(incompleteDebitKey, incompleteLegacyKey);
+    // The index list of a debit of release 0.2 is unknown.
+    incompleteDebitKeys =
+        List.of(
+            incompleteDebitKey,
+            ReadKey.ofOtherIndexLists(debit, indexListHash),
+            legacyKey,
+            incompleteLegacyKey);
     legacyDebitKeys = List.of(legacyKey, incompleteLegacyKey);
   }
 
@@ -146,6 +154,7 @@ public final class MarkFormat {
       }
     }
     locks.addMark(isComplete ? debitMark : incompleteDebitMark);
+    locks.addMark(debitIndexListMark);
   }
 
   /** Returns the value that a reservation marks if it adds to a column that is not reservable. */

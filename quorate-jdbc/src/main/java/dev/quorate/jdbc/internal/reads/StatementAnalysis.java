@@ -243,12 +243,11 @@ final class StatementAnalysis {
     }
   }
 
-  /** A reservation does not exclude the others, which may add to any unindexed number. */
+  /** A reservation does not exclude the others, which may have added before an index existed. */
   private void findAdditionReads(Table table, Modification write) throws SQLException {
     ColumnUses uses =
         findColumnUses(write.selection().predicate().text() + "\n" + write.returningList().text());
     for (int index = 0; index < table.getColumnCount(); index++) {
-      int columnIndex = index;
       Column column = table.getColumn(index);
       boolean isReservable = table.getPolicy().lowerBounds().containsKey(index);
       boolean isUsed = uses.containsName(column.name());
@@ -257,9 +256,7 @@ final class StatementAnalysis {
       }
       // Only a reservation from before the declaration can have added to a reservable column.
       if ((isReservable ? table.getPolicy().increasedColumns().contains(index) : isUsed)
-          && TablePolicy.findAdditionProblem(table.getMetadata(), column) == null
-          && table.getMarkFormat().getIndexes().stream()
-              .noneMatch(marked -> marked.getColumns().contains(columnIndex))) {
+          && TablePolicy.findAdditionProblem(table.getMetadata(), column) == null) {
         others.getAdditionKeys().add(MarkFormat.createAdditionValue(table, index));
         others.getLegacyDebitKeys().addAll(table.getMarkFormat().getLegacyDebitKeys());
       }
