@@ -25,7 +25,7 @@ final class TriggerTimeTest extends EngineTest {
         new WrappedDatabase(
             database,
             pool -> pool.setConnectionInitSql("SET time_zone = '+05:30'"),
-            createOptions());
+            createOptions().declareTriggersSafe("note"));
   }
 
   @ParameterizedTest
@@ -83,6 +83,40 @@ final class TriggerTimeTest extends EngineTest {
     database.execute("REPLACE INTO stock VALUES (1, 10, '9999-01-01')");
 
     assertUndoStoresCurrentTime();
+  }
+
+  @Test
+  void undoRestoresConditionalTimeBesideUnconditionalOne() throws SQLException {
+    createTable("DATETIME", "now()", 3);
+    database.execute(
+        "ALTER TABLE stock ADD edited_at DATETIME DEFAULT '2019-02-03' AFTER quantity",
+        "CREATE TRIGGER set_edit_time BEFORE UPDATE ON stock FOR EACH ROW IF NEW.quantity <> OLD.quantity THEN SET NEW.edited_at = now(); END IF");
+
+    wrapped.assertUndone("stock", UPDATE_SQL);
+  }
+
+  @Test
+  void unrestorableTimeAffectsNoOtherRow() throws SQLException {
+    createTable("DATETIME(6)", "now()", 1);
+    database.execute("INSERT INTO stock VALUES (2, 10, '2020-01-01'), (3, 10, '9999-01-01')");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, UPDATE_SQL);
+
+    wrapped.rollBack(transaction);
+
+    assertThat(database.queryRows("SELECT id FROM stock WHERE updated_at = '2020-01-01'"))
+        .containsExactly("2");
+  }
+
+  @Test
+  void undoRestoresTimeBesideSafeTriggerOfOtherTable() throws SQLException {
+    createTable("DATETIME", "now()", 3);
+    database.execute(
+        "CREATE TABLE note (id INT PRIMARY KEY)",
+        "CREATE TABLE audit (id INT)",
+        "CREATE TRIGGER insert_audit AFTER INSERT ON note FOR EACH ROW INSERT INTO audit VALUES (NEW.id)");
+
+    wrapped.assertUndone("stock", UPDATE_SQL, "INSERT INTO note VALUES (1)");
   }
 
   private void assertUndoStoresCurrentTime() throws SQLException {

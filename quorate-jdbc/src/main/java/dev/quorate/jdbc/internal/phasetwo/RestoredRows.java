@@ -43,7 +43,7 @@ final class RestoredRows {
 
   /** Follows the writes of the undo, on a session of phase two. */
   void restoreTriggerTimes(Session session, @Nullable String timeZone) throws SQLException {
-    if (!session.getDialect().canSetSessionTime() || mayTriggerWriteAnyRow()) {
+    if (!session.getDialect().canSetSessionTime()) {
       return;
     }
     for (Map.Entry<Table, Map<Tuple, @Nullable Tuple>> entry : expectedImages.entrySet()) {

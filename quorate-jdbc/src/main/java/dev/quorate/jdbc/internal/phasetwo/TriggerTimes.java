@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.phasetwo;
 
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,61 +45,90 @@ final class TriggerTimes {
   static void restoreTimes(Session session, Table table, Map<Tuple, @Nullable Tuple> plannedImages)
       throws SQLException {
     TriggerTimes times = new TriggerTimes(session, table);
-    List<Correction> corrections = new ArrayList<>();
-    RestoredRows.lockRows(session, table, plannedImages.keySet())
-        .forEach(
-            (key, stored) -> {
-              Tuple planned = plannedImages.get(key);
-              Correction correction =
-                  planned == null ? null : times.planCorrection(key, stored, planned);
-              if (correction != null) {
-                corrections.add(correction);
-              }
-            });
-    corrections.sort(Comparator.comparing(correction -> correction.time.toString()));
-    for (int start = 0; start < corrections.size(); start += MAX_ROWS_PER_SAVEPOINT) {
-      List<Correction> chunk =
-          corrections.subList(start, Math.min(corrections.size(), start + MAX_ROWS_PER_SAVEPOINT));
-      // A trigger may assign NOW() or UTC_TIMESTAMP().
-      if (!BatchWriter.tryWrite(session, () -> times.applyCorrections(chunk, LOCAL_TIME_SQL))) {
-        BatchWriter.tryWrite(session, () -> times.applyCorrections(chunk, UTC_TIME_SQL));
+    Map<Tuple, Tuple> storedImages = RestoredRows.lockRows(session, table, plannedImages.keySet());
+    // A trigger may assign only some of the times, and NOW() or UTC_TIMESTAMP().
+    for (int timeIndex : table.getPolicy().triggers().modificationTimes()) {
+      for (String unixTimeSql : List.of(LOCAL_TIME_SQL, UTC_TIME_SQL)) {
+        List<Correction> corrections =
+            storedImages.entrySet().stream()
+                .flatMap(
+                    row ->
+                        Stream.ofNullable(
+                            times.planCorrection(
+                                row.getKey(),
+                                row.getValue(),
+                                plannedImages.get(row.getKey()),
+                                timeIndex)))
+                .sorted(Comparator.comparing(correction -> correction.time.toString()))
+                .toList();
+        for (int start = 0; start < corrections.size(); start += MAX_ROWS_PER_SAVEPOINT) {
+          int end = Math.min(corrections.size(), start + MAX_ROWS_PER_SAVEPOINT);
+          times
+              .applyExactCorrections(corrections.subList(start, end), unixTimeSql)
+              .forEach(applied -> storedImages.remove(applied.update.key()));
+        }
       }
     }
   }
 
-  /** Returns null if the times are restored already, or if no session time yields them. */
-  private @Nullable Correction planCorrection(Tuple key, Tuple stored, Tuple planned) {
+  /** Applies and returns those of {@code corrections} that yield their expected image. */
+  private List<Correction> applyExactCorrections(List<Correction> corrections, String unixTimeSql)
+      throws SQLException {
+    List<Correction> remaining = new ArrayList<>(corrections);
+    for (int attemptCount = 0; attemptCount < 2 && !remaining.isEmpty(); attemptCount++) {
+      if (BatchWriter.tryWrite(session, () -> applyCorrections(remaining, unixTimeSql))) {
+        return List.copyOf(remaining);
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * Returns null if the times are restored already, if another value is not, or if no session time
+   * yields the value at {@code timeIndex}.
+   */
+  private @Nullable Correction planCorrection(
+      Tuple key, Tuple stored, @Nullable Tuple planned, int timeIndex) {
+    Object time = planned == null ? null : planned.getValue(timeIndex);
+    if (planned == null
+        || time == null
+        || Parameters.UNKNOWN_VALUE.equals(time)
+        || !isValidSessionTime(time)) {
+      return null;
+    }
     @Nullable Object[] expected = stored.copyValues();
     Map<Integer, @Nullable Object> values = new LinkedHashMap<>();
-    Object time = null;
     for (int index = 0; index < expected.length; index++) {
+      Column column = table.getColumn(index);
       Object value = planned.getValue(index);
-      if (table.getPolicy().triggers().modificationTimes().contains(index)
-          && !Parameters.UNKNOWN_VALUE.equals(value)) {
-        if (value != null
-            && !value.equals(expected[index])
-            && isAfterEpoch(value)
-            && (time == null || value.toString().length() > time.toString().length())) {
-          time = value; // The longest has the most fractional digits.
-        }
+      boolean isKnown =
+          !Parameters.UNKNOWN_VALUE.equals(value) && !column.hasTrait(Trait.GENERATED);
+      if (isKnown && table.getPolicy().triggers().modificationTimes().contains(index)) {
         expected[index] = value;
         values.put(index, value);
-      } else if (table.getColumn(index).hasTrait(Trait.AUTO_UPDATED)) {
+      } else if (isKnown && !column.codec().matchesRecordedValue(expected[index], value)) {
+        return null; // A trigger that is declared safe has changed the row.
+      } else if (column.hasTrait(Trait.AUTO_UPDATED)) {
         values.put(index, expected[index]);
       }
     }
-    return time == null
+    Tuple expectedImage = new Tuple(expected);
+    return matchesImage(expectedImage, stored)
         ? null
-        : new Correction(new RowOperation.Update(table, key, values), time, new Tuple(expected));
+        : new Correction(new RowOperation.Update(table, key, values), time, expectedImage);
   }
 
-  private static boolean isAfterEpoch(Object time) {
+  private static boolean isValidSessionTime(Object time) {
     return time instanceof Number unixTime
         ? unixTime.doubleValue() >= 1
-        : time.toString().compareTo("1970-01-02") > 0;
+        : (time.toString().compareTo("1970-01-02") > 0
+            && time.toString().compareTo("2038-01-18") < 0);
   }
 
-  /** Returns whether each row has its expected image afterwards. */
+  /**
+   * Removes the corrections whose row lacks its expected image afterwards, and returns whether all
+   * remain.
+   */
   private boolean applyCorrections(List<Correction> corrections, String unixTimeSql)
       throws SQLException {
     try {
@@ -115,8 +146,8 @@ final class TriggerTimes {
     Map<Tuple, Tuple> images =
         RestoredRows.lockRows(
             session, table, corrections.stream().map(each -> each.update.key()).toList());
-    return corrections.stream()
-        .allMatch(each -> matchesImage(each.expectedImage, images.get(each.update.key())));
+    return !corrections.removeIf(
+        each -> !matchesImage(each.expectedImage, images.get(each.update.key())));
   }
 
   private boolean matchesImage(Tuple expected, @Nullable Tuple actual) {
