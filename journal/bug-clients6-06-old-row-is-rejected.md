@@ -33,4 +33,4 @@ A trial on PostgreSQL now has the input formats of phase two; the session's `xml
 - A check can pass in the trial and fail in the undo, because of other rows, a session setting, or a clock in a function, a domain or a partition. PostgreSQL cannot skip a check, so no undo exists then.
   Refusing every such table would stop the many writes whose undo succeeds, as the [first attempt for domains](bug-clients6-03-unvalidated-constraint.md) did.
 
-**Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, `#deleteOfExplicitDocumentIdIsRefused`, `#trialCoversOnlyTheTablesOnWhichTheUndoDepends` and the other tests of the trial. Expected to fail: `#undoSucceedsAfterTheInputOfACheckHasChanged`, `#deleteOfRowWhoseDomainWillExpireIsRefused`, `#deleteOfRowWithInvalidVirtualValueIsRefused`.
+**Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, `#deleteOfExplicitDocumentIdIsRefused`, `#trialCoversOnlyTheTablesOnWhichTheUndoDepends` and the other tests of the trial. Expected to fail: `#undoSucceedsAfterTheInputOfACheckHasChanged`, `#deleteOfRowWhoseDomainWillExpireIsRefused`, `#deleteOfRowWithInvalidVirtualValueIsRefused`, `#deleteOfUnrestorableRowIsRefusedDespiteSafeTrigger`.

@@ -179,6 +179,25 @@ final class RejectedUndoTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deleteOfUnrestorableRowIsRefusedDespiteSafeTrigger() throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
+    database.execute(
+        "CREATE DOMAIN amount AS INT",
+        "CREATE TABLE item (id INT PRIMARY KEY, v amount)",
+        "CREATE TABLE audit (id INT)",
+        "INSERT INTO item VALUES (1, -1)",
+        "ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
+        "CREATE FUNCTION insert_audit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO audit VALUES (1); RETURN NULL; END$$",
+        "CREATE TRIGGER insert_audit AFTER INSERT ON item FOR EACH ROW EXECUTE FUNCTION insert_audit()");
+    try (WrappedDatabase wrapped =
+        new WrappedDatabase(
+            database, pool -> {}, DataSourceOptions.builder().declareTriggersSafe("item"))) {
+      wrapped.assertRefused("item", "DELETE FROM item WHERE id = 1", "undo");
+    }
+  }
+
+  @Test
   void trialIgnoresTheInputFormatsOfItsSession() throws Exception {
     ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
     database.execute(
