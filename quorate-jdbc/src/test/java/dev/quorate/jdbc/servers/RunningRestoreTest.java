@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.session.RestoreMarker;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +83,20 @@ final class RunningRestoreTest extends EngineTest {
     assertThat(database.queryRows(BALANCE_SQL)).containsExactly("70");
     wrapped.startInstance();
     assertThat(database.queryRows("SHOW TABLES")).contains(RestoreMarker.NAME);
+  }
+
+  @Test
+  void dumpThatHasLockedOnlyTheMarkerDoesNotStopPhaseTwo() throws Exception {
+    try (Connection dump = DriverManager.getConnection(database.getUrl())) {
+      executeSql(dump, "LOCK TABLES " + RestoreMarker.NAME + " READ");
+
+      // Phase two updates the marker once per second.
+      for (int count = 0; count < 3; count++) {
+        wrapped.assertUndone("Account", DEBIT_SQL);
+        Thread.sleep(1_100);
+      }
+    }
+    waitUntilMarkerIsCurrent();
   }
 
   private void restoreEarlierTables() throws SQLException {

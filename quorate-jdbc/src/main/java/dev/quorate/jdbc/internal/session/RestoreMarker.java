@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,9 @@ public final class RestoreMarker {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestoreMarker.class);
   private static final String MISSING_TABLE_STATE = "42S02";
   private static final int TABLE_ACCESS_DENIED = 1142;
+
+  /** A lock wait timeout, and the statement timeouts of MariaDB and MySQL. */
+  private static final Set<Integer> TIMEOUT_ERRORS = Set.of(1205, 1969, 3024);
 
   private record StoredValues(long marker, long expected) {}
 
@@ -96,6 +100,7 @@ public final class RestoreMarker {
     if (!isEnabled || checkpoint == 0) {
       return;
     }
+    boolean isRepairDue = false;
     try {
       List<StoredValues> rows =
           Queries.queryRows(
@@ -103,6 +108,7 @@ public final class RestoreMarker {
               "SELECT marker.log_index, expected.log_index FROM " + joinSql + keyPredicate,
               row -> new StoredValues(row.getLong(1), row.getLong(2)));
       if (!rows.isEmpty()) {
+        isRepairDue = rows.get(0).marker < rows.get(0).expected;
         updateRows(connection, rows.get(0), minCheckpoint, checkpoint);
       } else if (mayInsertRows) {
         insertRows(connection, checkpoint);
@@ -110,8 +116,22 @@ public final class RestoreMarker {
       // A later insert could precede that of a restore, which would fail on the duplicate key.
       mayInsertRows = false;
     } catch (SQLException failure) {
-      handleFailure(failure);
+      if (!TIMEOUT_ERRORS.contains(failure.getErrorCode()) || isRepairDue) {
+        handleFailure(failure);
+      }
     }
+  }
+
+  /**
+   * A dump holds this table's lock while it waits for the others, which must not delay phase two.
+   * MariaDB applies NOWAIT to a table lock, and MySQL needs the hint.
+   */
+  private void checkTableIsUnlocked(Connection connection) throws SQLException {
+    Queries.executeSql(
+        connection,
+        "SELECT /*+ MAX_EXECUTION_TIME(50) */ 1 FROM "
+            + markerSqlName
+            + " WHERE FALSE FOR UPDATE NOWAIT");
   }
 
   private void updateRows(
@@ -119,6 +139,7 @@ public final class RestoreMarker {
       throws SQLException {
     long newValue = Math.max(stored.expected, checkpoint);
     if (stored.marker < newValue && (stored.marker >= stored.expected || minCheckpoint == 0)) {
+      checkTableIsUnlocked(connection);
       CheckpointTable.writeRow(
           connection,
           "UPDATE "
@@ -135,6 +156,7 @@ public final class RestoreMarker {
 
   /** The expected value starts at 0, so concurrent calls never leave the marker below it. */
   private void insertRows(Connection connection, long checkpoint) throws SQLException {
+    checkTableIsUnlocked(connection);
     String values = " (resource_name, cluster_id, log_index) VALUES (?, '-', ?)";
     CheckpointTable.writeRow(connection, "REPLACE INTO " + checkpointSqlName + values, rowName, 0);
     CheckpointTable.writeRow(
