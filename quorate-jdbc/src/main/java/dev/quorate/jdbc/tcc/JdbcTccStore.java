@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.sql.DataSource;
@@ -43,6 +44,7 @@ public final class JdbcTccStore implements TccStore {
   private static final int NETWORK_TIMEOUT_MS = 5_000;
 
   private static final long MAX_CLOCK_SAMPLE_AGE_MS = 1_000;
+  private static final int MAX_EXECUTION_COUNT = 32;
 
   private static final Pattern TABLE_NAME = Pattern.compile("quorate_tcc_\\w+");
   private static final String DELETE_BARRIERS_SQL =
@@ -354,7 +356,7 @@ public final class JdbcTccStore implements TccStore {
             for (int index = 0; index < parameters.size(); index++) {
               statement.setObject(index + 1, parameters.get(index));
             }
-            result = execution.apply(statement);
+            result = executeWithRetries(statement, execution);
           }
           // A pooler may have changed the server since the first verification.
           if (current != null) {
@@ -362,6 +364,24 @@ public final class JdbcTccStore implements TccStore {
           }
           return result;
         });
+  }
+
+  /** An autocommit statement has no effect after 40001, which a SERIALIZABLE pool can cause. */
+  private static <T> T executeWithRetries(
+      PreparedStatement statement, SqlFunction<PreparedStatement, T> execution)
+      throws SQLException {
+    for (int executionCount = 1; ; executionCount++) {
+      try {
+        return execution.apply(statement);
+      } catch (SQLException failure) {
+        if (!Objects.equals(failure.getSQLState(), "40001")
+            || executionCount == MAX_EXECUTION_COUNT) {
+          throw failure;
+        }
+      }
+      // The failure can repeat until the conflicting transaction has finished its commit.
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(executionCount));
+    }
   }
 
   /** The pool may select another default schema on each borrow. */
