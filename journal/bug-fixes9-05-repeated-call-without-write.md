@@ -1,12 +1,13 @@
-# A repeated call that writes once rolls back (open)
+# A repeated call that writes once rolls back
 
 **Found** by a model, testing the real system (fixes9/05). The callee's conditional update changed no row in the second execution, and the commit failed with `RECEIPT_MISMATCH`. A regression of fixes5/02 that loses no data.
 
 **Cause.** Markers precede the first acquire, and count even if no branch of that execution is prepared.
 
-**Not fixed; no fix was tried.** A marker's id does not identify the branches of its callee, so the home group cannot ignore it when they are read-only. The markers stay, because a repeated call commits twice without them.
+**Fix.** A marker identifies its callee by 18 bits of that callee's execution, which its branch ids have too, instead of by its call. The home group ignores a marker unless a prepared branch has those bits.
+No release has logged a commit under the earlier rule.
 
-Any narrower check is also unsafe without a new log field: each replica evaluates `matchesReceipts` while it applies the log, so a replica with the new rule
-would commit a transaction that one with the old rule has reported as rolled back.
+**Cost.** Two callees of one caller share a marker id once in 262,144, which only unrelated callees did before. The shared marker counts if either writes.
+Twenty transactions with 400 such callees each, of which about five should have had a shared id, all committed.
 
-**Test.** `FollowUpKnownIssueTest.repeatedCallThatWritesOnceCommits`, expected to fail.
+**Test.** `FollowUpKnownIssueTest.repeatedCallThatWritesOnceCommits`.

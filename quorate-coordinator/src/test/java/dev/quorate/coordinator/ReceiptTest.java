@@ -50,16 +50,19 @@ class ReceiptTest {
       boolean isCallerReceipted, boolean isCallerListed, Status expectedOutcome)
       throws IOException {
     long executionId = BranchIds.createTaggedId(-1, isCallerReceipted, 0x1234_5678, 0);
-    long markerId = BranchIds.createMarkerId(executionId, -1);
+    long branchId = BranchIds.createTaggedId(1, /* isReceipted= */ false, -1, 0);
+    long markerId = BranchIds.createMarkerId(executionId, branchId);
     stock.acquire(stock.createAcquire(transactionId).setBranchId(markerId));
+    sendVote(markerId, Vote.READ_ONLY);
+    stock.acquire(stock.createAcquire(transactionId).setBranchId(branchId));
     long listedKey = BranchIds.getExecutionKey(executionId) + (isCallerListed ? 0 : 1);
 
     assertOutcomeAfterFailover(
         DecideRequest.newBuilder()
             .setReceiptedBranchCount(0)
             .addAllReceiptedExecutionKeys(List.of(listedKey, 2L, 1L)),
-        markerId,
-        Vote.READ_ONLY,
+        branchId,
+        Vote.PREPARED,
         expectedOutcome);
   }
 
@@ -89,6 +92,14 @@ class ReceiptTest {
     assertThat(sendCommit(request).isAnswered()).isFalse();
 
     cluster.replaceLeader(0);
+    sendVote(branchId, vote);
+    cluster.runFor(200);
+
+    assertThat(cluster.connectToHome().queryOutcome(transactionId).getStatus())
+        .isEqualTo(expectedOutcome);
+  }
+
+  private void sendVote(long branchId, Vote vote) {
     stock.call(
         (batch, id) ->
             batch.addVotes(
@@ -98,9 +109,5 @@ class ReceiptTest {
                     .setTransactionId(transactionId)
                     .setBranchId(branchId)
                     .setVote(vote)));
-    cluster.runFor(200);
-
-    assertThat(cluster.connectToHome().queryOutcome(transactionId).getStatus())
-        .isEqualTo(expectedOutcome);
   }
 }

@@ -3,6 +3,8 @@ package dev.quorate.protocol;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -13,9 +15,9 @@ import java.util.stream.LongStream;
  * are random for each execution of the call, and 8 that count its branches. Other ids are random.
  *
  * <p>Both bits are set in a marker: an empty branch with which a callee shows one execution of a
- * caller. It has 26 bits of that call's id and 18 of its execution; the other 18 identify the
- * callee. The highest bit of that call is set if its receipt reaches the initiator. The 44 bits of
- * the call and the execution are the <em>execution key</em>.
+ * caller. It has 26 bits of that call's id and 18 of its execution; the other 18 are of the
+ * callee's execution. The highest bit of that call is set if its receipt reaches the initiator. The
+ * 44 bits of the call and the execution are the <em>execution key</em>.
  */
 public final class BranchIds {
   public static final int BRANCH_COUNT_PER_CALL_TAG = 1 << 8;
@@ -26,6 +28,8 @@ public final class BranchIds {
   private static final long MARKER_BITS = TAGGED_BIT | RECEIPTED_BIT;
   private static final long MARKER_TAG_MASK = 0x03FF_FFFF_0000_0000L;
   private static final long MARKER_EXECUTION_MASK = 0xFFFF_C000L;
+  private static final long MARKER_CALLEE_MASK =
+      ~(MARKER_TAG_MASK | MARKER_EXECUTION_MASK | MARKER_BITS);
   private static final long RECEIPTED_CALL_BIT = Long.highestOneBit(MARKER_TAG_MASK);
 
   private BranchIds() {}
@@ -46,14 +50,29 @@ public final class BranchIds {
         | TAGGED_BIT;
   }
 
-  /**
-   * {@code executionId} is a tagged id of the caller. The low 18 bits of {@code calleeTag} count.
-   */
-  public static long createMarkerId(long executionId, int calleeTag) {
+  /** {@code executionId} is a tagged id of the caller, and {@code calleeId} one of the callee. */
+  public static long createMarkerId(long executionId, long calleeId) {
     return (executionId & (MARKER_TAG_MASK | MARKER_EXECUTION_MASK))
-        | (long) (calleeTag >>> 12) << 58
-        | (calleeTag & 0xFFFL) << 2
+        | computeCalleeBits(calleeId)
         | MARKER_BITS;
+  }
+
+  /** Returns those of {@code markerIds} whose callee has one of {@code preparedIds}. */
+  public static long[] selectMarkersOfWriters(long[] markerIds, long[] preparedIds) {
+    Set<Long> writerBits =
+        LongStream.of(preparedIds)
+            .filter(id -> (id & MARKER_BITS) == TAGGED_BIT)
+            .mapToObj(BranchIds::computeCalleeBits)
+            .collect(Collectors.toSet());
+    return LongStream.of(markerIds)
+        .filter(id -> writerBits.contains(id & MARKER_CALLEE_MASK))
+        .toArray();
+  }
+
+  /** Moves the low 18 bits of the execution in {@code taggedId} to {@link #MARKER_CALLEE_MASK}. */
+  private static long computeCalleeBits(long taggedId) {
+    long execution = (taggedId & EXECUTION_MASK) >>> Long.numberOfTrailingZeros(EXECUTION_MASK);
+    return (execution >>> 12) << 58 | (execution & 0xFFFL) << 2;
   }
 
   /** {@code id} is a marker's or a tagged one. */

@@ -211,7 +211,12 @@ public final class Transaction {
             .mapToLong(Member::branchId)
             .toArray();
     long[] markerIds =
-        listMembers().stream().mapToLong(Member::branchId).filter(BranchIds::isMarker).toArray();
+        BranchIds.selectMarkersOfWriters(
+            listMembers().stream()
+                .mapToLong(Member::branchId)
+                .filter(BranchIds::isMarker)
+                .toArray(),
+            preparedIds);
     return receiptedBranchCount == Arrays.stream(preparedIds).filter(BranchIds::isReceipted).count()
         && !BranchIds.hasRepeatedCall(preparedIds)
         && !BranchIds.hasUnreportedCaller(markerIds, receiptedExecutionKeys)

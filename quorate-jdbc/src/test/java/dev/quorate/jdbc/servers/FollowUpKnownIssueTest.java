@@ -8,13 +8,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs of marker branches. */
+/** A marker branch counts only if its callee writes. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class FollowUpKnownIssueTest extends UndecidedWriteTest {
   @Test
-  @ExpectedToFail(value = "A marker counts without a write", withExceptions = AssertionError.class)
   void repeatedCallThatWritesOnceCommits() throws Exception {
     createStock();
     GlobalTransaction transaction = wrapped.beginTransaction();

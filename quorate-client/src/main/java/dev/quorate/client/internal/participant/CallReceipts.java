@@ -130,7 +130,8 @@ public final class CallReceipts {
               callerExecutionIds.stream()
                   .map(
                       executionId ->
-                          enlistment.apply(BranchIds.createMarkerId(executionId, callTag)))
+                          enlistment.apply(
+                              BranchIds.createMarkerId(executionId, createTaggedId(0))))
                   .toArray(CompletableFuture<?>[]::new));
     }
     return markerEnlistment;
