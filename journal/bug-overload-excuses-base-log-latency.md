@@ -15,4 +15,7 @@
 
 **Cost.** Work that gradually slows down meets its [tolerance](bug-K46-admission.md) that much earlier.
 
+**Regression.** A model found (fixes27/02) that the normal latency was deducted for every write, also for those of branches that the base lacks. With fsyncs of 25 ms and branch counts that rose from 1 to 30, half of the begins were refused.
+Only the base's writes count now (`CompletionMeterTest.logLatencyOfAdditionalBranchesIsNoCongestion`).
+
 **Tests.** `CompletionMeterTest.constantLogLatencyDoesNotHideAQueue` and `SimulationTest.overloadKeepsGoodputWithHighNetworkLatency`.

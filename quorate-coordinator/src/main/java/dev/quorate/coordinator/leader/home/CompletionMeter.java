@@ -27,6 +27,7 @@ final class CompletionMeter {
   private long minDurationMs = NO_COMMIT;
   private int minTimeoutMs = NO_BEGIN;
   private int logWriteCount;
+  private int baseLogWriteCount;
   private long previousMinDurationMs;
   private long baseDurationMs = NO_COMMIT;
 
@@ -72,11 +73,16 @@ final class CompletionMeter {
       long increaseMs = minDurationMs - previousMinDurationMs;
       baseDurationMs =
           increaseMs > TARGET_EXCESS_MS ? minDurationMs : Math.min(baseDurationMs, minDurationMs);
+      if (baseDurationMs == minDurationMs) {
+        baseLogWriteCount = logWriteCount;
+      }
+      int includedCount = Math.min(baseLogWriteCount, logWriteCount);
       baseLogLatencyMs = Math.min(baseLogLatencyMs, logLatencyMs);
       // A write may wait for the previous one. The excuse is bounded, as a saturated log is a
       // queue.
       long logMs =
-          logWriteCount * Math.min(2 * (logLatencyMs - baseLogLatencyMs), TARGET_EXCESS_MS);
+          includedCount * Math.min(2 * (logLatencyMs - baseLogLatencyMs), TARGET_EXCESS_MS)
+              + (logWriteCount - includedCount) * Math.min(2 * logLatencyMs, TARGET_EXCESS_MS);
       meter.recordDelay(Math.max(0, minDurationMs - baseDurationMs - logMs), 1);
       previousMinDurationMs = minDurationMs;
     }

@@ -48,6 +48,15 @@ class CompletionMeterTest {
   }
 
   @Test
+  void logLatencyOfAdditionalBranchesIsNoCongestion() {
+    logLatencyMs = 25;
+    for (int branchCount = 1; branchCount <= 30; branchCount++) {
+      meter.recordCommit(2 * logLatencyMs * (branchCount + 3), TIMEOUT_MS, branchCount);
+      assertThat(meter.takeLevel(logLatencyMs)).isZero();
+    }
+  }
+
+  @Test
   void slowTransactionsAreNoCongestionAfterOrBetweenFastOnes() {
     for (long durationMs : new long[] {10, 10, 60_000, 60_000, 10, 60_000}) {
       assertThat(measureLevel(durationMs)).isZero();
