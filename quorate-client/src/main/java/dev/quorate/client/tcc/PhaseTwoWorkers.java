@@ -236,7 +236,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
             };
         var unused = startTask(record.transactionId(), repetition);
       }
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | Error failure) {
       finisher.logFailure("The search for due cancels", failure);
     }
   }

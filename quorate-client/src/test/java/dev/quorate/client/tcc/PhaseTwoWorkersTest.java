@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -34,6 +35,7 @@ class PhaseTwoWorkersTest {
   private final CountDownLatch testEnd = new CountDownLatch(1);
   private final Semaphore failurePermits = new Semaphore(0);
   private final CompletableFuture<Boolean> healthyStart = new CompletableFuture<>();
+  private final AtomicInteger searchCount = new AtomicInteger();
   private volatile long setupDelayMs;
   private final TccStore store =
       (TccStore)
@@ -106,6 +108,18 @@ class PhaseTwoWorkersTest {
     assertThat(healthyStart).succeedsWithin(Duration.ofSeconds(1));
   }
 
+  @Test
+  void searchForDueCancelsContinuesAfterAnError() {
+    workers.close();
+    TccOptions options =
+        new TccOptions(1, TccOptions.DEFAULTS.callbackLease(), Duration.ofMillis(10));
+    BranchFinisher finisher = new BranchFinisher(store, new ActionRegistry(List.of()), options);
+
+    try (PhaseTwoWorkers ignored = new PhaseTwoWorkers(store, finisher, options)) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> searchCount.get() > 1);
+    }
+  }
+
   private static Undo[] createSlowUndos(int undoCount) {
     return LongStream.range(MIN_SLOW_ID, MIN_SLOW_ID + undoCount)
         .mapToObj(id -> createUndo(id, 0))
@@ -160,7 +174,12 @@ class PhaseTwoWorkersTest {
         }
         yield List.of();
       }
-      case "readDueRecords" -> List.of();
+      case "readDueRecords" -> {
+        if (searchCount.incrementAndGet() == 1) {
+          throw new OutOfMemoryError("The first search fails");
+        }
+        yield List.of();
+      }
       case "readTimeMs" -> 0L;
       case "insertRecord" -> true;
       default -> null;
