@@ -5,7 +5,7 @@
 **Cause.** Markers precede the first acquire, and count even if no branch of that execution is prepared.
 
 **Fix.** A marker identifies its callee by 18 bits of that callee's execution, which its branch ids have too, instead of by its call. The home group ignores a marker unless a prepared branch has those bits.
-No release has logged a commit under the earlier rule.
+A stored commit without `lists_executions` replays under the earlier rule.
 
 **Cost.** Two callees of one caller share a marker id once in 262,144, which only unrelated callees did before. The shared marker counts if either writes.
 Twenty transactions with 400 such callees each, of which about five should have had a shared id, all committed.

@@ -20,6 +20,7 @@ Markers confuse two calls once in 33 million instead of 67 million. A write behi
 
 Of the same 4,000 call trees, those 33 now roll back, and all 1,705 without a repetition commit. 26 in which only the discarded execution wrote, behind a plain header, roll back too.
 
-**Stored logs.** The check runs only for a commit with `receipted_branch_count`, which releases 0.1 and 0.2 never wrote.
+**Stored logs.** The first version checked every commit with `receipted_branch_count`, which releases 0.1 and 0.2 never wrote. But builds since then did, and a model showed (fixes27/01) that 8 to 13 of their 20 commits with markers
+replayed as rollbacks. The check now needs the flag `lists_executions` in the commit, which those logs lack.
 
 **Tests.** `RepeatedCallTest.executionsThatWriteOnlyWithoutAndOnlyWithAReceiptRollBack*` and `relaysUpToTheBranchLimitCommit`; `ReceiptTest.markerIsVerifiedAtTheLastVoteAfterFailover`.

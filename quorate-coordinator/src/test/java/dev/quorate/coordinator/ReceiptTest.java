@@ -45,9 +45,17 @@ class ReceiptTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true, COMMITTED", "true, false, ROLLED_BACK", "false, false, COMMITTED"})
+  @CsvSource({
+    "true, true, true, COMMITTED",
+    "true, true, false, ROLLED_BACK",
+    "true, false, false, COMMITTED",
+    "false, true, false, COMMITTED"
+  })
   void markerIsVerifiedAtTheLastVoteAfterFailover(
-      boolean isCallerReceipted, boolean isCallerListed, Status expectedOutcome)
+      boolean listsExecutions,
+      boolean isCallerReceipted,
+      boolean isCallerListed,
+      Status expectedOutcome)
       throws IOException {
     long executionId = BranchIds.createTaggedId(-1, isCallerReceipted, 0x1234_5678, 0);
     long branchId = BranchIds.createTaggedId(1, /* isReceipted= */ false, -1, 0);
@@ -60,6 +68,7 @@ class ReceiptTest {
     assertOutcomeAfterFailover(
         DecideRequest.newBuilder()
             .setReceiptedBranchCount(0)
+            .setListsExecutions(listsExecutions)
             .addAllReceiptedExecutionKeys(List.of(listedKey, 2L, 1L)),
         branchId,
         Vote.PREPARED,

@@ -8,6 +8,7 @@ import dev.quorate.protocol.wire.Vote;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction from its begin until every resource group has logged its outcome. Only its {@link
@@ -19,8 +20,6 @@ import java.util.stream.IntStream;
 public final class Transaction {
   /** The receipted branch count of a transaction whose initiator has reported none. */
   public static final int NO_RECEIPTS = -1;
-
-  private static final long[] NO_EXECUTION_KEYS = {};
 
   private static final int BRANCH_ID = 0;
   private static final int RESOURCE_ID = 1;
@@ -41,8 +40,8 @@ public final class Transaction {
   private boolean hasAllMembers;
   private int receiptedBranchCount = NO_RECEIPTS;
 
-  /** Sorted, and never modified. */
-  private long[] receiptedExecutionKeys = NO_EXECUTION_KEYS;
+  /** Sorted, and never modified. Null unless the commit request has {@code lists_executions}. */
+  private long @Nullable [] receiptedExecutionKeys;
 
   /** The number of snapshots that the table had captured when it stored this object. */
   int snapshotCount;
@@ -84,7 +83,7 @@ public final class Transaction {
       List<Member> members,
       boolean hasAllMembers,
       int receiptedBranchCount,
-      List<Long> receiptedExecutionKeys) {
+      @Nullable List<Long> receiptedExecutionKeys) {
     this(id, initiatorToken, beginMs, deadlineMs, phase, rollbackCause);
     members.forEach(this::addMember);
     this.hasAllMembers = hasAllMembers;
@@ -136,8 +135,10 @@ public final class Transaction {
     return receiptedBranchCount;
   }
 
-  public List<Long> listReceiptedExecutionKeys() {
-    return Arrays.stream(receiptedExecutionKeys).boxed().toList();
+  public @Nullable List<Long> listReceiptedExecutionKeys() {
+    return receiptedExecutionKeys == null
+        ? null
+        : Arrays.stream(receiptedExecutionKeys).boxed().toList();
   }
 
   public int getMemberCount() {
@@ -174,7 +175,8 @@ public final class Transaction {
 
   /** Includes the entries for this transaction in its table and in the leader's deadline queue. */
   int estimateSizeBytes() {
-    return OVERHEAD_BYTES + (memberWords.length + receiptedExecutionKeys.length) * Long.BYTES;
+    int keyCount = receiptedExecutionKeys == null ? 0 : receiptedExecutionKeys.length;
+    return OVERHEAD_BYTES + (memberWords.length + keyCount) * Long.BYTES;
   }
 
   Transaction copy() {
@@ -193,10 +195,10 @@ public final class Transaction {
     this.receiptedBranchCount = receiptedBranchCount;
   }
 
-  void setReceiptedExecutionKeys(List<Long> executionKeys) {
+  void setReceiptedExecutionKeys(@Nullable List<Long> executionKeys) {
     receiptedExecutionKeys =
-        executionKeys.isEmpty()
-            ? NO_EXECUTION_KEYS
+        executionKeys == null
+            ? null
             : executionKeys.stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
@@ -211,15 +213,15 @@ public final class Transaction {
             .mapToLong(Member::branchId)
             .toArray();
     long[] markerIds =
-        BranchIds.selectMarkersOfWriters(
-            listMembers().stream()
-                .mapToLong(Member::branchId)
-                .filter(BranchIds::isMarker)
-                .toArray(),
-            preparedIds);
+        listMembers().stream().mapToLong(Member::branchId).filter(BranchIds::isMarker).toArray();
+    if (receiptedExecutionKeys != null) {
+      markerIds = BranchIds.selectMarkersOfWriters(markerIds, preparedIds);
+      if (BranchIds.hasUnreportedCaller(markerIds, receiptedExecutionKeys)) {
+        return false;
+      }
+    }
     return receiptedBranchCount == Arrays.stream(preparedIds).filter(BranchIds::isReceipted).count()
         && !BranchIds.hasRepeatedCall(preparedIds)
-        && !BranchIds.hasUnreportedCaller(markerIds, receiptedExecutionKeys)
         && !BranchIds.hasRepeatedCaller(markerIds, preparedIds);
   }
 

@@ -248,7 +248,7 @@ public final class TransactionTable {
 
   /** Precedes the {@link #decide} of a commit request that has a {@code receiptedBranchCount}. */
   public void recordReceipts(
-      long transactionId, int receiptedBranchCount, List<Long> executionKeys) {
+      long transactionId, int receiptedBranchCount, @Nullable List<Long> executionKeys) {
     Transaction transaction = findForUpdate(transactionId);
     if (transaction != null && transaction.getPhase() == Phase.OPEN) {
       transaction.setReceiptedBranchCount(receiptedBranchCount);

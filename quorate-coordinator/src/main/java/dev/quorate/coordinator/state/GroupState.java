@@ -316,7 +316,7 @@ public final class GroupState {
         transactions.recordReceipts(
             decide.getTransactionId(),
             decide.getReceiptedBranchCount(),
-            decide.getReceiptedExecutionKeysList());
+            decide.getListsExecutions() ? decide.getReceiptedExecutionKeysList() : null);
       }
       Status outcome =
           transactions.decide(

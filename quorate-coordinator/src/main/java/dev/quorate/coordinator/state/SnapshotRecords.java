@@ -27,6 +27,7 @@ import dev.quorate.protocol.wire.Vote;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Converts each kind of state object to its stored form and back. */
@@ -56,7 +57,9 @@ final class SnapshotRecords {
             .setRollbackCause(transaction.getRollbackCause().getNumber());
     if (transaction.getReceiptedBranchCount() != Transaction.NO_RECEIPTS) {
       stored.setReceiptedBranchCount(transaction.getReceiptedBranchCount());
-      stored.addAllReceiptedExecutionKeys(transaction.listReceiptedExecutionKeys());
+    }
+    if (transaction.listReceiptedExecutionKeys() instanceof List<Long> executionKeys) {
+      stored.setListsExecutions(true).addAllReceiptedExecutionKeys(executionKeys);
     }
     for (Member member : transaction.listMembers()) {
       stored.addMembers(
@@ -134,7 +137,7 @@ final class SnapshotRecords {
         stored.hasReceiptedBranchCount()
             ? stored.getReceiptedBranchCount()
             : Transaction.NO_RECEIPTS,
-        stored.getReceiptedExecutionKeysList());
+        stored.getListsExecutions() ? stored.getReceiptedExecutionKeysList() : null);
   }
 
   static Participation decode(StoredParticipation stored, long snapshotTimeMs) {

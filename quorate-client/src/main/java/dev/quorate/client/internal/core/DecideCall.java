@@ -147,6 +147,7 @@ final class DecideCall extends FutureCall<Void> {
     } else {
       request.setInitiatorToken(initiatorToken);
       receiptedBranchCount.ifPresent(request::setReceiptedBranchCount);
+      request.setListsExecutions(receiptedBranchCount.isPresent());
       receiptedExecutionKeys.forEach(request::addReceiptedExecutionKeys);
     }
     frame.addRequest(RequestBatch.DECIDES_FIELD_NUMBER, request.build());

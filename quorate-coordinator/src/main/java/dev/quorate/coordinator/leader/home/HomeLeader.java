@@ -137,6 +137,7 @@ public final class HomeLeader implements HomeObserver {
           decide.getRollbackReason());
     } else if (decide.hasReceiptedBranchCount()) {
       command.setReceiptedBranchCount(decide.getReceiptedBranchCount());
+      command.setListsExecutions(decide.getListsExecutions());
       command.addAllReceiptedExecutionKeys(decide.getReceiptedExecutionKeysList());
     }
     proposeDecide(request, command.build());
