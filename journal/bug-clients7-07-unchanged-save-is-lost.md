@@ -6,7 +6,10 @@
 
 **Cause.** Hibernate omitted the write, and the wrapper validates no local transaction that only reads.
 
-**Fix.** `OmittedWriteCheck` recognizes Spring Data JPA's `save` and `delete` methods by the name of their transaction definition. If the transaction has sent no write after Hibernate's last flush, it validates what a write would.
+**Fix.** A repository's `save`, `delete` and `remove` methods register an `OmittedWriteCheck`. After Hibernate's last flush, it validates what a write would, unless the entity's tables are excluded.
+
+**Gaps of 26bc5bae,** which a model found on the real system. It skipped a transaction that had written, even if only to an excluded table (fixes28/02).
+It recognized the methods by their transaction definition, which a derived delete lacks (fixes28/03).
 
 **Failed attempt.** The first version selected entity managers by `isJoinedToTransaction`, which Spring's proxy answers with false under open-in-view. It now asks Hibernate's session.
 
@@ -15,4 +18,4 @@ but would break the promise that local reads need no coordinator. `EntityManager
 
 **Cost.** A `save` without a change takes a request to the coordinator, and can wait or fail with 40001.
 
-**Test.** `CachedEntityTest.omittedWriteOfRepositoryFails` and `unchangedSaveOfEntityOfRequestFails`; `omittedWriteWithoutSaveFails` is expected to fail.
+**Test.** `CachedEntityTest.omittedWriteOfRepositoryFails`, `omittedWriteOfDerivedQueryFails`, `excludedEntityNeitherCausesNorPreventsTheValidation` and `unchangedSaveOfEntityOfRequestFails`; `omittedWriteWithoutSaveFails` is expected to fail.

@@ -12,6 +12,7 @@ import dev.quorate.spring.internal.jdbc.ManagedDataSource;
 import dev.quorate.spring.internal.local.GlobalEventListenerFactory;
 import dev.quorate.spring.internal.local.LocalSuspension;
 import dev.quorate.spring.internal.local.OutcomeCallbacks;
+import dev.quorate.spring.internal.local.RepositoryPostProcessor;
 import dev.quorate.spring.internal.local.TransactionManagerPostProcessor;
 import dev.quorate.spring.internal.observation.Observations;
 import dev.quorate.spring.internal.observation.ObservedClient;
@@ -33,12 +34,14 @@ import org.springframework.aop.config.AopConfigUtils;
 import org.springframework.aop.support.NameMatchMethodPointcutAdvisor;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanDefinition;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.beans.factory.support.BeanDefinitionRegistryPostProcessor;
 import org.springframework.beans.factory.support.SimpleInstantiationStrategy;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.boot.sql.init.dependency.DependsOnDatabaseInitialization;
@@ -119,6 +122,12 @@ public final class QuorateAutoConfiguration {
   static TransactionManagerPostProcessor quorateTransactionManagerPostProcessor(
       ObjectProvider<QuorateProperties> properties, ObjectProvider<OutcomeCallbacks> callbacks) {
     return new TransactionManagerPostProcessor(properties::getObject, callbacks::getObject);
+  }
+
+  @Bean
+  @ConditionalOnClass(name = "org.springframework.data.jpa.repository.JpaRepository")
+  static BeanPostProcessor quorateRepositoryPostProcessor() {
+    return new RepositoryPostProcessor();
   }
 
   @Bean

@@ -57,18 +57,29 @@ class CachedEntityTest {
     String state;
   }
 
-  interface Bookings extends JpaRepository<Booking, String> {}
+  @Entity(name = "audit")
+  public static class Audit {
+    @Id String id = UUID.randomUUID().toString();
+  }
+
+  interface Bookings extends JpaRepository<Booking, String> {
+    void removeByIdIn(List<String> ids);
+  }
+
+  interface Audits extends JpaRepository<Audit, String> {}
 
   @EnableAutoConfiguration
   @EnableJpaRepositories(
       considerNestedRepositories = true,
       includeFilters =
-          @ComponentScan.Filter(type = FilterType.ASSIGNABLE_TYPE, classes = Bookings.class))
+          @ComponentScan.Filter(
+              type = FilterType.ASSIGNABLE_TYPE,
+              classes = {Bookings.class, Audits.class}))
   @Import(Transactions.class)
   static class Service {
     @Bean
     PersistenceManagedTypes managedTypes() {
-      return PersistenceManagedTypes.of(Booking.class.getName());
+      return PersistenceManagedTypes.of(Booking.class.getName(), Audit.class.getName());
     }
   }
 
@@ -80,6 +91,7 @@ class CachedEntityTest {
             "spring.autoconfigure.exclude=",
             "spring.datasource.url=" + DatabaseServers.createDatabase(product, "bookings"),
             "spring.jpa.hibernate.ddl-auto=update",
+            "quorate.data-source.excluded-tables=audit",
             "quorate.data-source.lock-wait-timeout=60s",
             "quorate.resource-name=bookings-" + product);
     transactions = application.getBean(Transactions.class);
@@ -111,7 +123,9 @@ class CachedEntityTest {
                 assertThat(findBooking().state).isEqualTo("cancelled");
                 cancellation.rollback();
               });
-          transactions.runGlobal(() -> assertThat(findBooking().state).isEqualTo("new"));
+          for (int attempt = 0; attempt < 2; attempt++) {
+            transactions.runGlobal(() -> assertThat(findBooking().state).isEqualTo("new"));
+          }
         });
   }
 
@@ -141,6 +155,34 @@ class CachedEntityTest {
 
           assertSerializationFailure(() -> bookings.saveAll(List.of(booking)));
         });
+  }
+
+  @Test
+  void excludedEntityNeitherCausesNorPreventsTheValidation() throws Exception {
+    Audits audits = application.getBean(Audits.class);
+    runRequest(
+        () -> {
+          Booking booking = findBooking();
+          cancellation.rollback();
+
+          audits.save(new Audit());
+          assertSerializationFailure(
+              () ->
+                  transactions.runLocal(
+                      () -> {
+                        bookings.save(booking);
+                        audits.save(new Audit());
+                      }));
+        });
+  }
+
+  @Test
+  void omittedWriteOfDerivedQueryFails() {
+    try (TransactionContext.Scope ignored = cancellation.getContext().bind()) {
+      application.getBean(JdbcTemplate.class).update("DELETE FROM booking WHERE id = ?", id);
+    }
+
+    assertLocalCommitFails(() -> bookings.removeByIdIn(List.of(id)));
   }
 
   @ParameterizedTest

@@ -6,17 +6,20 @@ import dev.quorate.jdbc.internal.transaction.CachedReads;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies {@link CachedReads} to an application's connection, unless that is unwrapped. */
 public final class MapperConnections {
   private MapperConnections() {}
 
-  public static void addRequestReads(Connection connection, TransactionContext context)
+  public static void addRequestReads(
+      Connection connection, TransactionContext context, List<Runnable> failureActions)
       throws SQLException {
     LogicalConnection logical = findLogicalConnection(connection);
     if (logical != null) {
-      CachedReads.addRequestReads(logical.getParticipant(), logical.getHolder(), context);
+      CachedReads.addRequestReads(
+          logical.getParticipant(), logical.getHolder(), context, failureActions);
     }
   }
 

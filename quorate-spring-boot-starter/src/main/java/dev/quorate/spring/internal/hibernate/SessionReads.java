@@ -3,7 +3,9 @@ package dev.quorate.spring.internal.hibernate;
 import dev.quorate.jdbc.internal.proxy.MapperConnections;
 import jakarta.persistence.EntityManager;
 import jakarta.transaction.Synchronization;
+import java.util.Arrays;
 import org.hibernate.engine.spi.SessionImplementor;
+import org.hibernate.persister.entity.EntityPersister;
 
 /** The reads whose results a Hibernate session keeps. */
 public final class SessionReads {
@@ -26,13 +28,22 @@ public final class SessionReads {
   }
 
   /** Makes the commit of the open local transaction validate its reads, even without a write. */
-  public static void validateAtCommit(EntityManager entityManager) {
+  public static void validateAtCommit(EntityManager entityManager, Class<?> entityType) {
     if (entityManager.getDelegate() instanceof SessionImplementor session
-        && session.isTransactionInProgress()) {
+        && session.isTransactionInProgress()
+        && isUndoable(session, entityType)) {
       session
           .getTransactionCoordinator()
           .getLocalSynchronizations()
           .registerSynchronization(new CommitCheck(session));
     }
+  }
+
+  private static boolean isUndoable(SessionImplementor session, Class<?> entityType) {
+    EntityPersister persister =
+        session.getFactory().getMappingMetamodel().findEntityDescriptor(entityType);
+    return persister != null
+        && !MappingIntegrator.findDatabases(session.getFactory())
+            .areExcluded(Arrays.stream(persister.getQuerySpaces()).map(String::valueOf).toList());
   }
 }

@@ -34,10 +34,10 @@ public final class WrappedDatabases {
   }
 
   /** Makes {@code context} validate the earlier queries of the calling thread's request. */
-  public void addRequestReads(TransactionContext context) {
+  public void addRequestReads(TransactionContext context, List<Runnable> failureActions) {
     for (DataSource target : targets) {
       try (Connection connection = target.getConnection()) {
-        MapperConnections.addRequestReads(connection, context);
+        MapperConnections.addRequestReads(connection, context, failureActions);
       } catch (SQLException failure) {
         throw new UncategorizedSQLException("Computing the keys of earlier queries", null, failure);
       }

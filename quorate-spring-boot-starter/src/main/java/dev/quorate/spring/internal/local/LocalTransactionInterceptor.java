@@ -56,9 +56,6 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
     if (method.getName().equals("prepareSynchronization")) {
       original.proceed();
       registerObserver((DefaultTransactionStatus) arguments[0]);
-      if (TransactionContext.getCurrent() == null) {
-        OmittedWriteCheck.registerForWrite((TransactionDefinition) arguments[1]);
-      }
       return null;
     }
     Object key =

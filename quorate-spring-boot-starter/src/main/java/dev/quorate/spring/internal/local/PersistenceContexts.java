@@ -45,7 +45,7 @@ public final class PersistenceContexts {
   }
 
   /** Follows the begin of {@code context}, which can get earlier entities without a query. */
-  public static void addEntityReads(TransactionContext context) {
+  public static void addEntityReads(TransactionContext context, List<Runnable> failureActions) {
     TransactionSynchronizationManager.getResourceMap()
         .forEach(
             (key, resource) -> {
@@ -54,15 +54,17 @@ public final class PersistenceContexts {
                   && key instanceof EntityManagerFactoryInfo unit
                   && !(IS_HIBERNATE_PRESENT
                       && SessionReads.isEmptySession(holder.getEntityManager()))) {
-                WrappedDatabases.findTargets(unit.getDataSource()).addRequestReads(context);
+                WrappedDatabases.findTargets(unit.getDataSource())
+                    .addRequestReads(context, failureActions);
               }
             });
   }
 
-  static void validateOmittedWrites() {
+  static void validateOmittedWrites(Class<?> entityType) {
     for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
       if (IS_HIBERNATE_PRESENT && isPersistenceContext(resource)) {
-        SessionReads.validateAtCommit(((EntityManagerHolder) resource).getEntityManager());
+        SessionReads.validateAtCommit(
+            ((EntityManagerHolder) resource).getEntityManager(), entityType);
       }
     }
   }

@@ -23,6 +23,8 @@ import dev.quorate.spring.internal.remote.ParticipantHosts;
 import io.micrometer.common.KeyValue;
 import io.micrometer.observation.Observation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,6 +104,7 @@ public final class Initiator {
       observation.lowCardinalityKeyValue(Observations.OUTCOME_KEY, attempt.getOutcomeName());
       if (attempt.status != STATUS_COMMITTED) {
         PersistenceContexts.clearEntityManagers();
+        attempt.failureActions.forEach(Runnable::run);
       }
       callbacks.completeTransaction(attempt.transaction.getId(), attempt.status);
     }
@@ -110,6 +113,7 @@ public final class Initiator {
   /** One execution of the method, and its transaction. */
   private final class Attempt {
     final GlobalTransaction transaction;
+    final List<Runnable> failureActions = new ArrayList<>();
     @Nullable Object result;
 
     /** Only the initiator can commit, so the outcome is certain until it asks to. */
@@ -123,7 +127,7 @@ public final class Initiator {
       try (transaction;
           TransactionScope ignored = TransactionScope.bindContext(transaction.getContext())) {
         earlyResults.observeResults(call, resultBeans);
-        PersistenceContexts.addEntityReads(transaction.getContext());
+        PersistenceContexts.addEntityReads(transaction.getContext(), failureActions);
         result = invokeMethod(call);
         if (!MethodResults.isFailedResult(call, result)) {
           MethodResults.refuseDeferredWork(call, result);
