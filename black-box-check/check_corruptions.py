@@ -137,6 +137,18 @@ def report_missing_record_before_undo(record):
     add_conflict(record, 0, "so it has lost data", delay_ms=0)
 
 
+@expect_violation(sqlite.check_phase_two, jpa.check_phase_two)
+def report_partial_loss_before_undo(record):
+    description = "so it has lost data. The order is applied to those that it has"
+    add_conflict(record, 0, description, delay_ms=0)
+
+
+@expect_violation(sqlite.check_phase_two, jpa.check_phase_two)
+def report_partial_loss_with_changed_row(record):
+    description = "so it has lost data. The others have a conflict. The row has changed"
+    add_conflict(record, math.inf, description, delay_ms=4000)
+
+
 @expect_violation(sqlite.check_phase_two)
 def report_conflict_without_cause(record):
     find_event(record.events["Batch"], result="Applied")["result"] = "Conflict"

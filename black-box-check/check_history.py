@@ -325,12 +325,18 @@ def is_settled_before(record, transaction, database_name, time_us):
     return True
 
 
+def reports_only_missing_rows(conflict):
+    """Returns whether some or all branches had no row in quorate_undo, and nothing else failed."""
+    description = conflict["description"].removesuffix(". The order is applied to those that it has")
+    return description.endswith("so it has lost data")
+
+
 def check_conflicts(record, evidence):
     """No order has a conflict, except that a late duplicate can find its barrier deleted."""
     transactions = {t["id"]: t for t in record.transactions}
     for conflict in record.events["Conflict"]:
         transaction = transactions[conflict["transactionId"]]
-        if conflict["description"].endswith("so it has lost data") and is_settled_before(
+        if reports_only_missing_rows(conflict) and is_settled_before(
             record, transaction, conflict["database"], conflict["startUs"]
         ):
             evidence["duplicates of settled orders"] += 1

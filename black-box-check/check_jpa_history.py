@@ -180,7 +180,7 @@ def check_phase_two(record, evidence):
     evidence["batches"] = len(record.events["Batch"])
     evidence["database crashes"] = len(record.events["DatabaseCrash"])
     for conflict in record.events["Conflict"]:
-        if conflict["delayMs"] and conflict["description"].endswith("so it has lost data"):
+        if conflict["delayMs"] and check_history.reports_only_missing_rows(conflict):
             evidence["delayed duplicates"] += 1
         else:
             yield f"an order had a conflict: {conflict}"

@@ -1,0 +1,13 @@
+# The black-box checker rejected a late duplicate that found one barrier of two
+
+**Found by** a model, in a CI run at a load average of 40 on 32 cores.
+
+**Symptom.** `check_phase_two` reported "The database has 1 of 2 branches". The recorder had delayed that batch by 4 s. Every row was right, and no lock or record remained.
+
+**Cause.** The checker accepts that a late duplicate finds its barriers deleted, but recognized only the message for all of them. Barriers are deleted by branch, so a duplicate can find some.
+
+**Fix.** Both checkers accept both messages, under the same conditions as before.
+
+**Test.** `check_corruptions.py` adds a partial loss before the undo, and one beside a changed row. Both remain violations.
+
+**Not fixed.** The same run missed the bound on begins 945 times, and committed 981 of 27,000 transactions. Its writes took 600 ms from the first second, because the recorder had too little CPU.
