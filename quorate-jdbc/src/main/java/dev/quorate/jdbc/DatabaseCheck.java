@@ -12,7 +12,6 @@ import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.DurabilityCheck;
-import dev.quorate.jdbc.internal.session.RestoreMarker;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import java.sql.Connection;
@@ -133,10 +132,6 @@ final class DatabaseCheck implements CatalogReader {
     }
     if (!policy.isExcluded() || OWN_OBJECT.matcher(name).matches()) {
       table.listMissingGrants().forEach(grant -> addProblem(name, "an undo needs GRANT " + grant));
-    } else if (name.equals(RestoreMarker.NAME)) {
-      table
-          .listMissingGrants()
-          .forEach(grant -> addProblem(name, "detecting a restore needs GRANT " + grant));
     }
   }
 
