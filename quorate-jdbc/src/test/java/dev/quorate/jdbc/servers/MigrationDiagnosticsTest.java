@@ -47,6 +47,12 @@ final class MigrationDiagnosticsTest extends EngineTest {
       executeSql(connection, "INSERT INTO total VALUES (2, ROW_COUNT())");
       executeSql(connection, "SELECT SQL_CALC_FOUND_ROWS * FROM stock LIMIT 1");
       executeSql(connection, "INSERT INTO total VALUES (3, FOUND_ROWS())");
+      executeSql(connection, "INSERT IGNORE INTO stock VALUES (1, 1, 1)");
+      executeSql(connection, "SET @warning_count = @@warning_count");
+      executeSql(connection, "INSERT INTO total VALUES (4, @warning_count)");
+      executeSql(connection, "UPDATE stock SET quantity = 2");
+      executeSql(connection, "CREATE TABLE obsolete AS SELECT ROW_COUNT() AS amount");
+      executeSql(connection, "INSERT INTO total SELECT 5, amount FROM obsolete");
       connection.setAutoCommit(true);
     }
 

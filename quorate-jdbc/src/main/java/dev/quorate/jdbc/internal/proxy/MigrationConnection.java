@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
+import dev.quorate.jdbc.internal.sql.QueryStructure;
 import dev.quorate.jdbc.internal.sql.Scripts;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
@@ -41,7 +42,8 @@ public final class MigrationConnection extends JdbcProxy {
   private static final Duration DDL_REPLAY_DELAY = Duration.ofSeconds(1);
 
   private static final Pattern DIAGNOSTIC_CALL =
-      Pattern.compile("(?i)\\b(row_count|found_rows)\\s*\\(");
+      Pattern.compile(
+          "(?i)\\b(row_count|found_rows)\\s*\\(|@@(\\w+\\.)?(warning|error)_count|\\bGET\\s+(CURRENT\\s+)?DIAGNOSTICS\\b");
 
   private final Connection delegate;
   private final DataSource pool;
@@ -349,11 +351,17 @@ public final class MigrationConnection extends JdbcProxy {
         guardTimeout);
   }
 
-  private boolean readsDiagnostics(List<String> statements) {
-    return dialect.hasDiagnosticsArea()
-        && statements.stream()
-            .anyMatch(
-                sql -> DIAGNOSTIC_CALL.matcher(sql).find() && !hasVerb(sql, "CREATE", "ALTER"));
+  /** DDL only stores its calls, unless it creates a table from a query. */
+  private boolean readsDiagnostics(List<String> statements) throws SQLException {
+    for (String sql : statements) {
+      if (dialect.hasDiagnosticsArea()
+          && DIAGNOSTIC_CALL.matcher(sql).find()
+          && (!hasVerb(sql, "CREATE", "ALTER")
+              || QueryStructure.createsTableFromQuery(sql, dialect.getSyntax()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasUndoTable() throws SQLException {
