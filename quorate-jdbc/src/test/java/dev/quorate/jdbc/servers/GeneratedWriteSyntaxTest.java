@@ -81,6 +81,15 @@ final class GeneratedWriteSyntaxTest extends EngineTest {
         "stock", UPSERT_SQL.formatted("SELECT * FROM stock ORDER BY depot", 7), "alias");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0x31", "x'31'", "0b110001", "b'110001'", "(0x31)"})
+  void upsertOfBinaryLiteralFromItsOwnTableIsRefused(String literal) throws SQLException {
+    createStock();
+
+    wrapped.assertRefused(
+        "stock", UPSERT_SQL.formatted("SELECT id + 1, " + literal + ", 1 FROM stock", 7), "alias");
+  }
+
   private void executeLocally(String sql) throws SQLException {
     try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
       executeSql(connection, sql);

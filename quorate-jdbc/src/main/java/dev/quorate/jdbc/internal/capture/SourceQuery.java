@@ -135,9 +135,12 @@ record SourceQuery(
    * Returns the statement up to its conflict clause, in which the query's tables are out of scope.
    */
   SqlBuilder composeIsolatedHead(Session session, Parameters parameters) throws SQLException {
-    if (WriteSyntax.containsOrderClause(statement.source(), session.getDialect().getSyntax())) {
+    if (WriteSyntax.containsOrderClause(statement.source(), session.getDialect().getSyntax())
+        || !WriteSyntax.hasPlainSelectList(statement.source(), session.getDialect().getSyntax())) {
       throw SqlErrors.createRefusal(
-          "an upsert from an ordered query of " + table + " itself; give that table an alias");
+          "an upsert from a query of "
+              + table
+              + " itself with an order or a computed value; give that table an alias");
     }
     String names = formatNames(countValues(session, parameters));
     return rows.composeHead(

@@ -18,6 +18,26 @@ public final class WriteSyntax {
         || tokens.findKeyword(fromIndex, "USING") < tokens.size();
   }
 
+  /**
+   * Returns whether {@code query} selects only columns, integers and their sums or products. A
+   * derived table can change the type of another value, such as a hexadecimal literal.
+   */
+  public static boolean hasPlainSelectList(SqlFragment query, SqlSyntax syntax)
+      throws SQLException {
+    Tokens tokens = Lexer.tokenize(query.text(), syntax);
+    Tokens list = tokens.slice(0, tokens.findKeyword(0, "FROM"));
+    return !list.containsMatch(index -> !isPlainToken(list, index));
+  }
+
+  private static boolean isPlainToken(Tokens tokens, int index) {
+    String text = tokens.getToken(index).text();
+    return tokens.isSymbol(index, ".,*+-")
+        || (tokens.hasType(index, Token.Type.NUMBER)
+            && text.matches("\\d+")
+            && !tokens.isIdentifier(index + 1))
+        || (tokens.isIdentifier(index) && text.matches("[^\\d'][^']*"));
+  }
+
   /** Returns whether {@code query} has an ORDER BY, which a derived table may ignore. */
   public static boolean containsOrderClause(SqlFragment query, SqlSyntax syntax)
       throws SQLException {
