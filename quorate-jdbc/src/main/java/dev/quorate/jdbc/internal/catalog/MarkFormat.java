@@ -154,7 +154,9 @@ public final class MarkFormat {
       }
     }
     locks.addMark(isComplete ? debitMark : incompleteDebitMark);
-    locks.addMark(debitIndexListMark);
+    if (!Boolean.getBoolean("quorate.trial.unfixed")) {
+      locks.addMark(debitIndexListMark);
+    }
   }
 
   /** Returns the value that a reservation marks if it adds to a column that is not reservable. */

@@ -189,7 +189,9 @@ public final class ReadTracker {
 
   /** A retry that repeats the write with {@code signature} without a query has the old values. */
   private void recordLocalWrite(Object signature) throws SQLException {
-    history.addWrite(signature);
+    if (!Boolean.getBoolean("quorate.trial.unfixed")) {
+      history.addWrite(signature);
+    }
     for (ReadScope scope : scopes) {
       for (EarlierQuery query : scope.listOmittedQueries(signature)) {
         if (!scopeReads.containsKey(query)) {
@@ -281,7 +283,9 @@ public final class ReadTracker {
     if (contextReads == null || !contextReads.getContext().equals(context)) {
       contextReads = ContextReads.forContext(participant, context);
       contextReads.addTransaction(ownReads);
-      state.set(TransactionState.EXEMPT);
+      if (!Boolean.getBoolean("quorate.trial.global")) {
+        state.set(TransactionState.EXEMPT);
+      }
       contextReads.getAssignedTables().addAll(assignedTables);
       assignedTables = contextReads.getAssignedTables();
     }
