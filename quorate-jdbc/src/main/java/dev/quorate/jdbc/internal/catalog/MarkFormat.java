@@ -154,9 +154,7 @@ public final class MarkFormat {
       }
     }
     locks.addMark(isComplete ? debitMark : incompleteDebitMark);
-    if (!Boolean.getBoolean("quorate.trial.unfixed")) {
-      locks.addMark(debitIndexListMark);
-    }
+    locks.addMark(debitIndexListMark);
   }
 
   /** Returns the value that a reservation marks if it adds to a column that is not reservable. */

@@ -214,7 +214,6 @@ public final class ReadPlan {
     computation.addReads(reads.others);
     // If every row that can match is locked, no undecided write has hidden one.
     if (reads.target != null
-        && !(Boolean.getBoolean("quorate.trial.range") && reads.target.alternatives().isEmpty())
         && (updateCount <= 0 || !computation.isLimitedTo(reads.target, updateCount))) {
       computation.addRead(reads.target);
     }

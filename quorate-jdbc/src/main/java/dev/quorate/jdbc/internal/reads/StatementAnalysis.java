@@ -256,10 +256,7 @@ final class StatementAnalysis {
       }
       // Only a reservation from before the declaration can have added to a reservable column.
       if ((isReservable ? table.getPolicy().increasedColumns().contains(index) : isUsed)
-          && TablePolicy.findAdditionProblem(table.getMetadata(), column) == null
-          && !(Boolean.getBoolean("quorate.trial.unfixed")
-              && table.getMarkFormat().getIndexes().stream()
-                  .anyMatch(marked -> marked.getColumns().getNames().contains(column.name())))) {
+          && TablePolicy.findAdditionProblem(table.getMetadata(), column) == null) {
         others.getAdditionKeys().add(MarkFormat.createAdditionValue(table, index));
         others.getLegacyDebitKeys().addAll(table.getMarkFormat().getLegacyDebitKeys());
       }

@@ -130,10 +130,7 @@ final class ReadScope {
       if (query.getState() != EarlierQuery.TransactionState.OPEN) {
         ReadKeys keys = query.getResultKeys(sessions);
         // On a busy table, a scan that cannot be compared would fail every attempt.
-        if (keys.getRemedy() == null
-            || query.isMerged()
-            || query.isRepeatable()
-            || Boolean.getBoolean("quorate.trial.uncomparable")) {
+        if (keys.getRemedy() == null || query.isMerged() || query.isRepeatable()) {
           tracker.addScopeRead(query, query.removeValidatedKeys(keys));
         }
       }

@@ -189,9 +189,7 @@ public final class ReadTracker {
 
   /** A retry that repeats the write with {@code signature} without a query has the old values. */
   private void recordLocalWrite(Object signature) throws SQLException {
-    if (!Boolean.getBoolean("quorate.trial.unfixed")) {
-      history.addWrite(signature);
-    }
+    history.addWrite(signature);
     for (ReadScope scope : scopes) {
       for (EarlierQuery query : scope.listOmittedQueries(signature)) {
         if (!scopeReads.containsKey(query)) {
@@ -283,9 +281,7 @@ public final class ReadTracker {
     if (contextReads == null || !contextReads.getContext().equals(context)) {
       contextReads = ContextReads.forContext(participant, context);
       contextReads.addTransaction(ownReads);
-      if (!Boolean.getBoolean("quorate.trial.global")) {
-        state.set(TransactionState.EXEMPT);
-      }
+      state.set(TransactionState.EXEMPT);
       contextReads.getAssignedTables().addAll(assignedTables);
       assignedTables = contextReads.getAssignedTables();
     }

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class RecentQueries {
   private final QueryConfirmer confirmer;
   private final ScanValidator scanValidator;
-  private final ThreadLocal<ReadScope> threadScopes =
-      ThreadLocal.withInitial(this::createConnectionScope);
   private final Cache<Thread, ThreadQueries> queriesByThread =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
@@ -56,7 +54,7 @@ public final class RecentQueries {
       tracker.getHistory().addQuery(query);
     }
     ReadKeys keys = query.getCoveringKeys();
-    if (keys.getRemedy() != null && !Boolean.getBoolean("quorate.trial.unfixed")) {
+    if (keys.getRemedy() != null) {
       Runnable validation = () -> query.startScanValidation(scanValidator, keys);
       read.setCloseAction(tracker == null ? validation : () -> tracker.runAfterEnd(validation));
     }
@@ -95,10 +93,7 @@ public final class RecentQueries {
   }
 
   List<ReadScope> listScopes(SessionHolder holder) {
-    ReadScope request =
-        Boolean.getBoolean("quorate.trial.thread")
-            ? threadScopes.get()
-            : RequestReads.findScope(confirmer);
+    ReadScope request = RequestReads.findScope(confirmer);
     return request == null
         ? List.of(holder.getReadScope())
         : List.of(holder.getReadScope(), request);

@@ -81,9 +81,6 @@ final class ThreadQueries {
             query, keys.mayReadUnnamedRows() ? new HashSet<>(remainingRows) : namedRows);
       }
       remainingRows.removeAll(namedRows);
-      if (Boolean.getBoolean("quorate.trial.open") && keys.mayReadUnnamedRows()) {
-        remainingRows.clear();
-      }
     }
     for (LockKey row : remainingRows) {
       EarlierQuery older = olderQueriesByRow.get(row);
