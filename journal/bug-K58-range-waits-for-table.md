@@ -6,6 +6,7 @@
 
 **Cause.** The coordinator stores hashes of keys, which have no order.
 
-**Fix.** **None**, and none was built. Depending only on the returned rows is unsafe, because an undecided delete hides a row of the range. No result is wrong.
+**Fix.** **None.** Attempt: such a write depends only on the rows that it locks. The test then passed, but an undecided write can hide a row of the range:
+6 of 12 runs of `ReadValidationPropertyTest` differed from their oracle, and `MissedRowTest` failed on all four databases. The code is in the commit of [K12's fourth attempt](bug-suspected-K12-undone-value-saved.md).
 
 **Test.** `SessionKnownIssueTest.rangeWriteDoesNotWaitForRowOutsideItsRange` is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** `GlobalWait` releases the connection and repeats that check every 20 ms until the other writers are decided. What counts as valid is unchanged.
 
-**Limit.** A query that matches two suspended transactions waits as before. The deadlock detector does not see the repeated check, so a cycle through it ends by the lock wait timeout.
+**Second fix.** With two suspended transactions, each key is checked by itself, and must be valid as one of them.
 
-**Test.** `EarlierReadTest.independentWriteWaitsOnlyForWritersThatAreNotSuspended`. `independentWriteIgnoresTwoSuspendedWriters` shows the limit, and is expected to fail.
+**Limit.** A key that both hold, as that of a scan, waits as before: a check names one transaction, and its reply is the same whether the other holder is suspended or a stranger. The deadlock detector does not see the repeated check, so a cycle through it ends by the lock wait timeout.
+
+**Test.** `EarlierReadTest.independentWriteWaitsOnlyForWritersThatAreNotSuspended`. `independentWriteIgnoresTwoSuspendedWriters` has the second fix. `independentWriteIgnoresTwoSuspendedWritersOfAScan` shows the limit, and is expected to fail.

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +85,66 @@ final class ReadKnownIssueTest extends UndecidedWriteTest {
                       connection, "UPDATE stock SET quantity = " + quantity + " WHERE id = 1"))
           .exceptionally(refusal -> null)
           .join();
+    }
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void writeThatDoesNotUseAnUndoneScanSucceeds() throws Exception {
+    createStock();
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      queryString(connection, "SELECT SUM(quantity) FROM stock");
+      wrapped.rollBack(writer);
+      var unused = catchThrowable(() -> executeSql(connection, COPY));
+    }
+    assertThat(readQuantities()).containsExactly("10", "20", "30", "7");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoneValueOfAnOpenScanIsNotSaved() throws Exception {
+    createStock();
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection();
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT MIN(quantity) FROM stock")) {
+      while (rows.next()) {
+        rows.getInt(1);
+      }
+      wrapped.rollBack(writer);
+      var unused = catchThrowable(() -> executeSql(connection, COPY));
+    }
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void valueOfARolledBackGlobalTransactionIsNotSaved() throws Exception {
+    createStock();
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      try (TransactionContext.Scope ignored = writer.getContext().bind()) {
+        queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
+      }
+      wrapped.rollBack(writer);
+      var unused = catchThrowable(() -> executeSql(connection, COPY));
+    }
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void threadDoesNotCopyUndoneValueToAnotherRowOnAnotherConnection() throws Exception {
+    createStock();
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
+    }
+    wrapped.rollBack(writer);
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      var unused = catchThrowable(() -> executeSql(connection, COPY));
     }
     assertThat(readQuantities()).containsExactly("10", "20", "30");
   }
