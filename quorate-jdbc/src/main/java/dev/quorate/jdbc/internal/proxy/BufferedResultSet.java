@@ -36,6 +36,11 @@ final class BufferedResultSet extends JdbcProxy {
   }
 
   @Override
+  @Nullable LogicalConnection findConnection() {
+    return findConnection(statement);
+  }
+
+  @Override
   @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
       throws SQLException {
     int rowCount = buffer.rows().size();

@@ -60,7 +60,7 @@ final class CellConverter {
     } else if (option == null || option instanceof Class) {
       Function<BigDecimal, Object> conversion = INTEGER_CONVERSIONS.get(boxedType);
       if (boxedType.isInstance(value)) {
-        return value;
+        return value instanceof byte[] bytes ? bytes.clone() : value; // A replay compares the cell.
       } else if (conversion != null
           && (Parameters.normalizeValue(value) instanceof Long || value instanceof BigInteger)) {
         try {

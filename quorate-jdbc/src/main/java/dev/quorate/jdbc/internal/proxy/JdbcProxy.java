@@ -78,6 +78,15 @@ abstract class JdbcProxy implements InvocationHandler {
     return null;
   }
 
+  /** Returns the connection whose large objects this object can return. */
+  @Nullable LogicalConnection findConnection() {
+    return null;
+  }
+
+  static @Nullable LogicalConnection findConnection(Object proxy) {
+    return ((JdbcProxy) Proxy.getInvocationHandler(proxy)).findConnection();
+  }
+
   final <T> T createProxy(Class<T> type) {
     try {
       return type.cast(CONSTRUCTORS.get(type).newInstance(this));
@@ -98,7 +107,7 @@ abstract class JdbcProxy implements InvocationHandler {
         default -> "Quorate" + getClass().getSimpleName() + "@" + System.identityHashCode(proxy);
       };
     } else if (method.getDeclaringClass() != Wrapper.class) {
-      return LargeObjectGuard.guardValue(handleCall(proxy, method, arguments));
+      return LargeObjectGuard.guardValue(handleCall(proxy, method, arguments), this);
     }
     Class<?> type = arguments.getRequired(0, Class.class);
     boolean isUnwrap = method.getName().equals("unwrap");

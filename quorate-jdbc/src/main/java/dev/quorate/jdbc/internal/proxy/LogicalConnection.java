@@ -281,7 +281,7 @@ public final class LogicalConnection extends JdbcProxy {
     checkOpen();
     runPostponedDebit();
     holder.markSessionModified();
-    return beginPhysicalUse();
+    return beginPhysicalUse("its connection was unwrapped");
   }
 
   @Override
@@ -423,11 +423,11 @@ public final class LogicalConnection extends JdbcProxy {
   }
 
   /** Returns the physical connection for calls that the wrapper cannot see, and so not replay. */
-  private Connection beginPhysicalUse() throws SQLException {
+  Connection beginPhysicalUse(String reason) throws SQLException {
     Session session = holder.getSession();
     if (!isAutoCommit) {
       session.beginRead();
-      getTransaction().getLog().discardSteps("its connection was unwrapped");
+      getTransaction().getLog().discardSteps(reason);
     }
     return session.getConnection();
   }

@@ -85,6 +85,11 @@ final class LogicalStatement extends JdbcProxy {
   }
 
   @Override
+  LogicalConnection findConnection() {
+    return connection;
+  }
+
+  @Override
   @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
       throws SQLException {
     String name = method.getName();

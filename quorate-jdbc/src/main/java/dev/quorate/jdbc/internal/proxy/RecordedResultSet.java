@@ -169,7 +169,8 @@ final class RecordedResultSet extends JdbcProxy {
     for (Call call : calls) {
       if (delegate == null
           || !Objects.deepEquals(
-              call.result, callDelegate(delegate, call.method, call.arguments))) {
+              call.result,
+              ResultCopies.copyContent(callDelegate(delegate, call.method, call.arguments)))) {
         return false;
       }
       observeCall(call.method, call.result);
@@ -183,6 +184,11 @@ final class RecordedResultSet extends JdbcProxy {
   @Override
   @Nullable Wrapper findDelegate() {
     return delegate;
+  }
+
+  @Override
+  @Nullable LogicalConnection findConnection() {
+    return findConnection(statement);
   }
 
   @Override
@@ -215,7 +221,7 @@ final class RecordedResultSet extends JdbcProxy {
     hasUnrecordedCall |=
         !log.isRecording() && (read == null || calls.size() >= MAX_REPEATABLE_CALL_COUNT);
     if (!hasUnrecordedCall) {
-      calls.add(new Call(method, arguments, result));
+      calls.add(new Call(method, arguments, ResultCopies.copyContent(result)));
       log.countEntries(1);
     }
   }
