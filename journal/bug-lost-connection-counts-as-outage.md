@@ -10,6 +10,8 @@ SQLite's errors have no SQLSTATE, so HikariCP kept the closed connection, and th
 **Fix.** Until a borrow has failed, a branch is refused only if phase two's retained connection is lost too. Its validation needs no borrow.
 SQLite has no server, so only a failed borrow counts there.
 
+Another model found that the timeout of any pool but HikariCP counted as a failed borrow (fixes29/02). Only a connection failure does now.
+
 **Rejected.** Never counting a slow probe. HikariCP blocks for its whole timeout in a real outage, so branches would hold their threads and locks for 30 s.
 
 **Cost.** If the retained connection works while the pool cannot connect, branches wait for the pool until its first timeout.

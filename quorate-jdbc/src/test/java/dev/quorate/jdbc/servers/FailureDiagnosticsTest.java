@@ -116,6 +116,19 @@ final class FailureDiagnosticsTest extends UndecidedWriteTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET DIAGNOSTICS @count = ROW_COUNT",
+        "/* note */ get current diagnostics @count = NUMBER"
+      })
+  void getDiagnosticsIsRefused(String sql) throws Exception {
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      assertThat(catchSqlFailure(() -> executeSql(connection, sql)).getSQLState())
+          .isEqualTo("0A000");
+    }
+  }
+
   private static void assertErrorIsNotHidden(Connection connection, String writeKind, String query)
       throws SQLException {
     try (Statement statement = connection.createStatement()) {

@@ -152,7 +152,15 @@ record CallRunner(StatementRouter router) {
 
   private Result runStatement(Command command) throws SQLException {
     SessionHolder holder = router.connection().getHolder();
-    if (callsFoundRows(command)) {
+    Dialect dialect = router.connection().getParticipant().sessions().getDialect();
+    if (dialect.hasDiagnosticsArea()
+        && DiagnosticCalls.isGetDiagnostics(command.sql(), dialect.getSyntax())) {
+      throw router
+          .connection()
+          .recordRefusal(
+              SqlErrors.createRefusal(
+                  "GET DIAGNOSTICS, which would describe its own statements; use ROW_COUNT() or SHOW WARNINGS"));
+    } else if (callsFoundRows(command)) {
       router.connection().checkFoundRowCount();
       holder.getSession(); // The diagnostics of a newly borrowed session refuse the call.
     }

@@ -46,10 +46,13 @@ public final class ConnectionLease {
   }
 
   static ConnectionLease findLease(Connection handle) throws SQLException {
+    return LEASES.computeIfAbsent(findPhysicalConnection(handle), unused -> new ConnectionLease());
+  }
+
+  static Connection findPhysicalConnection(Connection handle) throws SQLException {
     // Spring's proxies unwrap to themselves, but return the metadata of their target.
     Connection unwrapped = handle.unwrap(Connection.class);
-    Connection physical = requireNonNullElse(unwrapped.getMetaData().getConnection(), unwrapped);
-    return LEASES.computeIfAbsent(physical, unused -> new ConnectionLease());
+    return requireNonNullElse(unwrapped.getMetaData().getConnection(), unwrapped);
   }
 
   /** After a refusal {@code handle} must stay open, since closing it can end the owner's work. */

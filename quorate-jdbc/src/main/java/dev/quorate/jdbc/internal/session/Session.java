@@ -343,7 +343,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
         // A failed commit leaves the driver's mode undefined.
         isAutoCommit = connection.getAutoCommit();
         setAutoCommit(false);
-        connection.rollback();
+        sendRollback();
       }
     } catch (SQLException failure) {
       // Otherwise a later change of the autocommit mode could commit writes without their undo.
@@ -351,6 +351,18 @@ public final class Session implements SqlExecutor, AutoCloseable {
       throw failure;
     } finally {
       endTransaction();
+    }
+  }
+
+  /** Druid skips {@code rollback()} for a transaction that SQL began in autocommit mode. */
+  private void sendRollback() throws SQLException {
+    if (hasBegunWithSql && dialect.hasDiagnosticsArea()) {
+      Queries.executeSql(connection, "ROLLBACK"); // A second rollback would clear its warning.
+      return;
+    }
+    connection.rollback();
+    if (hasBegunWithSql || !beginStatements.isEmpty()) {
+      ConnectionLease.findPhysicalConnection(connection).rollback();
     }
   }
 

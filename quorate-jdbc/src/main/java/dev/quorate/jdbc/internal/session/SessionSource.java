@@ -109,7 +109,8 @@ public final class SessionSource {
   }
 
   private void recordBorrowFailure(SQLException failure) {
-    hasBorrowFailed = true;
+    // Most pools report their timeout by an exception without a SQLSTATE.
+    hasBorrowFailed = dialect.classifyFailure(failure) == FailureKind.CONNECTION;
     connectionFailure = failure;
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.sql;
 
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import java.sql.SQLException;
+import java.util.regex.Pattern;
 
 /** Finds where a statement of MariaDB or MySQL asks about the statement before it. */
 public final class DiagnosticCalls {
@@ -18,6 +19,8 @@ public final class DiagnosticCalls {
     /** The value can depend on the server's execution plan. */
     UNKNOWN
   }
+
+  private static final Pattern DIAGNOSTICS_WORD = Pattern.compile("(?i)diagnostics");
 
   private DiagnosticCalls() {}
 
@@ -67,11 +70,14 @@ public final class DiagnosticCalls {
         .hasKind(SessionEffects.Kind.LOCKS_ROWS);
   }
 
+  public static boolean isGetDiagnostics(String sql, SqlSyntax syntax) throws SQLException {
+    return DIAGNOSTICS_WORD.matcher(sql).find() && Lexer.tokenize(sql, syntax).isKeyword(0, "GET");
+  }
+
   /** Returns whether {@code sql} lists or counts the conditions of the previous statement. */
   public static boolean readsConditions(String sql, SqlSyntax syntax) throws SQLException {
     Tokens tokens = Lexer.tokenize(sql, syntax);
-    return tokens.isKeyword(0, "GET")
-        || (tokens.isKeyword(0, "SHOW") && tokens.isKeyword(1, "WARNINGS", "ERRORS", "COUNT"))
+    return (tokens.isKeyword(0, "SHOW") && tokens.isKeyword(1, "WARNINGS", "ERRORS", "COUNT"))
         || !substituteValue(sql, syntax, ERROR_COUNT, 0).equals(sql)
         || !substituteValue(sql, syntax, WARNING_COUNT, 0).equals(sql);
   }

@@ -81,6 +81,19 @@ class SessionSourceTest {
     }
   }
 
+  @Test
+  void borrowFailureWithoutSqlStateIsNoOutageWhileAConnectionWorks() throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL)) {
+      HikariDataSource closedPool = new HikariDataSource();
+      SessionSource sessions = createSessions(database, closedPool);
+      closedPool.close();
+      sessions.setConnectivityCheck(() -> true);
+      assertThat(catchThrowable(sessions::openSession)).isInstanceOf(SQLException.class);
+
+      assertThat(catchThrowable(sessions::checkAvailable)).isNull();
+    }
+  }
+
   private static SessionSource createSessions(ScratchDatabase database, HikariDataSource pool)
       throws SQLException {
     pool.setJdbcUrl(database.getUrl());
