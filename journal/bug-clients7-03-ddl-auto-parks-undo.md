@@ -6,8 +6,11 @@
 
 **Cause.** Schema management got a bare connection, as id allocation does.
 
-**Fix.** Its changes pass the guard of migrations, after phase two has started. Its queries do not, so `validate` and an `update` without changes wait for no writer.
+**Fix.** Its changes pass the guard of migrations, after phase two has started. Its queries do not, so `validate` and an `update` without DDL wait for no writer.
 Hibernate only logs a failed statement, so `SchemaToolConnection` turns the guard's timeout into a failure of the startup.
+
+**Regression,** which a model found on the real system (fixes28/04). For a `columnDefinition`, Hibernate sets the existing type at each startup, so an undecided write stopped an unchanged release.
+The timeout of a type change is now left to Hibernate, which logs it. A real change of a type then needs another startup.
 
 **Cost.** On a database with Quorate's tables, `create` and `create-drop` wait for pending undo records too.
 

@@ -15,6 +15,8 @@ import jakarta.persistence.Id;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
@@ -126,6 +128,7 @@ class CachedEntityTest {
           for (int attempt = 0; attempt < 2; attempt++) {
             transactions.runGlobal(() -> assertThat(findBooking().state).isEqualTo("new"));
           }
+          transactions.runGlobalAndLocal(() -> findBooking().state = "cancelled");
         });
   }
 
@@ -204,6 +207,35 @@ class CachedEntityTest {
       withExceptions = AssertionError.class)
   void omittedWriteWithoutSaveFails() {
     assertLocalCommitFails(() -> findBooking().state = "cancelled");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A scan that is too large to compare is not validated",
+      withExceptions = AssertionError.class)
+  void globalTransactionThatFindsUndoneEntityOfLargeScanRollsBack() throws Exception {
+    // Equal entities are loaded once, but each row counts towards the size of the result.
+    String digits = "(SELECT 0 AS d UNION SELECT 1 UNION SELECT 2 UNION SELECT 3 UNION SELECT 4)";
+    String sql =
+        IntStream.range(0, 7)
+            .mapToObj(index -> digits + " d" + index)
+            .collect(
+                Collectors.joining(
+                    ", ", "SELECT b.* FROM booking b, ", " WHERE concat(b.id, '') = ?1"));
+    runRequest(
+        () -> {
+          application
+              .getBean(EntityManager.class)
+              .createNativeQuery(sql, Booking.class)
+              .setParameter(1, id)
+              .getResultList();
+
+          transactions.assertRollback(
+              () -> {
+                assertThat(findBooking().state).isEqualTo("cancelled");
+                cancellation.rollback();
+              });
+        });
   }
 
   private void assertLocalCommitFails(Runnable write) {

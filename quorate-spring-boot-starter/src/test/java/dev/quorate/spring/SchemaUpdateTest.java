@@ -27,6 +27,9 @@ class SchemaUpdateTest {
   @Entity(name = "coupon")
   public static class Coupon {
     @Id @GeneratedValue Long id;
+
+    @Column(columnDefinition = "char(2)")
+    String country;
   }
 
   @Entity(name = "coupon")
@@ -54,7 +57,7 @@ class SchemaUpdateTest {
       JdbcTemplate jdbc = first.getBean(JdbcTemplate.class);
       first
           .getBean(Transactions.class)
-          .runGlobal(() -> jdbc.update("INSERT INTO coupon VALUES (1)"));
+          .runGlobal(() -> jdbc.update("INSERT INTO coupon (id) VALUES (1)"));
       GlobalTransaction transaction =
           first.getBean(QuorateClient.class).beginAsync(Duration.ofMinutes(5)).join();
       try (TransactionContext.Scope ignored = transaction.getContext().bind()) {

@@ -23,6 +23,14 @@ public final class MapperConnections {
     }
   }
 
+  public static void addFailureActions(Connection connection, List<Runnable> failureActions)
+      throws SQLException {
+    LogicalConnection logical = findLogicalConnection(connection);
+    if (logical != null) {
+      CachedReads.addFailureActions(logical.getParticipant(), logical.getHolder(), failureActions);
+    }
+  }
+
   public static void validateOmittedWrite(Connection connection) throws SQLException {
     LogicalConnection logical = findLogicalConnection(connection);
     if (logical != null && !logical.isAutoCommit()) {

@@ -22,11 +22,17 @@ public final class CachedReads {
     ReadTracker tracker = new ReadTracker(participant, holder);
     tracker.requestScopeReads();
     tracker.addScopeReads();
-    for (ReadScope scope : participant.recentQueries().listScopes(holder)) {
-      failureActions.add(scope::recordFailure);
-    }
+    addFailureActions(participant, holder, failureActions);
     for (RecordedRead read : tracker.listReads()) {
       ContextReads.forContext(participant, context).getEndedReads().addRead(read);
+    }
+  }
+
+  /** Adds only the {@code failureActions} of {@link #addRequestReads}. */
+  public static void addFailureActions(
+      Participant participant, SessionHolder holder, List<Runnable> failureActions) {
+    for (ReadScope scope : participant.recentQueries().listScopes(holder)) {
+      failureActions.add(scope::recordFailure);
     }
   }
 

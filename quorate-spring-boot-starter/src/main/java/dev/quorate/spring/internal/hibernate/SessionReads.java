@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.proxy.MapperConnections;
 import jakarta.persistence.EntityManager;
 import jakarta.transaction.Synchronization;
 import java.util.Arrays;
+import java.util.List;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.persister.entity.EntityPersister;
 
@@ -25,6 +26,14 @@ public final class SessionReads {
   public static boolean isEmptySession(EntityManager entityManager) {
     return entityManager.getDelegate() instanceof SessionImplementor session
         && session.getPersistenceContextInternal().getNumberOfManagedEntities() == 0;
+  }
+
+  /** The connection that a session holds has the request's queries in a scope of its own. */
+  public static void addFailureActions(EntityManager entityManager, List<Runnable> failureActions) {
+    if (entityManager.getDelegate() instanceof SessionImplementor session
+        && session.getJdbcCoordinator().getLogicalConnection().isPhysicallyConnected()) {
+      session.doWork(connection -> MapperConnections.addFailureActions(connection, failureActions));
+    }
   }
 
   /** Makes the commit of the open local transaction validate its reads, even without a write. */

@@ -56,6 +56,9 @@ public final class PersistenceContexts {
                       && SessionReads.isEmptySession(holder.getEntityManager()))) {
                 WrappedDatabases.findTargets(unit.getDataSource())
                     .addRequestReads(context, failureActions);
+                if (IS_HIBERNATE_PRESENT) {
+                  SessionReads.addFailureActions(holder.getEntityManager(), failureActions);
+                }
               }
             });
   }
