@@ -11,3 +11,5 @@
 **Cost.** One more query per update of the marker. On MySQL it waits 50 ms once per second while the lock is held.
 
 **Test.** `RunningRestoreTest#dumpThatHasLockedOnlyTheMarkerDoesNotStopPhaseTwo`.
+
+**Outcome.** The marker was then [removed](bug-operator2-02-restore-in-place.md), with this fix and its test.

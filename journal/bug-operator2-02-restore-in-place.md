@@ -30,7 +30,7 @@ A copy of the checkpoint in a table whose name sorts first would cover a `mysqld
 
 **Test.** `InPlaceRestoreTest`. Expected to fail: `UndoKnownIssueTest#tableThatIsRestoredBeforeTheCheckpointTakesNoWrite`.
 
-## Third fix: a marker table that sorts first
+## Removed attempt: a marker table that sorts first
 
 On MariaDB and MySQL, phase two stores its checkpoint about once per second in a row of `0_quorate_restore_marker` and in a row of `quorate_checkpoint`,
 by one statement. A dump restores the marker first, so the two differ until the real checkpoint is restored. The query of each commit compares them.
@@ -45,4 +45,9 @@ A rebind within a second of the restore also skipped the marker's repair, and th
 
 **Still open.** A partial or parallel restore, a dump without the marker, and one that was taken within about a second of the marker's last update and is restored before the next.
 
-**Test.** `RunningRestoreTest`.
+**Why it was removed.** The commit "Refuse writes while a MariaDB or MySQL dump is being restored" has it, with `RunningRestoreTest`. It worked: in 8 restores of a real dump
+under load, no write reached a restored table. But it protects only an operator who omits the manual's first step, and it affects every other one:
+
+- An ordinary `mysqldump` [stopped phase two](bug-fixes26-01-waiting-dump-stops-phase-two.md). By the code, the repair still had a race between its test of the lock and its update.
+- The name must sort first, so it cannot start with `quorate_`, by which the manual of 0.2 identifies the wrapper's tables. 17 reproduction scripts and the MariaDB and MySQL runs of
+  the SQL cases took it for an application table that had changed, as a user's audit would.

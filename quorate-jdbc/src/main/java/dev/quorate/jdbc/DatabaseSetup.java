@@ -11,7 +11,6 @@ import dev.quorate.jdbc.internal.session.CheckpointTable;
 import dev.quorate.jdbc.internal.session.ConnectionLease;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.DurabilityCheck;
-import dev.quorate.jdbc.internal.session.RestoreMarker;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.transaction.Participant.PoolDefaults;
@@ -29,8 +28,6 @@ import java.util.Objects;
 import java.util.Set;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What a data source learns about its database, and checks, before it serves a connection. */
 record DatabaseSetup(
@@ -40,8 +37,6 @@ record DatabaseSetup(
     ResourceTable resourceTable,
     PoolDefaults poolDefaults,
     long storedTerm) {
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(DatabaseSetup.class);
 
   /** Instances that start together can collide in PostgreSQL's catalog, despite IF NOT EXISTS. */
   private static final int MAX_CREATE_ATTEMPT_COUNT = 5;
@@ -72,9 +67,6 @@ record DatabaseSetup(
         guard.monitorDurability(pool, dialect);
       }
       ensureTables(connection, provider, dialect, options.createsTables());
-      if (ensureRestoreMarker(connection, provider, dialect, options.createsTables())) {
-        guard.enableRestoreMarker();
-      }
       recordedCounters = RecordedCounters.readCounters(connection, dialect);
       userName = connection.getMetaData().getUserName();
       poolDefaults =
@@ -143,33 +135,6 @@ record DatabaseSetup(
     }
   }
 
-  /** Returns whether the table exists. It is optional, so that an upgrade needs no new grant. */
-  private static boolean ensureRestoreMarker(
-      Connection connection, DialectProvider provider, Dialect dialect, boolean createsTables)
-      throws SQLException {
-    String statement = RestoreMarker.findSchemaStatement(provider.getNames().get(0)).orElse(null);
-    if (statement == null) {
-      return false;
-    }
-    TableName name = new TableName(dialect.getHomeSchema(), RestoreMarker.NAME);
-    if (dialect.loadTable(connection, name).isPresent()) {
-      return true;
-    }
-    if (createsTables) {
-      try {
-        provider.createObjects(connection, dialect.getHomeSchema(), List.of(statement));
-        return true;
-      } catch (SQLException failure) {
-        LOGGER.debug("Creating {} failed", name, failure);
-      }
-    }
-    LOGGER.warn(
-        "Table {} is missing or not granted, so a running restore cannot be detected; `quorate schema {}` prints its definition",
-        name,
-        provider.getNames().get(0));
-    return false;
-  }
-
   private static List<String> listMissingObjects(
       Connection connection, DialectProvider provider, Dialect dialect) throws SQLException {
     String schema = dialect.getHomeSchema();
@@ -201,7 +166,6 @@ record DatabaseSetup(
       throws SQLException {
     List<String> excludedTables = new ArrayList<>(options.excludedTables());
     excludedTables.addAll(TABLE_NAMES);
-    excludedTables.add(RestoreMarker.NAME);
     return new Declarations(
         options.reservableColumns().stream()
             .map(

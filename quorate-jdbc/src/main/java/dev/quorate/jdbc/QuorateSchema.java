@@ -3,7 +3,6 @@ package dev.quorate.jdbc;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.session.CheckpointTable;
-import dev.quorate.jdbc.internal.session.RestoreMarker;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -66,10 +65,7 @@ public final class QuorateSchema {
                             + getDialectNames()))
             .getSchemaStatements();
     return Stream.concat(
-            statements.stream(),
-            Stream.concat(
-                Stream.of(CheckpointTable.getSchemaStatement(dialectName)),
-                RestoreMarker.findSchemaStatement(dialectName).stream()))
+            statements.stream(), Stream.of(CheckpointTable.getSchemaStatement(dialectName)))
         .toList();
   }
 

@@ -9,7 +9,6 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * A resource's rows of {@code quorate_checkpoint}, which show how recent the database is.
@@ -32,7 +31,6 @@ public final class CheckpointTable {
   private final String resourceName;
   private final String clusterId;
   private final String positionRowName;
-  private final RestoreMarker restoreMarker;
 
   /** The position that this instance stored last. Another instance may have replaced it. */
   private volatile String cachedPosition = "";
@@ -44,18 +42,10 @@ public final class CheckpointTable {
     this.clusterId = clusterId;
     this.positionRowName =
         "~position:%016x".formatted(Digests.computeHash(clusterId + "/" + resourceName));
-    this.restoreMarker = new RestoreMarker(dialect, resourceName, clusterId);
-  }
-
-  RestoreMarker getRestoreMarker() {
-    return restoreMarker;
-  }
-
-  static boolean isMysqlFamily(String dialectName) {
-    return dialectName.equals("mysql") || dialectName.equals("mariadb");
   }
 
   public static String getSchemaStatement(String dialectName) {
+    boolean isMysql = dialectName.equals("mysql") || dialectName.equals("mariadb");
     return """
         CREATE TABLE IF NOT EXISTS quorate_checkpoint (
           resource_name VARCHAR(128) NOT NULL,
@@ -64,18 +54,14 @@ public final class CheckpointTable {
           PRIMARY KEY (resource_name, cluster_id)
         )%s\
         """
-        .formatted(isMysqlFamily(dialectName) ? " ENGINE = InnoDB COLLATE = ascii_bin" : "");
+        .formatted(isMysql ? " ENGINE = InnoDB COLLATE = ascii_bin" : "");
   }
 
-  /** Returns 0 if the resource has no row, and at most 1 during a restore. */
+  /** Returns 0 if the resource has no row. */
   long readCheckpoint(Connection connection) throws SQLException {
-    String sql =
-        "SELECT COALESCE(MAX(log_index), 0) AS stored_index FROM " + sqlName + KEY_PREDICATE;
-    OptionalLong checkpoint =
-        restoreMarker.readCheckpoint(connection, sql, resourceName, clusterId);
-    return checkpoint.isPresent()
-        ? checkpoint.getAsLong()
-        : Queries.queryRows(connection, sql, row -> row.getLong(1), resourceName, clusterId).get(0);
+    String sql = "SELECT COALESCE(MAX(log_index), 0) FROM " + sqlName + KEY_PREDICATE;
+    return Queries.queryRows(connection, sql, row -> row.getLong(1), resourceName, clusterId)
+        .get(0);
   }
 
   /** Of two concurrent calls, one fails. */
@@ -169,7 +155,7 @@ public final class CheckpointTable {
         connection, sql, newCheckpoint, resourceName, clusterId, minCheckpoint, newCheckpoint);
   }
 
-  static boolean writeRow(Connection connection, String sql, Object... parameters)
+  private static boolean writeRow(Connection connection, String sql, Object... parameters)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {

@@ -140,11 +140,6 @@ public final class DatabaseGuard {
     return checkpoints.readCheckpoint(connection) >= recentCheckpoint;
   }
 
-  /** Makes each read of the checkpoint include the {@link RestoreMarker}, whose table exists. */
-  public void enableRestoreMarker() {
-    checkpoints.getRestoreMarker().enableChecks();
-  }
-
   /** Makes {@link #checkDurability} follow the settings of the database behind {@code pool}. */
   public void monitorDurability(DataSource pool, Dialect dialect) {
     if (dialect.getSingleWriter().isEmpty()) {
@@ -181,7 +176,6 @@ public final class DatabaseGuard {
     if (isIdentified(binding)
         && isAccepted(connection)
         && !mayChangeServer(connection)
-        && binding.minCheckpoint() > 0
         && binding.newCheckpoint() > 0) {
       checkpoints.storePosition(connection, binding.signedPosition(), binding.newCheckpoint());
       if (checkpoints.raiseCheckpoint(
@@ -209,11 +203,7 @@ public final class DatabaseGuard {
     } else if (binding.newCheckpoint() > checkpoint) {
       checkpoints.raiseCheckpoint(connection, checkpoint, binding.newCheckpoint());
     }
-    long storedCheckpoint = Math.max(checkpoint, binding.newCheckpoint());
-    checkpoints
-        .getRestoreMarker()
-        .storeCheckpoint(connection, binding.minCheckpoint(), storedCheckpoint);
-    verifiedCheckpoint = storedCheckpoint;
+    verifiedCheckpoint = Math.max(checkpoint, binding.newCheckpoint());
     nextIdentificationNanos = System.nanoTime() + IDENTIFICATION_INTERVAL_NANOS;
   }
 
