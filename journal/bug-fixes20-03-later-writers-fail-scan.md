@@ -28,6 +28,7 @@ The wrapper cannot see that the write ignores it: `ReadKnownIssueTest.writeThatD
 
 **Cost.** Up to one unlogged request per local scan, and up to 64 more waiters per instance in `resource_lock_waiters`.
 
-**Limits.** Later writers still count if the result was open, beyond 64 pending checks, or if an earlier writer stays undecided for 1 s of the write. With session state or a suspended transaction, the write does not wait for a pending check.
+**Limits.** Later writers still count if they precede the check, if the result was open, beyond 64 pending checks, or if an earlier writer stays undecided for 1 s of the write. With session state or a suspended transaction, the write does not wait for a pending check.
 
-**Test.** `LaterWriterTest`
+**Test.** `LaterWriterTest`. Its `writersThatBeginAfterAScanFailNoWrite` waits until the check has arrived. The former expected failure of that name did not; it passed 40 of 40 runs, but races with the check.
+`ReadKnownIssueTest.writersBetweenAScanAndItsBackgroundCheckFailNoWrite` is that test with the check withheld, and is expected to fail.

@@ -148,4 +148,28 @@ final class ReadKnownIssueTest extends UndecidedWriteTest {
     }
     assertThat(readQuantities()).containsExactly("10", "20", "30");
   }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void writersBetweenAScanAndItsBackgroundCheckFailNoWrite() throws Exception {
+    createStock();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) ->
+                method.getName().equals("checkAsync")
+                    ? new CompletableFuture<>()
+                    : invocation.call());
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      GlobalTransaction holder = beginWriter("UPDATE stock SET depot = 0 WHERE id = 3");
+      queryString(connection, "SELECT SUM(quantity) FROM stock");
+      beginWriter("UPDATE stock SET quantity = 11 WHERE id = 1").commit();
+      beginWriter("UPDATE stock SET quantity = 21 WHERE id = 2").rollback();
+      WrappedDatabase.createWait().until(() -> readQuantities().contains("20"));
+      holder.commit();
+      wrapped.waitUntilSettled();
+      var unused = catchThrowable(() -> executeSql(connection, COPY));
+    }
+    assertThat(readQuantities()).containsExactly("11", "20", "30", "7");
+  }
 }
