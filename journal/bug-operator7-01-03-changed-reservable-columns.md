@@ -10,7 +10,7 @@
 
 **Rejected.** Reading the addition marks in every debit would put a request to the coordinator under each hot row's database lock. Refusing to start would leave no instance to apply the undos.
 
-**Cost.** Startup reads the whole undo table, 100 records per query. An instance that finds an addition to a newly reservable column does not combine that table's debits until its restart.
+**Cost.** Startup reads the whole undo table. An instance that finds an addition to a newly reservable column does not combine that table's debits until its restart.
 
 **Still open.** A reservation that commits locally after the new instance has started, as when both deployments run together. All instances that run together need the same declarations.
 
