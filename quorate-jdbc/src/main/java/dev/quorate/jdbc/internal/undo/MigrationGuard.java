@@ -38,7 +38,7 @@ public final class MigrationGuard {
   /** Catalogs, and the tables of Quorate and of migration tools, which no branch writes. */
   private static final Pattern SYSTEM_TABLE =
       Pattern.compile(
-          "(?i)(pg_catalog|information_schema|performance_schema|mysql|sys)\\..*|.*\\.((0_)?quorate_.*|sqlite_.*|flyway_schema_history|databasechangelog(lock)?)");
+          "(?i)(pg_catalog|information_schema|performance_schema|mysql|sys)\\..*|.*\\.(quorate_.*|sqlite_.*|flyway_schema_history|databasechangelog(lock)?)");
 
   /** The transaction of a record may itself wait for a branch that the lock delays. */
   private static final Duration MIN_LOCKED_WAIT = Duration.ofSeconds(1);
