@@ -794,16 +794,21 @@ class CallFaultTest {
 
   @Test
   void timeoutInResponseBodyRollsBack() {
+    // A timeout before the response's headers would roll back without any check of the body.
+    CompletableFuture<Object> headers = new CompletableFuture<>();
+    Mono<Object> timeout = Mono.fromFuture(headers).delayElement(Duration.ofSeconds(1));
     Mono<String> body =
         caller
             .getBean(WebClient.class)
+            .mutate()
+            .filter((request, next) -> next.exchange(request).doOnNext(headers::complete))
+            .build()
             .get()
             .uri(proxy.formatUrl(Fault.STALL_BODY, "/debit/" + orderId))
             .retrieve()
             .bodyToMono(String.class);
 
-    transactions.assertRollback(
-        () -> body.timeout(Duration.ofSeconds(1)).onErrorReturn("").block());
+    transactions.assertRollback(() -> body.timeout(timeout).onErrorReturn("").block());
 
     assertDebitCount(0);
   }
