@@ -10,4 +10,7 @@ A stored commit without `lists_executions` replays under the earlier rule.
 **Cost.** Two callees of one caller share a marker id once in 262,144, which only unrelated callees did before. The shared marker counts if either writes.
 Twenty transactions with 400 such callees each, of which about five should have had a shared id, all committed.
 
+**Regression.** A model showed (fixes31/01) that the markers of a callee from an earlier, unreleased build were ignored, so that a repeated call committed twice.
+The header's flag is now 2 or 3, which such a callee refuses (`TransactionContextTest.headersHaveFlagsThatACalleeWithEarlierMarkersRefuses`).
+
 **Test.** `FollowUpKnownIssueTest.repeatedCallThatWritesOnceCommits`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.internal.participant.CallReceipts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -116,6 +117,16 @@ class TransactionContextTest {
     }
 
     assertThat(context.isRollbackOnly()).isFalse();
+  }
+
+  @Test
+  void headersHaveFlagsThatACalleeWithEarlierMarkersRefuses() {
+    CallReceipts.forContext(context).markInitiator();
+
+    assertThat(context.getHeaderValue()).endsWith("-2");
+    try (OutgoingCall call = context.beginCall()) {
+      assertThat(call.getHeaderValue()).endsWith("-3");
+    }
   }
 
   @Test

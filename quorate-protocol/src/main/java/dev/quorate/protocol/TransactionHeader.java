@@ -30,7 +30,7 @@ public record TransactionHeader(
     List<Long> callerExecutionIds) {
   private static final Pattern SYNTAX =
       Pattern.compile(
-          "(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\d{1,9})(?:-(\\p{XDigit}{16})-([01])((?:-\\p{XDigit}{16})*+))?");
+          "(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\d{1,9})(?:-(\\p{XDigit}{16})-([0-3])((?:-\\p{XDigit}{16})*+))?");
 
   /** Creates a header that asks for no receipt. */
   public TransactionHeader(long transactionId, long signature, Duration remainingTime) {
@@ -53,13 +53,17 @@ public record TransactionHeader(
         HexFormat.fromHexDigitsToLong(parts.group(2)),
         Duration.ofMillis(Long.parseLong(parts.group(3))),
         parts.group(4) == null ? 0 : HexFormat.fromHexDigitsToLong(parts.group(4)),
-        Objects.equals(parts.group(5), "1"),
+        parts.group(5) != null && Integer.parseInt(parts.group(5)) % 2 == 1,
         Stream.of(Objects.requireNonNullElse(parts.group(6), "").split("-", -1))
             .skip(1)
             .map(HexFormat::fromHexDigitsToLong)
             .toList());
   }
 
+  /**
+   * The flag is 2 or 3, so that a callee which accepts only 0 or 1 cannot join. Its markers do not
+   * identify its branches, and would be ignored.
+   */
   public String formatValue() {
     return TransactionIds.format(transactionId)
         + '-'
@@ -68,7 +72,7 @@ public record TransactionHeader(
         + remainingTime.toMillis()
         + (callId == 0
             ? ""
-            : '-' + HexFormat.of().toHexDigits(callId) + (isReceipted ? "-1" : "-0"))
+            : '-' + HexFormat.of().toHexDigits(callId) + (isReceipted ? "-3" : "-2"))
         + callerExecutionIds.stream()
             .map(executionId -> '-' + HexFormat.of().toHexDigits(executionId))
             .collect(Collectors.joining());
