@@ -1,6 +1,7 @@
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
@@ -24,6 +25,9 @@ final class Instance {
   /** A conflict in the report of the batch that started at {@code startUs}. */
   record Conflict(
       String database, long transactionId, long startUs, long delayMs, String description) {}
+
+  /** The transactions whose branches a batch has applied, recorded before the batch is reported. */
+  record AppliedOrders(String database, long startUs, long endUs, List<Long> transactionIds) {}
 
   private final History history;
   private final Duration batchDelay;
@@ -110,6 +114,10 @@ final class Instance {
               history.appendEvent(
                   new Batch(databaseName, batch.term(), startUs, History.getTimeUs(), result));
               if (report instanceof PhaseTwoReport.Applied applied) {
+                List<Long> transactionIds =
+                    applied.appliedBranches().stream().map(EndedBranch::transactionId).toList();
+                history.appendEvent(
+                    new AppliedOrders(databaseName, startUs, History.getTimeUs(), transactionIds));
                 applied.conflicts().forEach(entry -> recordConflict(databaseName, startUs, entry));
               }
             });

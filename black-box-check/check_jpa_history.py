@@ -168,6 +168,16 @@ def check_lock_exclusion(record, evidence):
                 holder = write
 
 
+def is_delayed_duplicate(record, conflict):
+    """Returns whether another batch had applied the order before the delayed one ended."""
+    batches = [b for b in record.events["AppliedOrders"] if b["database"] == conflict["database"]]
+    start_us = conflict["startUs"]
+    end_us = next((b["endUs"] for b in batches if b["startUs"] == start_us), start_us)
+    return conflict["delayMs"] and any(
+        b["endUs"] < end_us and conflict["transactionId"] in b["transactionIds"] for b in batches
+    )
+
+
 def check_phase_two(record, evidence):
     """No undo record or lock remains. Only a delayed duplicate, without a record, has a conflict."""
     for name in {key[0] for key in record.final_rows}:
@@ -180,7 +190,8 @@ def check_phase_two(record, evidence):
     evidence["batches"] = len(record.events["Batch"])
     evidence["database crashes"] = len(record.events["DatabaseCrash"])
     for conflict in record.events["Conflict"]:
-        if conflict["delayMs"] and check_history.reports_only_missing_rows(conflict):
+        is_duplicate = is_delayed_duplicate(record, conflict)
+        if is_duplicate and check_history.reports_only_missing_rows(conflict):
             evidence["delayed duplicates"] += 1
         else:
             yield f"an order had a conflict: {conflict}"

@@ -6,8 +6,11 @@
 
 **Cause.** The checker accepts that a late duplicate finds its barriers deleted, but recognized only the message for all of them. Barriers are deleted by branch, so a duplicate can find some.
 
-**Fix.** Both checkers accept both messages, under the same conditions as before.
+**Fix.** Both checkers accept both messages, if the order had been applied before.
+
+**Failed attempt.** The JPA checker first required only a delayed batch, so it would have accepted a real partial loss there. A model that reviewed the change found that.
+The recorder now lists the transactions that each batch has applied.
 
 **Test.** `check_corruptions.py` adds a partial loss before the undo, and one beside a changed row. Both remain violations.
 
-**Not fixed.** The same run missed the bound on begins 945 times, and committed 981 of 27,000 transactions. Its writes took 600 ms from the first second, because the recorder had too little CPU.
+**Not fixed.** The same run missed the bound on begins 945 times, and committed 981 of 27,000 transactions. Its writes took 600 ms from the first second, on saturated cores.
