@@ -6,6 +6,6 @@
 
 **Cause.** That server accepts the reset in a read-only transaction, and the guard knew only `SET`.
 
-**Fix.** `ReplicaStatements` refuses both forms. It reads the statement's text, so it misses a reset in a routine's body or with a computed name.
+**Fix.** `ReplicaStatements` refuses both forms, also with a comment or a string prefix, which the first pattern missed (fixes31/05). It reads the statement's text, so it misses a reset in a routine's body or with a computed name.
 
 **Test.** `ReplicaWriteTest.scriptThatEndsTheReadOnlyTransactionIsRefused`

@@ -8,10 +8,15 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.transaction.RequestReads;
 import dev.quorate.testdatabases.DatabaseProduct;
+import jakarta.persistence.CascadeType;
+import jakarta.persistence.ConstraintMode;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
+import jakarta.persistence.ForeignKey;
 import jakarta.persistence.Id;
+import jakarta.persistence.JoinColumn;
+import jakarta.persistence.ManyToOne;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
@@ -35,9 +40,11 @@ import org.springframework.context.annotation.FilterType;
 import org.springframework.context.annotation.Import;
 import org.springframework.data.jpa.repository.JpaRepository;
 import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
+import org.springframework.data.jpa.repository.support.SimpleJpaRepository;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Hibernate omits a query or a write, because it has loaded an entity with an undecided write. */
@@ -68,6 +75,17 @@ class CachedEntityTest {
     void removeByIdIn(List<String> ids);
   }
 
+  @Entity(name = "note")
+  public static class Note {
+    @Id String id = UUID.randomUUID().toString();
+
+    @ManyToOne(cascade = CascadeType.MERGE)
+    @JoinColumn(foreignKey = @ForeignKey(ConstraintMode.NO_CONSTRAINT))
+    Booking booking;
+  }
+
+  interface Notes extends JpaRepository<Note, String> {}
+
   interface Audits extends JpaRepository<Audit, String> {}
 
   @EnableAutoConfiguration
@@ -76,12 +94,13 @@ class CachedEntityTest {
       includeFilters =
           @ComponentScan.Filter(
               type = FilterType.ASSIGNABLE_TYPE,
-              classes = {Bookings.class, Audits.class}))
+              classes = {Bookings.class, Audits.class, Notes.class}))
   @Import(Transactions.class)
   static class Service {
     @Bean
     PersistenceManagedTypes managedTypes() {
-      return PersistenceManagedTypes.of(Booking.class.getName(), Audit.class.getName());
+      return PersistenceManagedTypes.of(
+          Booking.class.getName(), Audit.class.getName(), Note.class.getName());
     }
   }
 
@@ -93,7 +112,7 @@ class CachedEntityTest {
             "spring.autoconfigure.exclude=",
             "spring.datasource.url=" + DatabaseServers.createDatabase(product, "bookings"),
             "spring.jpa.hibernate.ddl-auto=update",
-            "quorate.data-source.excluded-tables=audit",
+            "quorate.data-source.excluded-tables=audit,note",
             "quorate.data-source.lock-wait-timeout=60s",
             "quorate.resource-name=bookings-" + product);
     transactions = application.getBean(Transactions.class);
@@ -236,6 +255,45 @@ class CachedEntityTest {
                 cancellation.rollback();
               });
         });
+  }
+
+  @Test
+  void omittedWriteOfBeforeCommitCallbackFails() {
+    assertLocalCommitFails(
+        () -> {
+          Booking booking = findBooking();
+          TransactionSynchronizationManager.registerSynchronization(
+              new TransactionSynchronization() {
+                @Override
+                public void beforeCommit(boolean isReadOnly) {
+                  bookings.save(booking);
+                }
+              });
+        });
+  }
+
+  @Test
+  void omittedWriteThatCascadesFromExcludedEntityFails() throws Exception {
+    runRequest(
+        () -> {
+          Note note = new Note();
+          note.booking = findBooking();
+          cancellation.rollback();
+
+          assertSerializationFailure(() -> application.getBean(Notes.class).save(note));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only repository interfaces are advised",
+      withExceptions = AssertionError.class)
+  void omittedWriteOfRepositoryClassFails() {
+    var repository =
+        new SimpleJpaRepository<Booking, String>(
+            Booking.class, application.getBean(EntityManager.class));
+
+    assertLocalCommitFails(() -> repository.save(findBooking()));
   }
 
   private void assertLocalCommitFails(Runnable write) {

@@ -231,6 +231,9 @@ class ReplicaWriteTest {
     List<ThrowingConsumer<Statement>> scripts =
         List.of(
             statement -> statement.execute("COMMIT; " + WRITE),
+            statement -> statement.execute("RESET /* mode */ transaction_read_only; " + WRITE),
+            statement ->
+                statement.execute("SELECT set_config(E'transaction_read_only', NULL, true)"),
             statement -> statement.execute("RESET transaction_read_only; " + WRITE),
             statement ->
                 statement.execute(

@@ -4,21 +4,31 @@ import dev.quorate.jdbc.internal.proxy.MapperConnections;
 import jakarta.persistence.EntityManager;
 import jakarta.transaction.Synchronization;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.persister.entity.EntityPersister;
 
 /** The reads whose results a Hibernate session keeps. */
 public final class SessionReads {
+  /** The sessions with a pending check. Hibernate logs each repeated registration. */
+  private static final Set<SessionImplementor> REGISTERED_SESSIONS =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   private record CommitCheck(SessionImplementor session) implements Synchronization {
     /** Follows the last flush. */
     @Override
     public void beforeCompletion() {
+      REGISTERED_SESSIONS.remove(session);
       session.doWork(MapperConnections::validateOmittedWrite);
     }
 
     @Override
-    public void afterCompletion(int status) {}
+    public void afterCompletion(int status) {
+      REGISTERED_SESSIONS.remove(session);
+    }
   }
 
   private SessionReads() {}
@@ -40,7 +50,8 @@ public final class SessionReads {
   public static void validateAtCommit(EntityManager entityManager, Class<?> entityType) {
     if (entityManager.getDelegate() instanceof SessionImplementor session
         && session.isTransactionInProgress()
-        && isUndoable(session, entityType)) {
+        && isUndoable(session, entityType)
+        && REGISTERED_SESSIONS.add(session)) {
       session
           .getTransactionCoordinator()
           .getLocalSynchronizations()
@@ -52,7 +63,9 @@ public final class SessionReads {
     EntityPersister persister =
         session.getFactory().getMappingMetamodel().findEntityDescriptor(entityType);
     return persister != null
-        && !MappingIntegrator.findDatabases(session.getFactory())
-            .areExcluded(Arrays.stream(persister.getQuerySpaces()).map(String::valueOf).toList());
+        && (persister.hasCascades()
+            || !MappingIntegrator.findDatabases(session.getFactory())
+                .areExcluded(
+                    Arrays.stream(persister.getQuerySpaces()).map(String::valueOf).toList()));
   }
 }

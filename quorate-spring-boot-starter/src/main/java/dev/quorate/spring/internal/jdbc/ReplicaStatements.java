@@ -33,7 +33,7 @@ final class ReplicaStatements {
       Pattern.compile(
           "(?is)\\b(SET|START|BEGIN)\\b.*(\\bREAD\\s+WRITE|(tx|transaction)_read_only)\\b");
   private static final Pattern ACCESS_MODE_RESET =
-      Pattern.compile("(?i)\\b(RESET|set_config)\\W+transaction_read_only\\b");
+      Pattern.compile("(?is)\\b(RESET|set_config)\\b.*\\btransaction_read_only\\b");
   private static final Pattern INTO_CLAUSE = Pattern.compile("(?i)\\bINTO\\b(?!\\s*@)");
   private static final Set<String> TRANSACTION_VERBS =
       Set.of("BEGIN", "START", "COMMIT", "END", "ROLLBACK", "ABORT");

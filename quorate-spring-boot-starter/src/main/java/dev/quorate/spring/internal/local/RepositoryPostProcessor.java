@@ -7,7 +7,10 @@ import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.data.repository.core.support.RepositoryFactoryBeanSupport;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
-/** Makes the write methods of Spring Data's repositories register an {@link OmittedWriteCheck}. */
+/**
+ * Validates the reads of a purely local transaction that calls a repository's write method. Such a
+ * call sends no write if an undecided one has had the same effect, which an undo can remove.
+ */
 public final class RepositoryPostProcessor implements BeanPostProcessor {
   private static final Pattern WRITE_METHOD_PREFIX = Pattern.compile("save|delete|remove");
 
@@ -27,10 +30,9 @@ public final class RepositoryPostProcessor implements BeanPostProcessor {
   private static MethodInterceptor createAdvice(Class<?> entityType) {
     return call -> {
       if (TransactionContext.getCurrent() == null
-          && TransactionSynchronizationManager.isSynchronizationActive()
+          && !TransactionSynchronizationManager.isCurrentTransactionReadOnly()
           && WRITE_METHOD_PREFIX.matcher(call.getMethod().getName()).lookingAt()) {
-        TransactionSynchronizationManager.registerSynchronization(
-            new OmittedWriteCheck(entityType));
+        PersistenceContexts.validateOmittedWrites(entityType);
       }
       return call.proceed();
     };
