@@ -1,17 +1,22 @@
 package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.sql.Blob;
+import java.sql.Clob;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +87,108 @@ final class ReplayedValueTest extends UndecidedWriteTest {
       content = queryValue(connection, "SELECT content FROM document", Blob.class);
     }
     assertThat(catchSqlFailure(content::length).getMessage()).contains("returned to the pool");
+  }
+
+  @Test
+  void openedLargeObjectFailsAfterAReplay() throws Exception {
+    assertStaleReadFails(
+        Blob.class,
+        content -> {
+          assertThat(content.length()).isEqualTo(3);
+          return () -> content.getBytes(1, 3);
+        });
+  }
+
+  @Test
+  void binaryStreamFailsAfterAReplay() throws Exception {
+    assertStaleReadFails(Blob.class, content -> content.getBinaryStream()::read);
+  }
+
+  @Test
+  void characterStreamFailsAfterAReplay() throws Exception {
+    assertStaleReadFails(Clob.class, content -> content.getCharacterStream()::read);
+  }
+
+  @Test
+  void unopenedLargeObjectIsReadableAfterAReplay() throws Exception {
+    runAfterUndo(
+        DEBIT,
+        Scope.LOCAL,
+        inTransaction(
+            connection -> {
+              Blob opened = queryValue(connection, "SELECT content FROM document", Blob.class);
+              InputStream staleStream = opened.getBinaryStream();
+              Blob unopened = queryValue(connection, "SELECT content FROM document", Blob.class);
+              executeSql(connection, DEBIT);
+              try (InputStream stream = unopened.getBinaryStream()) {
+                staleStream.close(); // Neither call may close the reused descriptors.
+                opened.free();
+                assertThat(stream).hasContent("old");
+              }
+            }));
+  }
+
+  @Test
+  void writeOfALargeObjectValidatesTheReads() throws Exception {
+    CompletableFuture<Void> editor =
+        runBesideUndo(
+            "UPDATE document SET flags = 'x' WHERE id = 1",
+            connection ->
+                queryValue(connection, "SELECT content FROM document", Blob.class)
+                    .setBytes(
+                        1,
+                        queryValue(
+                                connection,
+                                "SELECT encode(flags, 'escape') FROM document",
+                                String.class)
+                            .getBytes(UTF_8)));
+    assertSerializationFailure(editor::join);
+    assertThat(readContents()).containsExactly("old");
+  }
+
+  @Test
+  void writesOfALargeObjectCommitWithoutAConflict() throws Exception {
+    startReader(
+            Scope.LOCAL,
+            inTransaction(
+                connection -> {
+                  Blob content = queryValue(connection, "SELECT content FROM document", Blob.class);
+                  content.setBytes(1, "n".getBytes(UTF_8));
+                  try (OutputStream stream = content.setBinaryStream(2)) {
+                    stream.write("ew".getBytes(UTF_8));
+                  }
+                }))
+        .join();
+    assertThat(readContents()).containsExactly("new");
+  }
+
+  private List<String> readContents() throws SQLException {
+    return database.queryRows("SELECT encode(lo_get(content), 'escape') FROM document");
+  }
+
+  private interface ContentOpener<T> {
+    /** Opens a descriptor of {@code content}, and returns a read through it. */
+    Callable<?> openContent(T content) throws SQLException;
+  }
+
+  private <T> void assertStaleReadFails(Class<T> type, ContentOpener<T> opener)
+      throws SQLException {
+    database.execute("INSERT INTO document (id, content) VALUES (2, lo_from_bytea(0, 'two'))");
+    String query = "SELECT content FROM document WHERE id = ";
+    CompletableFuture<Void> reader =
+        runBesideUndo(
+            DEBIT,
+            connection -> {
+              Callable<?> staleRead = opener.openContent(queryValue(connection, query + 1, type));
+              executeSql(connection, DEBIT);
+              var unused = opener.openContent(queryValue(connection, query + 2, type));
+              staleRead.call();
+            });
+    assertThat(catchThrowable(reader::join))
+        .rootCause()
+        .hasMessageContaining("earlier large object")
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
   }
 
   private void assertLockedValueIsReplayed(String column, Class<?> type) throws SQLException {

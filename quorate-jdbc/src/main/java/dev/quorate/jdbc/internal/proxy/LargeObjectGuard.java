@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -17,32 +18,85 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses writes through a Blob or Clob of pgJDBC in a global transaction, which no undo reverts.
- * Outside one, such a write prevents a replay, which would omit it.
- *
- * @param physicalConnection the one on which {@code delegate} sends its calls
+ * Outside one, such a write prevents a replay, which would omit it, and has the reads validated.
  */
-record LargeObjectGuard(
-    Object delegate,
-    @Nullable LogicalConnection connection,
-    @Nullable Connection physicalConnection)
-    implements InvocationHandler {
+final class LargeObjectGuard implements InvocationHandler {
+  private final Object delegate;
+  private final @Nullable LogicalConnection connection;
+  private final @Nullable LocalTransaction transaction;
+
+  /** The one on which {@code delegate} sends its calls. */
+  private final @Nullable Connection physicalConnection;
+
+  /** Identifies the database transaction of the first call, which opens a descriptor. */
+  private @Nullable Object transactionToken;
+
+  private LargeObjectGuard(Object delegate, @Nullable LogicalConnection connection)
+      throws SQLException {
+    this.delegate = delegate;
+    this.connection = connection;
+    transaction = connection == null ? null : connection.findManualTransaction();
+    physicalConnection = findPhysicalConnection();
+  }
+
   /** Returns {@code value}, behind a guard if it can write to the database. */
   static @Nullable Object guardValue(@Nullable Object value, JdbcProxy source) throws SQLException {
     if (!(value instanceof Blob || value instanceof Clob)
         || !value.getClass().getName().startsWith("org.postgresql.")) {
       return value;
     }
-    LogicalConnection connection = source.findConnection();
     return Proxy.newProxyInstance(
         LargeObjectGuard.class.getClassLoader(),
         new Class<?>[] {value instanceof Blob ? Blob.class : Clob.class},
-        new LargeObjectGuard(value, connection, findPhysicalConnection(connection)));
+        new LargeObjectGuard(value, source.findConnection()));
   }
 
-  private static @Nullable Connection findPhysicalConnection(@Nullable LogicalConnection connection)
-      throws SQLException {
-    Session session = connection == null ? null : connection.getHolder().findSession();
-    return session == null ? null : session.getConnectionForSettings().unwrap(Connection.class);
+  private @Nullable Session findSession() {
+    return connection == null ? null : connection.getHolder().findSession();
+  }
+
+  private @Nullable Connection findPhysicalConnection() throws SQLException {
+    Session session = findSession();
+    return session == null ? null : session.getPhysicalConnection();
+  }
+
+  private @Nullable Object findTransactionToken() {
+    Session session = findSession();
+    return session == null ? null : session.getTransactionToken();
+  }
+
+  /** The driver keeps a descriptor that the server has closed, and may reuse for another object. */
+  boolean hasStaleDescriptor() {
+    return transactionToken != null && !transactionToken.equals(findTransactionToken());
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isStale() throws SQLException {
+    return hasStaleDescriptor()
+        || physicalConnection == null
+        || findPhysicalConnection() != physicalConnection;
+  }
+
+  /**
+   * Returns the failure of {@code operation}, and aborts the transaction if its replay is the
+   * cause.
+   */
+  SQLException recordStaleUse(String operation) {
+    if (connection == null
+        || transaction == null
+        || !transaction.equals(connection.findManualTransaction())) {
+      return SqlErrors.createRefusal(
+          operation
+              + " of a large object whose transaction has ended or whose physical connection was returned to the pool; query it again");
+    }
+    SQLException failure =
+        SqlErrors.createSerializationFailure(
+            "it was replayed after a conflict, and then used "
+                + operation
+                + " of an earlier large object",
+            null);
+    transaction.abort(failure);
+    return failure;
   }
 
   @Override
@@ -58,19 +112,20 @@ record LargeObjectGuard(
       return proxy == arguments[0];
     }
     if (connection != null && method.getDeclaringClass() != Object.class) {
-      if (physicalConnection == null || findPhysicalConnection(connection) != physicalConnection) {
+      if (isWrite && !connection.isAutoCommit() && !isStale()) {
+        connection.getTransaction().prepareDriverWrite(); // It may replay the transaction.
+        var unused = connection.beginPhysicalUse("it wrote through a Blob or Clob");
+      }
+      if (isStale()) {
         if (name.equals("free")) {
           return null; // The end of the transaction has closed its descriptors.
         }
-        throw SqlErrors.createRefusal(
-            name
-                + " of a large object whose physical connection was returned to the pool, as for a lock wait; query it again");
-      } else if (isWrite) {
-        var unused = connection.beginPhysicalUse("it wrote through a Blob or Clob");
+        throw recordStaleUse(name);
       }
+      transactionToken = findTransactionToken();
     }
     try {
-      return method.invoke(delegate, arguments);
+      return new LargeObjectStreams(this).guardStream(method.invoke(delegate, arguments));
     } catch (InvocationTargetException failure) {
       throw requireNonNull(failure.getCause());
     }

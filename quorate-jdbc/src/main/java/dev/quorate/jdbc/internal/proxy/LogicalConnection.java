@@ -149,6 +149,10 @@ public final class LogicalConnection extends JdbcProxy {
             sql, dialect.getSyntax(), DiagnosticCalls.ROW_COUNT, rowCount);
   }
 
+  @Nullable LocalTransaction findManualTransaction() {
+    return isAutoCommit ? null : transaction;
+  }
+
   LocalTransaction getTransaction() {
     if (transaction == null) {
       transaction = new LocalTransaction(participant, holder);

@@ -1,10 +1,14 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.sql.Array;
 import java.sql.Blob;
 import java.sql.Clob;
 import java.sql.SQLException;
 import java.sql.SQLXML;
+import java.util.HexFormat;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,11 @@ final class ResultCopies {
           "org.mariadb.jdbc.MariaDbBlob",
           "org.mariadb.jdbc.MariaDbClob");
 
+  private static final int MAX_COPIED_BYTE_COUNT = 1_024;
+
+  /** Replaces a larger value, whose copy would double the application's memory. */
+  private record ContentDigest(String sha256) {}
+
   private ResultCopies() {}
 
   /** Returns the content of {@code value} for {@code deepEquals}, or itself if that is unknown. */
@@ -30,12 +39,16 @@ final class ResultCopies {
         String text = array.toString();
         return text != null && text.endsWith("}") ? text : value; // An array literal of pgJDBC.
       } else if (value instanceof Blob blob && isBuffered(blob)) {
-        return blob.length() == 0 ? new byte[0] : blob.getBytes(1, (int) blob.length());
+        // MariaDB's Clob is also a Blob, whose length() counts characters.
+        return copyContent(blob.getBinaryStream().readAllBytes());
+      } else if (value instanceof byte[] bytes && bytes.length > MAX_COPIED_BYTE_COUNT) {
+        return new ContentDigest(
+            HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes)));
       } else if (value instanceof Clob clob && isBuffered(clob)) {
         return clob.length() == 0 ? "" : clob.getSubString(1, (int) clob.length());
       }
       return value instanceof SQLXML ? value : ParameterCopies.copyValue(value);
-    } catch (SQLException | RuntimeException unreadable) {
+    } catch (SQLException | IOException | NoSuchAlgorithmException | RuntimeException unreadable) {
       return value;
     }
   }

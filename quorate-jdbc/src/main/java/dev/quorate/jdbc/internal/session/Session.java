@@ -70,6 +70,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private boolean hasBegunWithSql;
 
   private State state = State.IDLE;
+  private @Nullable Object transactionToken;
 
   /** Unless empty, they begin each transaction while the driver stays in autocommit mode. */
   private List<String> beginStatements = List.of();
@@ -170,6 +171,19 @@ public final class Session implements SqlExecutor, AutoCloseable {
   /** Returns the connection for a call that runs no statement. */
   public Connection getConnectionForSettings() {
     return connection;
+  }
+
+  /** Returns the driver's connection, beneath the pool's handle. */
+  public Connection getPhysicalConnection() throws SQLException {
+    return ConnectionLease.findPhysicalConnection(connection);
+  }
+
+  /** Returns the same object until the database transaction ends. */
+  public Object getTransactionToken() {
+    if (transactionToken == null) {
+      transactionToken = new Object();
+    }
+    return transactionToken;
   }
 
   public boolean isInTransaction() {
@@ -560,6 +574,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
       singleWriter.writerPermit().release();
     }
     state = State.IDLE;
+    transactionToken = null;
     hasBegunWithSql = false;
     hasApplicationSnapshot = false;
     hasEarlySnapshot = false;

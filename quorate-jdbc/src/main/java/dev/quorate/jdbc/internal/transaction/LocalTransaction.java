@@ -132,6 +132,12 @@ public final class LocalTransaction {
     }
   }
 
+  /** Precedes a write that is no statement, so that the commit validates the reads. */
+  public void prepareDriverWrite() throws SQLException {
+    reads.requestScopeReads();
+    runStep(new EmptyStep(Access.WRITE), /* precedesCommit= */ false);
+  }
+
   /** Notes a refused write, so that a rollback after it fails the global transaction. */
   public void recordRefusedWrite() throws SQLException {
     if (!isEnded && TransactionContext.getCurrent() != null) {
