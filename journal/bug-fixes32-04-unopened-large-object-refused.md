@@ -6,8 +6,10 @@
 
 **Cause.** There, `unwrap(Connection.class)` returns a new handle for each borrow of one physical connection.
 
-**Fix.** The guard compares the driver's connections, as `ConnectionLease` does. If the replay runs on another one, the failure is the retryable 40001.
+**Fix.** The guard unwraps pgJDBC's own interface. If the replay runs on another physical connection, the failure is the retryable 40001.
+
+**Failed attempt.** `ConnectionLease.findPhysicalConnection`: with it, both data sources still failed, with 40001.
 
 **Cost.** None.
 
-**Test.** `ReplayedValueTest.unopenedLargeObjectIsReadableAfterAReplay` covers the default pool. The two data sources were checked with the tester's script.
+**Test.** `ReplayedValueTest.unopenedLargeObjectIsReadableThroughANewHandle`.

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,6 +21,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -110,7 +114,7 @@ final class ReplayedValueTest extends UndecidedWriteTest {
   }
 
   @Test
-  void unopenedLargeObjectIsReadableAfterAReplay() throws Exception {
+  void staleLargeObjectClosesNoOtherDescriptor() throws Exception {
     runAfterUndo(
         DEBIT,
         Scope.LOCAL,
@@ -118,9 +122,9 @@ final class ReplayedValueTest extends UndecidedWriteTest {
             connection -> {
               Blob opened = queryValue(connection, "SELECT content FROM document", Blob.class);
               InputStream staleStream = opened.getBinaryStream();
-              Blob unopened = queryValue(connection, "SELECT content FROM document", Blob.class);
               executeSql(connection, DEBIT);
-              try (InputStream stream = unopened.getBinaryStream()) {
+              Blob current = queryValue(connection, "SELECT content FROM document", Blob.class);
+              try (InputStream stream = current.getBinaryStream()) {
                 staleStream.close(); // Neither call may close the reused descriptors.
                 opened.free();
                 assertThat(stream).hasContent("old");
@@ -160,6 +164,48 @@ final class ReplayedValueTest extends UndecidedWriteTest {
                 }))
         .join();
     assertThat(readContents()).containsExactly("new");
+  }
+
+  @Test
+  void unopenedLargeObjectIsReadableThroughANewHandle() throws Exception {
+    try (HikariDataSource pool = new HikariDataSource()) {
+      pool.setJdbcUrl(database.getUrl());
+      pool.setMaximumPoolSize(2); // The wrapper keeps one, so each borrow gets the other.
+      DataSource source =
+          Interceptors.createProxy(
+              DataSource.class,
+              pool,
+              (method, arguments, invocation) -> {
+                Object result = invocation.call();
+                return result instanceof Connection connection ? createHandle(connection) : result;
+              });
+      try (QuorateClient client = TestCluster.connectClient();
+          QuorateDataSource dataSource =
+              QuorateDataSource.wrap(client, database.getName(), source)) {
+        runAfterUndo(
+            DEBIT,
+            Scope.LOCAL,
+            unused -> {
+              try (Connection connection = dataSource.getConnection()) {
+                connection.setAutoCommit(false);
+                Blob content = queryValue(connection, "SELECT content FROM document", Blob.class);
+                executeSql(connection, DEBIT);
+                assertThat(content.getBinaryStream()).hasContent("old");
+              }
+            });
+      }
+    }
+  }
+
+  /** Returns a handle that unwraps {@link Connection} to the pool's own proxy, as DBCP2 does. */
+  private static Connection createHandle(Connection pooled) {
+    return Interceptors.createProxy(
+        Connection.class,
+        pooled,
+        (method, arguments, invocation) ->
+            method.getName().equals("unwrap") && arguments[0] == Connection.class
+                ? pooled
+                : invocation.call());
   }
 
   private List<String> readContents() throws SQLException {

@@ -22,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class LargeObjectGuard implements InvocationHandler {
   private final Object delegate;
+  private final Class<?> driverInterface;
   private final @Nullable LogicalConnection connection;
   private final @Nullable LocalTransaction transaction;
 
   /** The one on which {@code delegate} sends its calls. */
-  private final @Nullable Connection physicalConnection;
+  private final @Nullable Object physicalConnection;
 
   /** Identifies the database transaction of the first call, which opens a descriptor. */
   private @Nullable Object transactionToken;
@@ -36,6 +37,7 @@ final class LargeObjectGuard implements InvocationHandler {
     this.delegate = delegate;
     this.connection = connection;
     transaction = connection == null ? null : connection.findManualTransaction();
+    driverInterface = loadDriverInterface(delegate);
     physicalConnection = findPhysicalConnection();
   }
 
@@ -55,9 +57,24 @@ final class LargeObjectGuard implements InvocationHandler {
     return connection == null ? null : connection.getHolder().findSession();
   }
 
-  private @Nullable Connection findPhysicalConnection() throws SQLException {
+  private @Nullable Object findPhysicalConnection() throws SQLException {
     Session session = findSession();
-    return session == null ? null : session.getPhysicalConnection();
+    if (session == null) {
+      return null;
+    }
+    // Some pools unwrap Connection to a handle that differs for each borrow.
+    Connection handle = session.getConnectionForSettings();
+    Class<?> type = handle.isWrapperFor(driverInterface) ? driverInterface : Connection.class;
+    return handle.unwrap(type);
+  }
+
+  private static Class<?> loadDriverInterface(Object largeObject) {
+    try {
+      return Class.forName(
+          "org.postgresql.core.BaseConnection", false, largeObject.getClass().getClassLoader());
+    } catch (ClassNotFoundException missing) {
+      return Connection.class;
+    }
   }
 
   private @Nullable Object findTransactionToken() {

@@ -173,11 +173,6 @@ public final class Session implements SqlExecutor, AutoCloseable {
     return connection;
   }
 
-  /** Returns the driver's connection, beneath the pool's handle. */
-  public Connection getPhysicalConnection() throws SQLException {
-    return ConnectionLease.findPhysicalConnection(connection);
-  }
-
   /** Returns the same object until the database transaction ends. */
   public Object getTransactionToken() {
     if (transactionToken == null) {
