@@ -10,7 +10,7 @@
 Hibernate only logs a failed statement, so `SchemaToolConnection` turns the guard's timeout into a failure of the startup.
 
 **Regression,** which a model found on the real system (fixes28/04). For a `columnDefinition`, Hibernate sets the existing type at each startup, so an undecided write stopped an unchanged release.
-The timeout of a type change is now left to Hibernate, which logs it. A real change of a type then needs another startup.
+It is still open, because [its fix lost data](bug-fixes32-01-skipped-type-change-rounds.md).
 
 **Cost.** On a database with Quorate's tables, `create` and `create-drop` wait for pending undo records too.
 

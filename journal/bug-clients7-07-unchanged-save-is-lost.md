@@ -18,9 +18,9 @@ It ignored a cascade from an excluded entity (fixes31/04, a regression).
 
 **Still open.** A transaction that only assigns the equal value makes the same calls of Spring, Hibernate and JDBC as one that only reads. Validating every transaction without `readOnly` would cover it,
 but would break the promise that local reads need no coordinator. `EntityManager.merge` without Spring Data, and EclipseLink, are not covered either.
-Nor is a class that extends `SimpleJpaRepository` (fixes31/03); there was no time for an attempt.
+A bean that extends `SimpleJpaRepository` was missed too (fixes31/03); its transactional proxy now gets the same advice.
 
 **Cost.** A `save` without a change takes a request to the coordinator, and can wait or fail with 40001.
 
 **Test.** `CachedEntityTest.omittedWriteOfRepositoryFails`, `omittedWriteOfDerivedQueryFails`, `excludedEntityNeitherCausesNorPreventsTheValidation` and `unchangedSaveOfEntityOfRequestFails`; for fixes31, `omittedWriteOfBeforeCommitCallbackFails` and `omittedWriteThatCascadesFromExcludedEntityFails`.
-`omittedWriteWithoutSaveFails` and `omittedWriteOfRepositoryClassFails` are expected to fail.
+`omittedWriteOfRepositoryClassFails` covers a repository class, and `omittedWriteWithoutSaveFails` is expected to fail.

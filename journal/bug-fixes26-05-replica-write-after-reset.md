@@ -8,4 +8,4 @@
 
 **Fix.** `ReplicaStatements` refuses both forms, also with a comment or a string prefix, which the first pattern missed (fixes31/05). It reads the statement's text, so it misses a reset in a routine's body or with a computed name.
 
-**Test.** `ReplicaWriteTest.scriptThatEndsTheReadOnlyTransactionIsRefused`
+**Test.** `ReplicaWriteTest.scriptThatEndsTheReadOnlyTransactionIsRefused`. `resetByComputedNameLeavesNoWrite` is expected to fail.

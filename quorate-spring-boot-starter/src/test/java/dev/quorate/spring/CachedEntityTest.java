@@ -84,6 +84,12 @@ class CachedEntityTest {
     Booking booking;
   }
 
+  static class BookingStore extends SimpleJpaRepository<Booking, String> {
+    BookingStore(EntityManager entityManager) {
+      super(Booking.class, entityManager);
+    }
+  }
+
   interface Notes extends JpaRepository<Note, String> {}
 
   interface Audits extends JpaRepository<Audit, String> {}
@@ -95,7 +101,7 @@ class CachedEntityTest {
           @ComponentScan.Filter(
               type = FilterType.ASSIGNABLE_TYPE,
               classes = {Bookings.class, Audits.class, Notes.class}))
-  @Import(Transactions.class)
+  @Import({Transactions.class, BookingStore.class})
   static class Service {
     @Bean
     PersistenceManagedTypes managedTypes() {
@@ -285,13 +291,8 @@ class CachedEntityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only repository interfaces are advised",
-      withExceptions = AssertionError.class)
   void omittedWriteOfRepositoryClassFails() {
-    var repository =
-        new SimpleJpaRepository<Booking, String>(
-            Booking.class, application.getBean(EntityManager.class));
+    BookingStore repository = application.getBean(BookingStore.class);
 
     assertLocalCommitFails(() -> repository.save(findBooking()));
   }

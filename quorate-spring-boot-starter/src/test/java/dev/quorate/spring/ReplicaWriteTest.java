@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
@@ -255,6 +256,24 @@ class ReplicaWriteTest {
           assertThat(queryInt(replica, READ)).isZero();
         }
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The check reads only the statement's text",
+      withExceptions = AssertionError.class)
+  void resetByComputedNameLeavesNoWrite() throws Exception {
+    pool.setReadOnly(true);
+    DataSource proxy = createProxy(DatabaseProduct.POSTGRESQL, "replica_computed_name");
+    String sql = "SELECT set_config('transaction_' || 'read_only', NULL, true), add_debit()";
+
+    try (Connection replica = openReplica(proxy, true)) {
+      var unused =
+          catchThrowable(
+              () -> transactions.runAndFail(() -> replica.createStatement().execute(sql)));
+
+      assertThat(queryInt(replica, READ)).isZero();
     }
   }
 

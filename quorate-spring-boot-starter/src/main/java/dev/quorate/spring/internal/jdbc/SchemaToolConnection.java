@@ -3,7 +3,6 @@ package dev.quorate.spring.internal.jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.regex.Pattern;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.AopUtils;
@@ -14,10 +13,6 @@ import org.springframework.aop.support.AopUtils;
  */
 final class SchemaToolConnection {
   private static final String SERIALIZATION_FAILURE_STATE = "40001";
-
-  /** Hibernate repeats it at each startup for a column with a {@code columnDefinition}. */
-  private static final Pattern TYPE_CHANGE =
-      Pattern.compile("(?is)^\\s*alter\\s+table\\s.*\\s(set\\s+data\\s+type|modify\\s+column)\\s");
 
   private SchemaToolConnection() {}
 
@@ -54,8 +49,7 @@ final class SchemaToolConnection {
     try (Statement statement = migration.createStatement()) {
       return statement.execute(sql);
     } catch (SQLException failure) {
-      if (SERIALIZATION_FAILURE_STATE.equals(failure.getSQLState())
-          && !TYPE_CHANGE.matcher(sql).find()) {
+      if (SERIALIZATION_FAILURE_STATE.equals(failure.getSQLState())) {
         // Hibernate would log an SQLException, and start without the column or constraint.
         throw new IllegalStateException("Hibernate could not change the schema", failure);
       }

@@ -3,7 +3,11 @@ package dev.quorate.spring.internal.local;
 import dev.quorate.client.TransactionContext;
 import java.util.regex.Pattern;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.springframework.aop.framework.Advised;
+import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.core.ResolvableType;
+import org.springframework.data.repository.Repository;
 import org.springframework.data.repository.core.support.RepositoryFactoryBeanSupport;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
@@ -23,6 +27,21 @@ public final class RepositoryPostProcessor implements BeanPostProcessor {
               factory.addRepositoryProxyPostProcessor(
                   (proxy, repository) ->
                       proxy.addAdvice(createAdvice(repository.getDomainType()))));
+    }
+    return bean;
+  }
+
+  /** A repository class, such as a subclass of SimpleJpaRepository, has a proxy but no factory. */
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String beanName) {
+    if (bean instanceof Repository && bean instanceof Advised proxy && !proxy.isFrozen()) {
+      Class<?> entityType =
+          ResolvableType.forClass(AopUtils.getTargetClass(bean))
+              .as(Repository.class)
+              .resolveGeneric(0);
+      if (entityType != null) {
+        proxy.addAdvice(createAdvice(entityType));
+      }
     }
     return bean;
   }
