@@ -17,6 +17,20 @@ Nothing was tuned. bee8636 and the fixed code alternated on an otherwise idle ma
 
 The first pair was disturbed so much that the ranges of the rates overlap. The counts do not depend on the host. On a quieter one, 0.2 has reached 2,360/s at a p50 of 29 ms.
 
+The same command at ae94b46f, after more fixes. Later commits were not measured. All six runs exited with 0, and no audit found a violation, Seata's included.
+
+| Release | CPU seconds that the host took | Highest rate (/s) | p50 (ms) | p99 (ms) | PostgreSQL CPU (ms) | Round trips | Coordinator waits | Rate without a coordinator (/s) | Seata's rate (/s) |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.2 | 1,518 | 2,040 | 35 | 49 | 3.24 | 21.4 | 6 | 4,570 | 705 |
+| 0.3 | 563 | 938 | 98 | 121 | 8.57 | 44.4 | 16 | 4,170 | 511 |
+| 0.2 | 36 | 2,270 | 28 | 37 | 2.73 | 21.6 | 6 | 4,920 | 671 |
+| 0.3 | 6 | 1,010 | 90 | 117 | 8.16 | 44.6 | 16 | 5,480 | 685 |
+| 0.2 | 55 | 2,300 | 34 | 49 | 2.99 | 21.5 | 6 | 4,940 | 788 |
+| 0.3 | 13 | 1,000 | 96 | 115 | 8.60 | 44.3 | 16 | 5,090 | 743 |
+
+By the medians, 0.3 has 44% of the rate of 0.2, 2.8 times its p50 and 2.4 times its p99. Both releases are faster than in the first series and the counts are the same,
+so the likely cause is the quieter host, not the code.
+
 The fixes were not measured one by one. Judging by the code, the added round trips are the checks of definitions, schemas and bindings for each statement, borrow and commit.
 The added waits are the verification of each incoming call, the final count of an insert, and the second logging of each branch.
 
