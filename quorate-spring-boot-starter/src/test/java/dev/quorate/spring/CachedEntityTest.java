@@ -1,6 +1,7 @@
 package dev.quorate.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
@@ -88,7 +89,21 @@ class CachedEntityTest {
     BookingStore(EntityManager entityManager) {
       super(Booking.class, entityManager);
     }
+
+    public void applyBooking(Booking booking) {
+      save(booking);
+    }
   }
+
+  @Entity(name = "memo")
+  public static class Memo {
+    @Id String id = UUID.randomUUID().toString();
+
+    @ManyToOne(cascade = CascadeType.ALL)
+    Audit audit = new Audit();
+  }
+
+  interface Memos extends JpaRepository<Memo, String> {}
 
   interface Notes extends JpaRepository<Note, String> {}
 
@@ -100,13 +115,16 @@ class CachedEntityTest {
       includeFilters =
           @ComponentScan.Filter(
               type = FilterType.ASSIGNABLE_TYPE,
-              classes = {Bookings.class, Audits.class, Notes.class}))
+              classes = {Bookings.class, Audits.class, Notes.class, Memos.class}))
   @Import({Transactions.class, BookingStore.class})
   static class Service {
     @Bean
     PersistenceManagedTypes managedTypes() {
       return PersistenceManagedTypes.of(
-          Booking.class.getName(), Audit.class.getName(), Note.class.getName());
+          Booking.class.getName(),
+          Audit.class.getName(),
+          Note.class.getName(),
+          Memo.class.getName());
     }
   }
 
@@ -118,7 +136,7 @@ class CachedEntityTest {
             "spring.autoconfigure.exclude=",
             "spring.datasource.url=" + DatabaseServers.createDatabase(product, "bookings"),
             "spring.jpa.hibernate.ddl-auto=update",
-            "quorate.data-source.excluded-tables=audit,note",
+            "quorate.data-source.excluded-tables=audit,note,memo",
             "quorate.data-source.lock-wait-timeout=60s",
             "quorate.resource-name=bookings-" + product);
     transactions = application.getBean(Transactions.class);
@@ -201,6 +219,27 @@ class CachedEntityTest {
                         bookings.save(booking);
                         audits.save(new Audit());
                       }));
+        });
+  }
+
+  @Test
+  void omittedWriteOfSelfInvocationFails() {
+    assertLocalCommitFails(
+        () -> application.getBean(BookingStore.class).applyBooking(findBooking()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Any cascade causes the validation",
+      withExceptions = AssertionError.class)
+  void cascadeBetweenExcludedEntitiesCausesNoValidation() throws Exception {
+    Memos memos = application.getBean(Memos.class);
+    runRequest(
+        () -> {
+          var unused = findBooking();
+          cancellation.rollback();
+
+          assertThatCode(() -> memos.save(new Memo())).doesNotThrowAnyException();
         });
   }
 

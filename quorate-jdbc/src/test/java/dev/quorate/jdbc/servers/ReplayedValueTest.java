@@ -94,6 +94,31 @@ final class ReplayedValueTest extends UndecidedWriteTest {
   }
 
   @Test
+  void firstReadOfALargeObjectBeginsATransaction() throws Exception {
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      Blob content = queryValue(connection, "SELECT content FROM document", Blob.class);
+      connection.commit();
+
+      assertThat(content.getBytes(1, 3)).asString(UTF_8).isEqualTo("old");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void largeObjectOpensASecondStreamAfterACommit() throws Exception {
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      Blob content = queryValue(connection, "SELECT content FROM document", Blob.class);
+      content.getBinaryStream().close();
+      connection.commit();
+      executeSql(connection, "SELECT 1");
+
+      assertThat(catchThrowable(content::getBinaryStream)).isNull();
+    }
+  }
+
+  @Test
   void openedLargeObjectFailsAfterAReplay() throws Exception {
     assertStaleReadFails(
         Blob.class,

@@ -139,6 +139,9 @@ final class LargeObjectGuard implements InvocationHandler {
         }
         throw recordStaleUse(name);
       }
+      if (!connection.isAutoCommit() && !name.equals("free")) {
+        connection.getHolder().getSession().beginRead();
+      }
       transactionToken = findTransactionToken();
     }
     try {

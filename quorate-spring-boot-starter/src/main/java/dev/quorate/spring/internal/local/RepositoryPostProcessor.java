@@ -1,6 +1,7 @@
 package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
+import java.lang.reflect.Method;
 import java.util.regex.Pattern;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.springframework.aop.framework.Advised;
@@ -46,11 +47,20 @@ public final class RepositoryPostProcessor implements BeanPostProcessor {
     return bean;
   }
 
+  /** A repository class's own method can call an inherited write without passing its proxy. */
+  private static boolean mayWrite(Method method) {
+    Class<?> type = method.getDeclaringClass();
+    return WRITE_METHOD_PREFIX.matcher(method.getName()).lookingAt()
+        || (!type.isInterface()
+            && Repository.class.isAssignableFrom(type)
+            && !type.getName().startsWith("org.springframework.data."));
+  }
+
   private static MethodInterceptor createAdvice(Class<?> entityType) {
     return call -> {
       if (TransactionContext.getCurrent() == null
           && !TransactionSynchronizationManager.isCurrentTransactionReadOnly()
-          && WRITE_METHOD_PREFIX.matcher(call.getMethod().getName()).lookingAt()) {
+          && mayWrite(call.getMethod())) {
         PersistenceContexts.validateOmittedWrites(entityType);
       }
       return call.proceed();
