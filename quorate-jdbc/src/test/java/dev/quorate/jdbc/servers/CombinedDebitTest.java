@@ -140,12 +140,12 @@ final class CombinedDebitTest {
     Buyer reader = new Buyer(20, 0);
     reader.ending =
         connection -> {
+          // A read that overtook an earlier buyer would differ in the replay, and fail with 40001.
+          createWait().until(() -> database.queryRows("SELECT sold FROM stock").contains("2"));
           if (engine.isMysqlFamily()) {
             assertThat(Queries.queryString(connection, "SELECT ROW_COUNT()")).isEqualTo("1");
           }
-          // The two earlier buyers may get the row lock before or after this one.
-          assertThat(Queries.queryString(connection, "SELECT sold FROM stock"))
-              .isIn("20", "21", "22");
+          assertThat(Queries.queryString(connection, "SELECT sold FROM stock")).isEqualTo("22");
           connection.commit();
         };
     Buyer rolledBack = new Buyer(4, 0);
