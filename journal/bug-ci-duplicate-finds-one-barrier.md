@@ -14,3 +14,5 @@ The recorder now lists the transactions that each batch has applied.
 **Test.** `check_corruptions.py` adds a partial loss before the undo, and one beside a changed row. Both remain violations.
 
 **Not fixed.** The same run missed the bound on begins 945 times, and committed 981 of 27,000 transactions. Its writes took 600 ms from the first second, on saturated cores.
+A run without other load missed it 527 times, while the host took about a tenth of the CPU; the median write took between 7 and 1,100 ms. Side by side on 16 cores each,
+8c50b7a4 and 5301ec6b missed it 1,069 and 1,089 times. So that check needs nearly all of 32 cores. Its rate and limits are unchanged.
