@@ -19,6 +19,7 @@ import dev.quorate.jdbc.internal.transaction.HotRows;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.PendingUndos;
 import dev.quorate.jdbc.internal.transaction.PoolQueue;
+import dev.quorate.jdbc.internal.transaction.QueryValidator;
 import dev.quorate.jdbc.internal.transaction.RecentQueries;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.ResourceName;
@@ -118,6 +119,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
           new Participant(
               client,
               resource,
+              new QueryValidator(resource),
               setup.sessions(),
               setup.guard(),
               new PoolQueue(setup.sessions()::openSession),

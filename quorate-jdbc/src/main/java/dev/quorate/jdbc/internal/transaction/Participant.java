@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public record Participant(
     QuorateClient client,
     Resource resource,
+    QueryValidator queryValidator,
     SessionSource sessions,
     DatabaseGuard guard,
     PoolQueue poolQueue,
