@@ -58,7 +58,7 @@ record BeginProbe(
     socket.connect(new InetSocketAddress(address.host(), address.port()), RECONNECT_DELAY_MS);
     Hello hello =
         Hello.newBuilder()
-            .setProtocolVersion(Framing.PROTOCOL_VERSION)
+            .setProtocolVersion(Framing.PROTOCOL_VERSION).setMaxFormatVersion(FormatVersions.LATEST)
             .setPurpose(Hello.Purpose.CLIENT)
             .setGroupId(groupId)
             .build();

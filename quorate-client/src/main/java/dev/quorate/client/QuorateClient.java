@@ -27,6 +27,14 @@ public interface QuorateClient extends AutoCloseable {
   String getClusterId();
 
   /**
+   * Returns the cluster's format version, 3 or 4, without blocking. It never decreases. The client
+   * learns it when it connects and from every reply, so 3 may be outdated.
+   *
+   * <p>4 means that every group has logged the switch, and serves no client of release 0.3.
+   */
+  int getFormatVersion();
+
+  /**
    * Begins a transaction that rolls back unless it commits within {@code timeout}, and binds its
    * {@link TransactionContext} to the calling thread until that thread commits, rolls back or
    * closes it. After a rollback by another thread, the binding remains and refuses writes.

@@ -11,6 +11,17 @@ import java.util.concurrent.CompletableFuture;
 public interface Resource extends AutoCloseable {
   ResourceName getName();
 
+  /**
+   * Returns {@link QuorateClient#getFormatVersion}. At 3, an instance must store nothing that one
+   * of release 0.3 cannot settle.
+   *
+   * <p>At 4, no instance of release 0.3 gets a grant or a phase-two batch any more. A batch that a
+   * paused one still holds names only transactions that can store no further record. Such an
+   * instance can still commit a branch that was granted earlier, so records of version 3 can appear
+   * later.
+   */
+  int getFormatVersion();
+
   /** Creates a branch with a random id. Nothing is sent before its first acquire. */
   Branch openBranch(TransactionContext context);
 

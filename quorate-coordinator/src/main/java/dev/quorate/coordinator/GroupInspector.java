@@ -79,6 +79,13 @@ public interface GroupInspector {
   /** Removes a resource that is not in use. Repeat it until it is done. */
   ResourceChange retireResource(ResourceName name, boolean discardsOrders);
 
+  /**
+   * Returns the names of the resources that still have an undo or confirm which was pending at this
+   * leader's first call. After a format switch, those include all that an instance of the previous
+   * release can have received.
+   */
+  List<String> listResourcesWithEarlierCommands();
+
   /** The state of an operator's command. It is in progress if it is neither done nor refused. */
   record ResourceChange(boolean isDone, @Nullable String refusal) {}
 

@@ -39,6 +39,13 @@ public interface GroupRuntime {
     sendToGroup(groupId, message);
   }
 
+  /**
+   * Returns the format version whose switch is complete in all groups, as far as the node knows.
+   * Clients see this version. A group whose log lacks it, because it is new or was recovered by
+   * force, logs it before it serves them.
+   */
+  int getClusterFormatVersion();
+
   /** Returns the budget that all groups of the node share. */
   MemoryBudget getMemoryBudget();
 

@@ -3,6 +3,7 @@ package dev.quorate.coordinator;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -21,6 +22,7 @@ final class TestCluster {
 
   final MemoryBudget memoryBudget;
   long timeMs = 1_000;
+  int formatVersion;
   int roundTripUs;
   int sentProbeCount;
   int maxMessageBytes;
@@ -44,11 +46,28 @@ final class TestCluster {
   }
 
   TestCluster(CoordinatorSettings settings, long budgetBytes) {
+    this(settings, budgetBytes, FormatVersions.LATEST);
+  }
+
+  private TestCluster(CoordinatorSettings settings, long budgetBytes, int formatVersion) {
+    this.formatVersion = formatVersion;
     memoryBudget = new MemoryBudget(1, budgetBytes, budgetBytes / 64);
     groups =
         IntStream.range(0, GROUP_COUNT)
             .mapToObj(groupId -> new TestGroup(this, groupId, GROUP_COUNT, settings))
             .collect(Collectors.toCollection(ArrayList::new));
+    groups.forEach(TestGroup::runTurn);
+  }
+
+  static TestCluster startAtFormatVersion(int formatVersion) {
+    return new TestCluster(CoordinatorSettings.DEFAULTS, 1 << 30, formatVersion);
+  }
+
+  /** Has every group log the switch, and then announces {@code version} to the clients. */
+  void enableFormatVersion(int version) {
+    groups.forEach(group -> group.coordinator.raiseFormatVersion(version));
+    runUntilIdle();
+    formatVersion = version;
   }
 
   TestGroup getGroup(int groupId) {

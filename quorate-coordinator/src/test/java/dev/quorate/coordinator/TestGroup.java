@@ -116,6 +116,11 @@ final class TestGroup implements GroupRuntime {
   }
 
   @Override
+  public int getClusterFormatVersion() {
+    return cluster.formatVersion;
+  }
+
+  @Override
   public MemoryBudget getMemoryBudget() {
     return cluster.memoryBudget;
   }

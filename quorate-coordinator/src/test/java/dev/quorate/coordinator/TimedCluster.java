@@ -2,6 +2,7 @@ package dev.quorate.coordinator;
 
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.replica.GroupCoordinator;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -125,6 +126,11 @@ final class TimedCluster {
     @Override
     public long getTimeMs() {
       return (long) nowMs;
+    }
+
+    @Override
+    public int getClusterFormatVersion() {
+      return FormatVersions.LATEST;
     }
 
     @Override

@@ -1,15 +1,19 @@
 package dev.quorate.server;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.FormatAdmin;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.TlsConfig;
+import dev.quorate.server.core.DataDirectory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +72,28 @@ public final class EmbeddedCluster implements AutoCloseable {
       UnaryOperator<NodeConfig> customizer,
       @Nullable TlsConfig operatorTls)
       throws IOException {
+    return startNodes(
+        directory, nodeCount, groupCount, customizer, operatorTls, FormatVersions.LATEST);
+  }
+
+  /**
+   * Like {@link #start(Path, int, int)}, at {@code formatVersion}. Version 3 is the state of a
+   * cluster whose nodes were upgraded from release 0.3.
+   */
+  public static EmbeddedCluster startAtFormatVersion(
+      Path directory, int nodeCount, int groupCount, int formatVersion) throws IOException {
+    return startNodes(
+        directory, nodeCount, groupCount, UnaryOperator.identity(), null, formatVersion);
+  }
+
+  private static EmbeddedCluster startNodes(
+      Path directory,
+      int nodeCount,
+      int groupCount,
+      UnaryOperator<NodeConfig> customizer,
+      @Nullable TlsConfig operatorTls,
+      int formatVersion)
+      throws IOException {
     int replicaCount = ClusterConfig.DEFAULT_REPLICAS_PER_GROUP;
     ClusterConfig clusterConfig =
         ClusterConfig.create(
@@ -83,7 +109,8 @@ public final class EmbeddedCluster implements AutoCloseable {
     EmbeddedCluster cluster = new EmbeddedCluster(nodes, operatorTls);
     try {
       for (NodeConfig node : nodes) {
-        QuorateServer.formatFoundingNode(node, NodeEnvironment.SYSTEM);
+        DataDirectory.formatFoundingNode(
+            node, NodeEnvironment.SYSTEM.disk(), new SecureRandom(), formatVersion);
       }
       for (NodeConfig node : nodes) {
         cluster.startNode(node);
@@ -123,6 +150,11 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   public AdminClient getAdminClient() {
     return adminClient;
+  }
+
+  /** Switches the cluster to {@code version}. A client sees that with its next reply. */
+  public void enableFormatVersion(int version) throws IOException {
+    new FormatAdmin(adminClient, WAIT_TIMEOUT).enableFormatVersion(version);
   }
 
   public NodeConfig getConfig(int nodeId) {

@@ -2,6 +2,7 @@ package dev.quorate.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
@@ -40,7 +41,10 @@ final class RawConnection implements AutoCloseable {
   }
 
   static Hello.Builder createHello(Hello.Purpose purpose) {
-    return Hello.newBuilder().setProtocolVersion(Framing.PROTOCOL_VERSION).setPurpose(purpose);
+    return Hello.newBuilder()
+        .setProtocolVersion(Framing.PROTOCOL_VERSION)
+        .setMaxFormatVersion(FormatVersions.LATEST)
+        .setPurpose(purpose);
   }
 
   static byte[] encodeFrame(byte[] payload) {

@@ -53,6 +53,7 @@ public final class Leader {
         new ClientSessions(
             context.contention.getUrgentTransactionIds(),
             () -> context.nowMs,
+            context.runtime::getClusterFormatVersion,
             signer,
             appliedIndex);
     MessageSigner transactionSigner = new MessageSigner(signer.getTermStart().getSigningKey());
@@ -67,6 +68,16 @@ public final class Leader {
 
   public boolean hasValidSignature(LogPosition position) {
     return signer.hasValidSignature(position);
+  }
+
+  /** Logs the switch to {@code version} unless it is appended. */
+  public void raiseFormatVersion(int version) {
+    context.proposals.raiseFormatVersion(version);
+  }
+
+  /** Returns the format version of the next entry. */
+  public int getFormatVersion() {
+    return context.proposals.getFormatVersion();
   }
 
   public void close() {
@@ -155,6 +166,7 @@ public final class Leader {
   /** Ends the turn. The entry is appended before the enlistments of its branches are sent (R1). */
   public void flush() {
     context.updateTime();
+    raiseFormatVersion(context.runtime.getClusterFormatVersion());
     authority.flush();
     resource.flush();
     home.flush();

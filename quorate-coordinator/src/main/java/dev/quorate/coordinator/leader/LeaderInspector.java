@@ -210,6 +210,11 @@ final class LeaderInspector implements GroupInspector {
             : null);
   }
 
+  @Override
+  public List<String> listResourcesWithEarlierCommands() {
+    return leader.earlierCommands.listUnsettledResourceNames();
+  }
+
   private static ParticipationView describeParticipation(Resource resource, long transactionId) {
     Participation participation = requireNonNull(resource.find(transactionId));
     ParticipationState state =

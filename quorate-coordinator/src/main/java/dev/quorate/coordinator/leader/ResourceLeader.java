@@ -32,6 +32,7 @@ final class ResourceLeader implements ResourceObserver {
   final LockService locks;
   final CheckService checks;
   final VoteRelay votes;
+  final EarlierCommands earlierCommands;
 
   private final LeaderContext context;
   private final DeadlockDetector deadlockDetector;
@@ -49,6 +50,7 @@ final class ResourceLeader implements ResourceObserver {
     this.locks = new LockService(context, resources, waitMonitor, priorityQueries);
     this.checks = new CheckService(context, resources);
     this.votes = new VoteRelay(context, resources);
+    this.earlierCommands = new EarlierCommands(context.state);
     this.orphanSweep = new OrphanSweep(context);
     this.scanResponder = new ScanResponder(context);
   }

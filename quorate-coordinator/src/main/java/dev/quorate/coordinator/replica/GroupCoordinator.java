@@ -109,6 +109,20 @@ public final class GroupCoordinator {
     }
   }
 
+  /** Makes the leader log the switch to {@code version}, unless it has done so. */
+  public void raiseFormatVersion(int version) {
+    getLeader().raiseFormatVersion(version);
+  }
+
+  /**
+   * Returns whether the leader has yet to apply a switch. The host must hold requests meanwhile, so
+   * that each is validated and logged under one format version.
+   */
+  public boolean isFormatSwitchPending() {
+    return Math.max(getLeader().getFormatVersion(), runtime.getClusterFormatVersion())
+        > state.getFormatVersion();
+  }
+
   /** Serves {@code requests}, which have waited {@code queueDelayMs} for the event loop. */
   public void handleRequests(
       ClientConnection connection, RequestBatch requests, long queueDelayMs) {

@@ -29,6 +29,7 @@ import dev.quorate.coordinator.resource.EntryClock;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.resource.UndoHistory;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
@@ -49,9 +50,6 @@ import org.jspecify.annotations.Nullable;
  * through the same code; a leader differs only in that it observes the events.
  */
 public final class GroupState {
-  /** The version of log entries and snapshots that this code writes, and the highest it reads. */
-  public static final int FORMAT_VERSION = 3;
-
   /** From this format version on, a repeated acquire gets the waiter or grant of its first copy. */
   private static final int REPEATED_ACQUIRE_FORMAT_VERSION = 3;
 
@@ -71,6 +69,7 @@ public final class GroupState {
   private final EntryClock clock = new EntryClock();
   private ResourceObserver resourceObserver = ResourceObserver.NONE;
   private DeliveryObserver deliveryObserver = DeliveryObserver.NONE;
+  private int formatVersion = FormatVersions.V3;
   private long snapshotIndex;
   private long indexOffset;
   private long recoveryIndex;
@@ -100,7 +99,7 @@ public final class GroupState {
   /** Applies the commands of the committed entry at {@code index}. */
   public void apply(
       long index, long term, long timeMs, CommandBatch commands, CommandCallbacks callbacks) {
-    checkFormatVersion("log entry", commands.getFormatVersion());
+    raiseFormatVersion("log entry", commands.getFormatVersion());
     long minIndex = computeMinIndex(term);
     if (index + indexOffset < minIndex) {
       setIndexJump(minIndex, minIndex - index);
@@ -159,6 +158,15 @@ public final class GroupState {
   /** Returns the first index after the last forced recovery, or 0. It exceeds every lost index. */
   public long getRecoveryIndex() {
     return recoveryIndex;
+  }
+
+  /**
+   * Returns the highest format version of an applied entry, and at least 3. Later entries and
+   * snapshots have this version, and clients that do not support it are refused. Other groups may
+   * still be at the previous one.
+   */
+  public int getFormatVersion() {
+    return formatVersion;
   }
 
   public TermHistory getTermHistory() {
@@ -220,12 +228,13 @@ public final class GroupState {
     }
   }
 
-  static void checkFormatVersion(String subject, int version) {
-    if (Integer.compareUnsigned(version, FORMAT_VERSION) > 0) {
+  void raiseFormatVersion(String subject, int version) {
+    if (Integer.compareUnsigned(version, FormatVersions.LATEST) > 0) {
       throw new IllegalStateException(
           "The %s has format version %s, and this release reads up to version %d; upgrade this node"
-              .formatted(subject, Integer.toUnsignedString(version), FORMAT_VERSION));
+              .formatted(subject, Integer.toUnsignedString(version), FormatVersions.LATEST));
     }
+    formatVersion = Math.max(formatVersion, version);
   }
 
   void setIndexJump(long newRecoveryIndex, long newIndexOffset) {
@@ -268,7 +277,7 @@ public final class GroupState {
     }
   }
 
-  private void applyDelivery(Delivery delivery, int formatVersion) {
+  private void applyDelivery(Delivery delivery, int entryFormatVersion) {
     WordReader enlistments = new WordReader(delivery.getEnlistments());
     for (int index = 0; enlistments.hasNext(); index++) {
       Enlistment enlistment = Enlistment.readFrom(enlistments);
@@ -294,7 +303,7 @@ public final class GroupState {
       Resolve outcome = Resolve.readFrom(resolves);
       // An enlistment precedes the commit of its entry, which may be lost with the registration.
       if (findResource(outcome.resourceId()) instanceof Resource resource) {
-        resource.resolve(outcome, formatVersion);
+        resource.resolve(outcome, entryFormatVersion);
       }
     }
     deliveryObserver.onDeliveryApplied(delivery);

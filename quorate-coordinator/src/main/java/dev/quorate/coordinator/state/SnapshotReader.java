@@ -40,14 +40,14 @@ public final class SnapshotReader {
     if (header.getFormatVersion() == 0) {
       throw new IOException("The snapshot of group " + groupId + " has no header");
     }
-    GroupState.checkFormatVersion("snapshot", header.getFormatVersion());
     TransactionTable table =
         new TransactionTable(
             groupId, header.getTerm(), header.getTimeMs(), header.getNextSequence());
+    GroupState state = new GroupState(table);
+    state.raiseFormatVersion("snapshot", header.getFormatVersion());
     header.getSkippedSequencesMap().forEach(table::addSkippedSequences);
     table.setLastCommandTimeMs(header.getLastCommandTimeMs());
     header.getUnacknowledgedOutcomesList().forEach(table.getOutcomes()::addUnacknowledgedOutcome);
-    GroupState state = new GroupState(table);
     header.getConflictResolutionsList().forEach(state::addConflictResolution);
     header.getTermStartsList().forEach(state.getTermHistory()::addTerm);
     state.setIndexJump(header.getRecoveryIndex(), header.getIndexOffset());

@@ -42,7 +42,7 @@ public final class SnapshotWriter {
     TransactionTable table = state.getTransactions();
     header =
         SnapshotHeader.newBuilder()
-            .setFormatVersion(GroupState.FORMAT_VERSION)
+            .setFormatVersion(state.getFormatVersion())
             .setTerm(table.getTerm())
             .setTimeMs(table.getTimeMs())
             .addAllUnacknowledgedOutcomes(table.getOutcomes().copyUnacknowledgedOutcomes())

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.coordinator.format.PhaseTwoDone;
-import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,7 +118,7 @@ class LockTableTest {
     for (long id = 1; id <= 5; id++) {
       requestKeys(id, LongStream.range(id * keyCount, (id + 1) * keyCount).toArray(), EMPTY, 0);
       resource.resolve(
-          new Resolve(0, id, false, false, new long[] {1}, EMPTY), GroupState.FORMAT_VERSION);
+          new Resolve(0, id, false, false, new long[] {1}, EMPTY), FormatVersions.LATEST);
       report.addSettledTransactionIds(id);
     }
 

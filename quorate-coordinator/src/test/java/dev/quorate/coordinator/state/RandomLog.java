@@ -19,6 +19,7 @@ import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.format.QueueProgress;
 import dev.quorate.coordinator.home.Member;
 import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Vote;
@@ -47,7 +48,7 @@ final class RandomLog {
     List<CommandBatch> log = new ArrayList<>();
     for (int index = 0; index < entryCount; index++) {
       CommandBatch.Builder entry =
-          CommandBatch.newBuilder().setFormatVersion(GroupState.FORMAT_VERSION);
+          CommandBatch.newBuilder().setFormatVersion(FormatVersions.LATEST);
       log.add(
           (index == 0
                   ? entry.addRegisteredResourceNames(RESOURCE.value())

@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.Hello;
@@ -24,6 +25,7 @@ final class AdminConnection implements Closeable {
   private static final Hello HELLO =
       Hello.newBuilder()
           .setProtocolVersion(Framing.PROTOCOL_VERSION)
+          .setMaxFormatVersion(FormatVersions.LATEST)
           .setPurpose(Hello.Purpose.ADMIN)
           .build();
 

@@ -3,6 +3,7 @@ package dev.quorate.server.admin;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.server.config.NodeEndpoint;
@@ -36,6 +37,10 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.ListResources.class, name = "list_resources"),
   @JsonSubTypes.Type(value = AdminRequest.RebindResource.class, name = "rebind_resource"),
   @JsonSubTypes.Type(value = AdminRequest.RetireResource.class, name = "retire_resource"),
+  @JsonSubTypes.Type(
+      value = AdminRequest.StoreFormatVersions.class,
+      name = "store_format_versions"),
+  @JsonSubTypes.Type(value = AdminRequest.LogFormatVersion.class, name = "log_format_version"),
 })
 public sealed interface AdminRequest {
   /** The most items in one request or response, which bounds the time taken from a leader. */
@@ -109,6 +114,24 @@ public sealed interface AdminRequest {
       if (!serialNumber.matches("[0-9a-f]{1,40}(:[0-9a-f]{64})?")) {
         throw new IllegalArgumentException(
             "serialNumber must be 1 to 40 hexadecimal digits, optionally with a colon and a digest");
+      }
+    }
+  }
+
+  /**
+   * Raises the recipient's format versions. Answered with whether it has stored them durably.
+   *
+   * @param requiredVersion what the node's binary, peers and clients must support from now on
+   * @param clusterVersion a version whose switch is complete in all groups
+   */
+  record StoreFormatVersions(int requiredVersion, int clusterVersion) implements Change {
+    public StoreFormatVersions {
+      FormatVersions.requireSupported(requiredVersion);
+      FormatVersions.requireSupported(clusterVersion);
+      if (clusterVersion > requiredVersion) {
+        throw new IllegalArgumentException(
+            "clusterVersion %d exceeds requiredVersion %d"
+                .formatted(clusterVersion, requiredVersion));
       }
     }
   }
@@ -202,6 +225,13 @@ public sealed interface AdminRequest {
       implements ToLeader, Change {
     public RetireResource {
       var _ = new ResourceName(resourceName);
+    }
+  }
+
+  /** Makes a group log its switch to {@code version}. Answered with a {@link SwitchProgress}. */
+  record LogFormatVersion(int groupId, int version) implements ToLeader, Change {
+    public LogFormatVersion {
+      FormatVersions.requireSupported(version);
     }
   }
 

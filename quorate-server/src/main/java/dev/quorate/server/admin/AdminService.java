@@ -70,6 +70,7 @@ public final class AdminService {
           case AdminRequest.ExcludeNode exclude -> excludeNode(exclude.nodeId());
           case AdminRequest.ForgetNode forget -> forgetNode(forget);
           case AdminRequest.RevokeCertificate revoke -> revokeCertificate(revoke.serialNumber());
+          case AdminRequest.StoreFormatVersions store -> storeFormatVersions(store);
           case AdminRequest.ToLeader toLeader -> callLeader(toLeader, operatorName);
         };
     return result.orTimeout(REQUEST_TIMEOUT_S, TimeUnit.SECONDS);
@@ -143,6 +144,15 @@ public final class AdminService {
   private CompletableFuture<Boolean> revokeCertificate(String serialNumber) {
     return loops
         .callOnLoop(0, core -> core.revokeCertificate(serialNumber))
+        .thenCompose(isStored -> isStored);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
+  private CompletableFuture<Boolean> storeFormatVersions(AdminRequest.StoreFormatVersions request) {
+    return loops
+        .callOnLoop(
+            0,
+            core -> core.raiseFormatVersions(request.requiredVersion(), request.clusterVersion()))
         .thenCompose(isStored -> isStored);
   }
 

@@ -72,6 +72,9 @@ final class LeaderRequests {
               state ->
                   state.retireResource(
                       new ResourceName(retire.resourceName()), retire.discardsOrders()));
+      case AdminRequest.LogFormatVersion log ->
+          readState(
+              group, _ -> SwitchProgress.advanceSwitch(group.getCoordinator(), log.version()));
       case AdminRequest.ListResolutions _ -> readState(group, GroupInspector::listResolutions);
       case AdminRequest.ResolveConflict resolve -> resolveConflict(group, resolve, operatorName);
     };

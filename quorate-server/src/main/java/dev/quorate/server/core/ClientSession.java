@@ -1,6 +1,7 @@
 package dev.quorate.server.core;
 
 import dev.quorate.coordinator.ClientConnection;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.LogPosition;
@@ -19,6 +20,7 @@ public final class ClientSession implements ClientConnection {
   private final int groupId;
   private final LogPosition witnessedPosition;
   private final String name;
+  private final int maxFormatVersion;
   private final Predicate<ResourceName> authorization;
   private final ClientLink link;
   private boolean isClosed;
@@ -32,6 +34,7 @@ public final class ClientSession implements ClientConnection {
     this.groupId = hello.getGroupId();
     this.witnessedPosition = hello.getWitnessedPosition();
     this.name = sanitizeName(hello.getClientName());
+    this.maxFormatVersion = FormatVersions.decodeVersion(hello.getMaxFormatVersion());
     this.authorization = authorization;
     this.link = link;
   }
@@ -91,6 +94,10 @@ public final class ClientSession implements ClientConnection {
   @Override
   public String getName() {
     return name;
+  }
+
+  boolean supportsFormatVersion(int version) {
+    return maxFormatVersion >= version;
   }
 
   LogPosition getWitnessedPosition() {

@@ -1,6 +1,7 @@
 package dev.quorate.server.core;
 
 import com.google.protobuf.ByteString;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Membership;
 import dev.quorate.raft.ReplicaOptions;
@@ -31,7 +32,8 @@ import java.util.stream.IntStream;
 
 /** A node's open storage, and what it records about the cluster. All loops of the node share it. */
 public final class DataDirectory implements Closeable {
-  private static final int FORMAT_VERSION = 1;
+  /** What the metadata has for format version 3. Release 0.3 refuses any other value. */
+  private static final int V3_METADATA_VERSION = 1;
 
   private final NodeStorage storage;
   private final Executor background;
@@ -75,10 +77,19 @@ public final class DataDirectory implements Closeable {
   /** Formats the directory of a founding node. It refuses a directory that is formatted already. */
   public static void formatFoundingNode(NodeConfig config, Disk disk, RandomGenerator random)
       throws IOException {
+    formatFoundingNode(config, disk, random, FormatVersions.LATEST);
+  }
+
+  /** Formats the directory of a founding node of a cluster that starts at {@code formatVersion}. */
+  public static void formatFoundingNode(
+      NodeConfig config, Disk disk, RandomGenerator random, int formatVersion) throws IOException {
+    FormatVersions.requireSupported(formatVersion);
     ClusterConfig cluster = config.cluster();
     Zones.checkPlacement(cluster);
     NodeMetadata metadata =
         createMetadata(cluster)
+            .setFormatVersion(encodeMetadataVersion(formatVersion))
+            .setClusterFormatVersion(FormatVersions.encodeVersion(formatVersion))
             .addAllFoundingNodeIds(cluster.nodes().stream().map(NodeEndpoint::id).sorted().toList())
             .putAllFoundingZones(Zones.fromNodes(cluster.nodes()).zonesByNodeId())
             .build();
@@ -178,6 +189,31 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /** Returns the format version that peers and clients must support. Any thread may call it. */
+  public int getRequiredFormatVersion() {
+    return FormatVersions.decodeVersion(metadata.getFormatVersion());
+  }
+
+  /** Returns the format version whose switch is known to be complete. Any thread may call it. */
+  public int getClusterFormatVersion() {
+    return FormatVersions.decodeVersion(metadata.getClusterFormatVersion());
+  }
+
+  /** Puts higher versions into effect, and stores them in the background. Thread-safe. */
+  public void raiseFormatVersions(int requiredVersion, int clusterVersion) {
+    if (requiredVersion > getRequiredFormatVersion()
+        || clusterVersion > getClusterFormatVersion()) {
+      updateMetadata(
+          builder ->
+              builder
+                  .setFormatVersion(
+                      encodeMetadataVersion(Math.max(requiredVersion, getRequiredFormatVersion())))
+                  .setClusterFormatVersion(
+                      FormatVersions.encodeVersion(
+                          Math.max(clusterVersion, getClusterFormatVersion()))));
+    }
+  }
+
   /** Stores changed nodes in the background. Only one loop may call it. */
   void saveNodes(List<NodeRecord> nodes) {
     updateMetadata(
@@ -230,9 +266,13 @@ public final class DataDirectory implements Closeable {
         failureHandler::accept);
   }
 
+  private static int encodeMetadataVersion(int formatVersion) {
+    return formatVersion == FormatVersions.V3 ? V3_METADATA_VERSION : formatVersion;
+  }
+
   private static NodeMetadata.Builder createMetadata(ClusterConfig cluster) {
     return NodeMetadata.newBuilder()
-        .setFormatVersion(FORMAT_VERSION)
+        .setFormatVersion(V3_METADATA_VERSION)
         .setGroupCount(cluster.groupCount())
         .setReplicasPerGroup(cluster.replicasPerGroup());
   }
@@ -244,10 +284,12 @@ public final class DataDirectory implements Closeable {
       return createMetadata(config.cluster()).build();
     }
     NodeMetadata metadata = NodeMetadata.parseFrom(stored);
-    if (metadata.getFormatVersion() != FORMAT_VERSION) {
+    if (metadata.getFormatVersion() < V3_METADATA_VERSION
+        || metadata.getFormatVersion() > FormatVersions.LATEST) {
       throw new IOException(
-          "%s has metadata format %d, but this version reads only format %d"
-              .formatted(config.dataDirectory(), metadata.getFormatVersion(), FORMAT_VERSION));
+          "%s has format version %d, and this release reads up to version %d; upgrade this node"
+              .formatted(
+                  config.dataDirectory(), metadata.getFormatVersion(), FormatVersions.LATEST));
     }
     if (metadata.getGroupCount() != config.cluster().groupCount()) {
       throw new IOException(

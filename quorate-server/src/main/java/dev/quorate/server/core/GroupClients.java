@@ -42,6 +42,9 @@ final class GroupClients {
 
   private long lastRefusalTerm;
 
+  /** The format version that all of {@link #servedSessions} are known to support. */
+  private int enforcedFormatVersion;
+
   GroupClients(int nodeId, Replica replica, GroupCoordinator coordinator, MessageRouter router) {
     this.nodeId = nodeId;
     this.replica = replica;
@@ -75,6 +78,20 @@ final class GroupClients {
     heldBatches.removeIf(held -> held.session().equals(session));
     if (servedSessions.remove(session)) {
       coordinator.handleConnectionClosed(session);
+    }
+  }
+
+  /** Call it after each applied entry, so that no reply to an outdated client follows a switch. */
+  void enforceFormatVersion() {
+    int version = coordinator.getState().getFormatVersion();
+    if (version != enforcedFormatVersion) {
+      enforcedFormatVersion = version;
+      for (ClientSession session : List.copyOf(servedSessions)) {
+        if (!session.supportsFormatVersion(version)) {
+          removeSession(session);
+          session.redirect(createRedirect());
+        }
+      }
     }
   }
 
@@ -116,11 +133,14 @@ final class GroupClients {
   }
 
   private boolean canServe() {
-    return replica.isLeading() && replica.hasAppendCapacity();
+    return replica.isLeading()
+        && replica.hasAppendCapacity()
+        && !coordinator.isFormatSwitchPending();
   }
 
   private void serveBatch(ClientSession session, RequestBatch batch, long queueDelayMs) {
-    if (checkWitnessedPositions(session, batch)) {
+    if (session.supportsFormatVersion(coordinator.getState().getFormatVersion())
+        && checkWitnessedPositions(session, batch)) {
       servedSessions.add(session);
       coordinator.handleRequests(session, batch, queueDelayMs);
     } else {

@@ -34,6 +34,7 @@ public final class HostedGroup {
   private final int nodeId;
   private final LoopRuntime runtime;
   private final MessageRouter router;
+  private final DataDirectory dataDirectory;
   private final HeapLayout heap;
   private final GroupCoordinator coordinator;
   private final Replica replica;
@@ -52,6 +53,7 @@ public final class HostedGroup {
 
   HostedGroup(
       NodeConfig config,
+      DataDirectory dataDirectory,
       HeapLayout heap,
       ReplicaOptions options,
       LogChannel log,
@@ -63,6 +65,7 @@ public final class HostedGroup {
     this.runtime = runtime;
     this.router = router;
     load = new GroupLoad(runtime.getMonotonicTimeMs());
+    this.dataDirectory = dataDirectory;
     this.heap = heap;
     coordinator =
         new GroupCoordinator(
@@ -184,6 +187,11 @@ public final class HostedGroup {
     }
 
     @Override
+    public int getClusterFormatVersion() {
+      return dataDirectory.getClusterFormatVersion();
+    }
+
+    @Override
     public MemoryBudget getMemoryBudget() {
       return heap.getMemoryBudget();
     }
@@ -251,6 +259,7 @@ public final class HostedGroup {
     public void apply(long index, long term, long timeMs, byte[] payload) {
       load.recordEntry(payload.length);
       coordinator.apply(index, term, timeMs, payload);
+      clients.enforceFormatVersion();
     }
 
     @Override

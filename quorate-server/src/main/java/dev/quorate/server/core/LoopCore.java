@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
@@ -113,6 +114,8 @@ public final class LoopCore {
         .setClusterId(config.cluster().id())
         .setNodeId(config.nodeId())
         .setTopology(directory.getTopology())
+        .setClusterFormatVersion(
+            FormatVersions.encodeVersion(dataDirectory.getClusterFormatVersion()))
         .build();
   }
 
@@ -293,6 +296,16 @@ public final class LoopCore {
   public CompletableFuture<Boolean> revokeCertificate(String serialNumber) {
     router.sendToLocalLoops(Directory.newBuilder().addRevokedSerialNumbers(serialNumber).build());
     dataDirectory.addRevocations(List.of(serialNumber));
+    return dataDirectory.syncMetadata();
+  }
+
+  /**
+   * See {@link DataDirectory#raiseFormatVersions}.
+   *
+   * @return completes with whether this node has stored the versions durably
+   */
+  public CompletableFuture<Boolean> raiseFormatVersions(int requiredVersion, int clusterVersion) {
+    dataDirectory.raiseFormatVersions(requiredVersion, clusterVersion);
     return dataDirectory.syncMetadata();
   }
 
@@ -543,7 +556,8 @@ public final class LoopCore {
   }
 
   private void openGroup(ReplicaOptions options) {
-    HostedGroup group = new HostedGroup(config, heap, options, log, runtime, router, random);
+    HostedGroup group =
+        new HostedGroup(config, dataDirectory, heap, options, log, runtime, router, random);
     groups.add(group);
     groupsById[options.groupId()] = group;
   }

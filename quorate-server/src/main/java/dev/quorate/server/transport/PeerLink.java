@@ -1,5 +1,6 @@
 package dev.quorate.server.transport;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.Timeouts;
@@ -214,6 +215,7 @@ final class PeerLink implements FrameListener {
   private Hello createHello() {
     return Hello.newBuilder()
         .setProtocolVersion(Framing.PROTOCOL_VERSION)
+        .setMaxFormatVersion(FormatVersions.LATEST)
         .setPurpose(Hello.Purpose.PEER)
         .setClusterId(context.config().cluster().id())
         .setNodeId(context.config().nodeId())

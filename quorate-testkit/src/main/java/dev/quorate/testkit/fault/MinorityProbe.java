@@ -1,5 +1,6 @@
 package dev.quorate.testkit.fault;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.Hello;
@@ -66,6 +67,7 @@ record MinorityProbe(
     Hello hello =
         Hello.newBuilder()
             .setProtocolVersion(Framing.PROTOCOL_VERSION)
+            .setMaxFormatVersion(FormatVersions.LATEST)
             .setPurpose(Hello.Purpose.CLIENT)
             .setClusterId(layout.clusterId())
             .setGroupId(replica.groupId())

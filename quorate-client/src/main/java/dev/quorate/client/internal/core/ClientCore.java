@@ -59,6 +59,11 @@ public final class ClientCore implements QuorateClient {
   }
 
   @Override
+  public int getFormatVersion() {
+    return dispatcher.getFormatVersion();
+  }
+
+  @Override
   public GlobalTransaction begin(Duration timeout) {
     BeginCall call = createBeginCall(timeout);
     TransactionHandle transaction =

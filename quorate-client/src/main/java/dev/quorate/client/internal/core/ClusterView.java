@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ServerAddress;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.protocol.wire.NodeAddress;
@@ -39,6 +40,7 @@ final class ClusterView {
   private final AtomicLongArray appliedIndexes;
   private final Map<Long, Long> minCheckpointsByResourceId = new ConcurrentHashMap<>();
   private boolean isAnyLeaderKnown;
+  private volatile int formatVersion = FormatVersions.V3;
 
   ClusterView(ClientConfig config, Welcome welcome) {
     clusterId = welcome.getClusterId();
@@ -47,6 +49,19 @@ final class ClusterView {
     routes = welcome.getTopology().getGroupsList().toArray(GroupRoute[]::new);
     appliedIndexes = new AtomicLongArray(groupCount);
     updateTopology(welcome.getTopology());
+    raiseFormatVersion(welcome.getClusterFormatVersion());
+  }
+
+  /** Any thread may call this. */
+  int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** A lower {@code announcedVersion} comes from a node that has not heard of the switch yet. */
+  void raiseFormatVersion(int announcedVersion) {
+    if (announcedVersion > formatVersion) {
+      formatVersion = announcedVersion;
+    }
   }
 
   String getClusterId() {

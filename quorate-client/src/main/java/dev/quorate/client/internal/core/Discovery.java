@@ -6,6 +6,7 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.ServerAddress;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
@@ -44,6 +45,7 @@ final class Discovery {
   static Hello.Builder createHello(ClientConfig config, Hello.Purpose purpose) {
     return Hello.newBuilder()
         .setProtocolVersion(Framing.PROTOCOL_VERSION)
+        .setMaxFormatVersion(FormatVersions.LATEST)
         .setPurpose(purpose)
         .setClientName(config.clientName());
   }

@@ -96,6 +96,10 @@ final class Dispatcher {
     return view.getMinCheckpoint(resourceId);
   }
 
+  int getFormatVersion() {
+    return view.getFormatVersion();
+  }
+
   int getGroupCount() {
     return view.getGroupCount();
   }

@@ -266,6 +266,7 @@ final class GroupSession implements LeaderTracker.Listener {
     if (replies.hasPosition()) {
       view.setAppliedIndex(groupId, replies.getPosition().getIndex());
     }
+    view.raiseFormatVersion(replies.getClusterFormatVersion());
     view.putMinCheckpoints(replies.getMinCheckpointsMap());
     isAcknowledgementInFlight = false;
     leaderQueueDelayMs = replies.getQueueDelayMs();

@@ -42,6 +42,11 @@ final class ResourceHandle implements Resource {
   }
 
   @Override
+  public int getFormatVersion() {
+    return dispatcher.getFormatVersion();
+  }
+
+  @Override
   public Branch openBranch(TransactionContext context) {
     context.verifyBinding();
     return new BranchHandle(dispatcher, this, context);

@@ -63,6 +63,7 @@ final class TopologyRefresher implements Connection.Listener {
   public void handleWelcome(Welcome welcome) {
     if (welcome.getRefusal().isEmpty() && welcome.getClusterId().equals(view.getClusterId())) {
       view.updateTopology(welcome.getTopology());
+      view.raiseFormatVersion(welcome.getClusterFormatVersion());
       endAttempt(INTERVAL_NANOS);
     } else {
       endAttempt(RETRY_DELAY_NANOS);

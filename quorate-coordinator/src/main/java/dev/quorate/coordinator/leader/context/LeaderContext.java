@@ -48,7 +48,9 @@ public final class LeaderContext {
     this.counters = environment.counters();
     this.diagnostics = runtime.getDiagnosticLog();
     this.state = state;
-    this.proposals = new Proposals(runtime);
+    this.proposals =
+        new Proposals(
+            runtime, Math.max(state.getFormatVersion(), runtime.getClusterFormatVersion()));
     this.channels = new GroupChannels(groupId, groupCount, term, runtime);
     this.memory = new MemoryAdmission(this, runtime.getMemoryBudget());
     this.nowMs = runtime.getTimeMs();

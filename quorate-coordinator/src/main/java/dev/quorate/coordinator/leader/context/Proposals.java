@@ -12,7 +12,6 @@ import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.AcquireOutcome;
 import dev.quorate.coordinator.state.CommandCallbacks;
-import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayDeque;
@@ -38,6 +37,7 @@ public final class Proposals {
   private final WordWriter memberLists = new WordWriter();
   private CommandBatch.Builder commands = CommandBatch.newBuilder();
   private CommandCallbacks callbacks = new CommandCallbacks();
+  private int formatVersion;
   private int estimatedBytes;
   private long unappliedBytes;
   private int deferrableBytes;
@@ -47,8 +47,23 @@ public final class Proposals {
   public record Entry(
       long index, CommandBatch commands, CommandCallbacks callbacks, int sizeBytes) {}
 
-  Proposals(GroupRuntime runtime) {
+  Proposals(GroupRuntime runtime, int formatVersion) {
     this.runtime = runtime;
+    this.formatVersion = formatVersion;
+  }
+
+  /** Returns the format version of the next entry. */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** Logs the switch to {@code version} after the commands so far, unless it is appended. */
+  public void raiseFormatVersion(int version) {
+    if (version > formatVersion) {
+      flush();
+      formatVersion = version;
+      reserveBytes(SMALL_COMMAND_BYTES);
+    }
   }
 
   /** Returns the batch to which the caller adds one small command. */
@@ -140,7 +155,7 @@ public final class Proposals {
     }
     CommandBatch batch =
         commands
-            .setFormatVersion(GroupState.FORMAT_VERSION)
+            .setFormatVersion(formatVersion)
             .setMemberLists(memberLists.takeWords())
             .setAcquires(acquires.takeWords())
             .build();

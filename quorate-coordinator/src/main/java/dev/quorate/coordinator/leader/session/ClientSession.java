@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.leader.session;
 
 import dev.quorate.coordinator.ClientConnection;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -155,6 +156,8 @@ public final class ClientSession {
         replies
             .setPosition(position)
             .setQueueDelayMs(queueDelayMs)
+            .setClusterFormatVersion(
+                FormatVersions.encodeVersion(sessions.getClusterFormatVersion()))
             .setSlowLogLatencyMs(sessions.getSlowLogLatencyMs())
             .addAllUrgentTransactionIds(sessions.getUrgentTransactionIds())
             .build();

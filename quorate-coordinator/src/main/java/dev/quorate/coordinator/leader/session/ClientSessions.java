@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class ClientSessions {
   private final ArrayDeque<BatchTimeout> batchTimeouts = new ArrayDeque<>();
   private final Iterable<Long> urgentTransactionIds;
   private final LongSupplier clockMs;
+  private final IntSupplier clusterFormatVersion;
   private final PositionSigner signer;
   private long appliedIndex;
   private int slowLogLatencyMs;
@@ -29,10 +31,12 @@ public final class ClientSessions {
   public ClientSessions(
       Iterable<Long> urgentTransactionIds,
       LongSupplier clockMs,
+      IntSupplier clusterFormatVersion,
       PositionSigner signer,
       long appliedIndex) {
     this.urgentTransactionIds = urgentTransactionIds;
     this.clockMs = clockMs;
+    this.clusterFormatVersion = clusterFormatVersion;
     this.signer = signer;
     this.appliedIndex = appliedIndex;
   }
@@ -52,6 +56,10 @@ public final class ClientSessions {
 
   public void setSlowLogLatencyMs(long latencyMs) {
     slowLogLatencyMs = (int) Math.min(latencyMs, Timeouts.FAILOVER_MS);
+  }
+
+  int getClusterFormatVersion() {
+    return clusterFormatVersion.getAsInt();
   }
 
   int getSlowLogLatencyMs() {

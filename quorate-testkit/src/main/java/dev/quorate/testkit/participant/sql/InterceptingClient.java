@@ -42,6 +42,11 @@ record InterceptingClient(QuorateClient delegate, UnaryOperator<PhaseTwoHandler>
   }
 
   @Override
+  public int getFormatVersion() {
+    return delegate.getFormatVersion();
+  }
+
+  @Override
   public GlobalTransaction begin(Duration timeout) {
     return delegate.begin(timeout);
   }

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.simulation.cluster;
 
 import dev.quorate.client.internal.core.Connection;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.LogPosition;
@@ -22,6 +23,7 @@ public final class InventedPositionClient implements Connection.Listener {
     Hello hello =
         Hello.newBuilder()
             .setProtocolVersion(Framing.PROTOCOL_VERSION)
+            .setMaxFormatVersion(FormatVersions.LATEST)
             .setPurpose(Hello.Purpose.CLIENT)
             .setClusterId(node.getConfig().cluster().id())
             .setGroupId(groupId)
