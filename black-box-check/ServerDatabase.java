@@ -50,7 +50,6 @@ record ServerDatabase(String name, DatabaseServer server, String url) implements
         .addVersionColumn("versioned_account", "version")
         .addReservableColumn("stock", "quantity", 0)
         .setLockWaitTimeout(Duration.ofSeconds(1))
-        .enableStrictMode()
         .build();
   }
 

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A caller sends the header of a {@link #beginCall} as {@link #TRANSACTION_ID_HEADER}. The
  * callee runs inside {@link #join}, and responds with {@link Scope#createReceipt} as {@link
  * #RECEIPT_HEADER}.
+ *
+ * <p>A write outside global transactions needs a local scope; see {@link #openLocalScope}.
  */
 public final class TransactionContext {
   public static final String TRANSACTION_ID_HEADER = "Quorate-Transaction-Id";
@@ -86,12 +88,59 @@ public final class TransactionContext {
 
   /**
    * Binds the transaction that {@code headerValue} names to the calling thread. A null value binds
-   * no transaction and hides any outer one.
+   * no transaction and hides any outer scope, so a request that has lost its header cannot write.
    *
    * @throws IllegalArgumentException if {@code headerValue} is malformed
    */
   public static Scope join(@Nullable String headerValue) {
     return new Scope(headerValue == null ? null : fromHeader(headerValue));
+  }
+
+  /**
+   * Declares that the calling thread may write outside global transactions until the scope is
+   * closed. If a global transaction is bound, it stays bound and the writes belong to it; only
+   * {@link #suspendTransaction} leaves one.
+   */
+  public static Scope openLocalScope() {
+    Scope outer = findOpenScope();
+    return outer != null && outer.context != null
+        ? new Scope(outer.context, outer.stageDepth)
+        : suspendTransaction();
+  }
+
+  /** Runs {@code action} inside {@link #openLocalScope}. */
+  public static <E extends Throwable> void runLocal(LocalRunnable<E> action) throws E {
+    try (Scope ignored = openLocalScope()) {
+      action.run();
+    }
+  }
+
+  /** Like {@link #runLocal}, and returns the result of {@code action}. */
+  public static <T extends @Nullable Object, E extends Throwable> T callLocal(
+      LocalCallable<T, E> action) throws E {
+    try (Scope ignored = openLocalScope()) {
+      return action.call();
+    }
+  }
+
+  /**
+   * Hides the bound global transaction, if any, and opens a local scope. Its writes commit by
+   * themselves, and survive that transaction's rollback.
+   */
+  public static Scope suspendTransaction() {
+    return new Scope(null, FutureStages.countEnclosingStages(), /* isLocal= */ true);
+  }
+
+  /**
+   * Returns whether the caller is in a local scope, and so in no global transaction. A future's
+   * dependent stage is not in the scope of the thread that completes the future, because a global
+   * transaction may have registered it.
+   */
+  public static boolean isInLocalScope() {
+    Scope scope = findOpenScope();
+    return scope != null
+        && scope.isLocal
+        && FutureStages.countEnclosingStages() <= scope.stageDepth;
   }
 
   /** Returns the context bound to the calling thread, or null outside a global transaction. */
@@ -147,6 +196,9 @@ public final class TransactionContext {
 
   /** For framework integrations: the result repeats the calling thread's binding on any thread. */
   public static Supplier<Scope> captureBinding() {
+    if (isInLocalScope()) {
+      return TransactionContext::suspendTransaction;
+    }
     Scope scope = findOpenScope();
     TransactionContext context = scope == null ? null : scope.context;
     return scope != null && scope.isAmbiguous()
@@ -154,7 +206,10 @@ public final class TransactionContext {
         : () -> new Scope(context);
   }
 
-  /** Returns a task that runs {@code task} in the context that is current now, or in none. */
+  /**
+   * Returns a task that runs {@code task} in the current global transaction or local scope, or in
+   * neither.
+   */
   public static Runnable wrap(Runnable task) {
     Supplier<Scope> binding = captureBinding();
     return () -> {
@@ -380,6 +435,18 @@ public final class TransactionContext {
     return scope;
   }
 
+  /** The argument of {@link #runLocal}. */
+  @FunctionalInterface
+  public interface LocalRunnable<E extends Throwable> {
+    void run() throws E;
+  }
+
+  /** The argument of {@link #callLocal}. */
+  @FunctionalInterface
+  public interface LocalCallable<T extends @Nullable Object, E extends Throwable> {
+    T call() throws E;
+  }
+
   /** A binding to one thread. Any thread may close it, and closing it again has no effect. */
   public static final class Scope implements AutoCloseable {
     /** The depth of a binding that was captured in a dependent stage. Every depth exceeds it. */
@@ -388,6 +455,7 @@ public final class TransactionContext {
     private final Thread owner = Thread.currentThread();
     private final @Nullable TransactionContext context;
     private final int stageDepth;
+    private final boolean isLocal;
 
     /** Only {@link #owner} uses it. */
     private @Nullable Scope outerScope = findOpenScope();
@@ -399,7 +467,12 @@ public final class TransactionContext {
     }
 
     private Scope(@Nullable TransactionContext context, int stageDepth) {
+      this(context, stageDepth, /* isLocal= */ false);
+    }
+
+    private Scope(@Nullable TransactionContext context, int stageDepth, boolean isLocal) {
       this.context = context;
+      this.isLocal = isLocal;
       this.stageDepth = stageDepth;
       INNERMOST_SCOPE.set(this);
     }

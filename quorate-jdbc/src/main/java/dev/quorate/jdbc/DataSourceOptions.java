@@ -68,7 +68,7 @@ public record DataSourceOptions(
     private final List<String> excludedTables = new ArrayList<>();
     private final List<String> tablesWithSafeTriggers = new ArrayList<>();
     private final List<String> safeFunctions = new ArrayList<>();
-    private boolean isStrict;
+    private boolean isStrict = true;
     private boolean checksDurability = true;
     private boolean createsTables = true;
     private Duration lockWaitTimeout = Duration.ofSeconds(10);
@@ -145,11 +145,14 @@ public record DataSourceOptions(
     }
 
     /**
-     * Refuses writes outside a global transaction, except to excluded tables. It exposes a lost
-     * transaction context, and is off by default because most services also write locally.
+     * Lets a write commit by itself if it is neither in a global transaction nor in {@link
+     * dev.quorate.client.TransactionContext#openLocalScope a local scope}. By default it is
+     * refused, except to an excluded table, because a write that has lost its transaction would
+     * survive the rollback. Use it only until a service's local writes are declared. See
+     * journal/scopes.md.
      */
-    public Builder enableStrictMode() {
-      isStrict = true;
+    public Builder disableStrictMode() {
+      isStrict = false;
       return this;
     }
 

@@ -20,6 +20,7 @@ import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.transaction.AnnotationValidator;
 import dev.quorate.spring.internal.transaction.GlobalTransactionAdvisor;
 import dev.quorate.spring.internal.transaction.Initiator;
+import dev.quorate.spring.internal.transaction.LocalWritesAdvisor;
 import io.micrometer.observation.ObservationRegistry;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -79,6 +80,12 @@ public final class QuorateAutoConfiguration {
   static GlobalTransactionAdvisor globalTransactionAdvisor(
       ObjectProvider<QuorateClient> client, ObjectProvider<Initiator> initiator) {
     return new GlobalTransactionAdvisor(client::getObject, initiator::getObject);
+  }
+
+  @Bean
+  @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+  static LocalWritesAdvisor quorateLocalWritesAdvisor() {
+    return new LocalWritesAdvisor();
   }
 
   @Bean

@@ -138,8 +138,6 @@ class ConfigurationTest {
     "quorate.data-sources.auditDataSource.resource-name=orders-${suffix}, is bound to server",
     "quorate.data-sources.auditDataSource.resource-name=audit-${suffix};quorate.data-sources.other.strict=true, names no pool",
     "quorate.data-sources.auditDataSource.resource-name=audit-${suffix};quorate.data-sources.ordersDataSource.strict=true;quorate.data-source.strict=true, applies to none",
-    "quorate.data-sources.auditDataSource.resource-name=audit-${suffix};quorate.data-source.strict, Set quorate.data-source.strict",
-    "quorate.data-sources.auditDataSource.resource-name=audit-${suffix};quorate.data-sources.auditDataSource.strict, Set quorate.data-sources.auditDataSource.strict",
     "quorate.resource-nmae=orders, quorate.resource-nmae",
     "quorate.seeds=, Set quorate.seeds",
     "quorate.timeout=2h, quorate.timeout must be",

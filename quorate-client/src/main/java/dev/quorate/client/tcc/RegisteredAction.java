@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import dev.quorate.client.TransactionContext;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -67,11 +68,13 @@ final class RegisteredAction {
   @SuppressWarnings("unchecked") // Values are decoded as the action's own type arguments.
   void confirm(String idempotencyKey, BranchRecord record) throws Exception {
     Object request = MAPPER.readValue(record.request(), typeArguments[0]);
-    if (hasTry()) {
-      Object result = Objects.requireNonNull(decodeResult(record), "The try has no result");
-      ((TccAction<Object, Object>) action).confirm(idempotencyKey, request, result);
-    } else {
-      ((ConfirmOnlyAction<Object>) action).confirm(idempotencyKey, request);
+    try (TransactionContext.Scope ignored = TransactionContext.suspendTransaction()) {
+      if (hasTry()) {
+        Object result = Objects.requireNonNull(decodeResult(record), "The try has no result");
+        ((TccAction<Object, Object>) action).confirm(idempotencyKey, request, result);
+      } else {
+        ((ConfirmOnlyAction<Object>) action).confirm(idempotencyKey, request);
+      }
     }
   }
 
@@ -79,7 +82,9 @@ final class RegisteredAction {
   void cancel(String idempotencyKey, BranchRecord record) throws Exception {
     if (hasTry()) {
       Object request = MAPPER.readValue(record.request(), typeArguments[0]);
-      ((TccAction<Object, Object>) action).cancel(idempotencyKey, request, decodeResult(record));
+      try (TransactionContext.Scope ignored = TransactionContext.suspendTransaction()) {
+        ((TccAction<Object, Object>) action).cancel(idempotencyKey, request, decodeResult(record));
+      }
     }
   }
 

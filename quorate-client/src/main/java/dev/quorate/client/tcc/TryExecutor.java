@@ -81,7 +81,7 @@ final class TryExecutor {
     R result;
     String resultJson;
     // The cancel compensates the try. Inside the transaction its effects would be undone twice.
-    try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+    try (TransactionContext.Scope ignored = TransactionContext.suspendTransaction()) {
       result = tryCallback.apply(ActionRegistry.formatIdempotencyKey(record));
       resultJson = action.encodeResult(result);
     } catch (Throwable tryFailure) {

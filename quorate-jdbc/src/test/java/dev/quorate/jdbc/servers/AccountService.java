@@ -28,7 +28,8 @@ final class AccountService implements AutoCloseable {
     pool.setJdbcUrl(url);
     pool.setMinimumIdle(0);
     try {
-      dataSource = QuorateDataSource.wrap(client, resourceName, pool, options.build());
+      dataSource =
+          QuorateDataSource.wrap(client, resourceName, pool, options.disableStrictMode().build());
     } catch (SQLException failure) {
       pool.close();
       client.abort();

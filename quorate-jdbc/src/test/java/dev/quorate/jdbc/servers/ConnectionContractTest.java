@@ -211,9 +211,9 @@ final class ConnectionContractTest extends EngineTest {
   @Test
   void strictModeRefusesLocalWritesExceptToExcludedTables() throws Exception {
     database.execute("CREATE TABLE audit (id INT PRIMARY KEY)");
-    DataSourceOptions options =
-        DataSourceOptions.builder().enableStrictMode().excludeTable("AUDIT").build();
-    try (ServiceInstance instance = new ServiceInstance(database, pool -> {}, options);
+    DataSourceOptions options = DataSourceOptions.builder().excludeTable("AUDIT").build();
+    try (ServiceInstance instance =
+            new ServiceInstance(database, pool -> {}, options, options.isStrict());
         Connection connection = instance.getDataSource().getConnection()) {
       assertThatThrownBy(() -> executeSql(connection, UPDATE)).hasMessageContaining("strict mode");
       try (GlobalTransaction ignored = instance.getClient().begin(TestCluster.TIMEOUT)) {

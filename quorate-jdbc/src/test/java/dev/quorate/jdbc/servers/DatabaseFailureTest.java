@@ -9,6 +9,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -46,7 +47,10 @@ final class DatabaseFailureTest {
     pool.setJdbcUrl(database.getUrl());
     dataSource =
         QuorateDataSource.wrap(
-            client, database.getName(), injectFailures(DataSource.class, pool, ""));
+            client,
+            database.getName(),
+            injectFailures(DataSource.class, pool, ""),
+            DataSourceOptions.builder().disableStrictMode().build());
   }
 
   @AfterEach

@@ -40,7 +40,10 @@ final class PoolSettingsTest extends UndecidedWriteTest {
       pool.setJdbcUrl(database.getUrl());
       try (QuorateDataSource source =
           QuorateDataSource.wrap(
-              client, database.getName(), recordBorrows(pool), createOptions().build())) {
+              client,
+              database.getName(),
+              recordBorrows(pool),
+              createOptions().disableStrictMode().build())) {
         borrows.clear();
         FutureTask<Integer> waiter =
             new FutureTask<>(

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.io.InputStream;
@@ -206,7 +207,11 @@ final class ReplayedValueTest extends UndecidedWriteTest {
               });
       try (QuorateClient client = TestCluster.connectClient();
           QuorateDataSource dataSource =
-              QuorateDataSource.wrap(client, database.getName(), source)) {
+              QuorateDataSource.wrap(
+                  client,
+                  database.getName(),
+                  source,
+                  DataSourceOptions.builder().disableStrictMode().build())) {
         runAfterUndo(
             DEBIT,
             Scope.LOCAL,

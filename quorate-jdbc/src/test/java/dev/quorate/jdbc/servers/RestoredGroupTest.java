@@ -12,6 +12,7 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.protocol.wire.LogPosition;
@@ -200,7 +201,12 @@ class RestoredGroupTest {
                   .build());
       pool.setJdbcUrl(getUrl(resourceName));
       try {
-        dataSource = QuorateDataSource.wrap(client, resourceName, pool);
+        dataSource =
+            QuorateDataSource.wrap(
+                client,
+                resourceName,
+                pool,
+                DataSourceOptions.builder().disableStrictMode().build());
       } catch (SQLException failure) {
         pool.close();
         client.abort();

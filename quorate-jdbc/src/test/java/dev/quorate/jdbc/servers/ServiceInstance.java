@@ -11,7 +11,9 @@ import dev.quorate.client.Resource;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.protocol.ResourceName;
+import java.lang.reflect.RecordComponent;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -39,6 +41,16 @@ public final class ServiceInstance implements AutoCloseable {
   ServiceInstance(
       ScratchDatabase database, Consumer<HikariConfig> poolSettings, DataSourceOptions options)
       throws SQLException {
+    this(database, poolSettings, options, /* isStrict= */ false);
+  }
+
+  /** {@code isStrict} overrides {@code options}. Most tests write locally from any thread. */
+  ServiceInstance(
+      ScratchDatabase database,
+      Consumer<HikariConfig> poolSettings,
+      DataSourceOptions options,
+      boolean isStrict)
+      throws SQLException {
     pool.setJdbcUrl(database.getUrl());
     pool.setMaximumPoolSize(POOL_SIZE);
     pool.setMinimumIdle(0);
@@ -46,7 +58,10 @@ public final class ServiceInstance implements AutoCloseable {
     try {
       dataSource =
           QuorateDataSource.wrap(
-              observeClient(), database.getName(), pausePoint.wrapDataSource(pool), options);
+              observeClient(),
+              database.getName(),
+              pausePoint.wrapDataSource(pool),
+              copyOptions(options, isStrict));
     } catch (SQLException | RuntimeException failure) {
       pool.close();
       client.abort();
@@ -105,6 +120,20 @@ public final class ServiceInstance implements AutoCloseable {
     dataSource.close();
     client.abort();
     pool.close();
+  }
+
+  private static DataSourceOptions copyOptions(DataSourceOptions options, boolean isStrict) {
+    try {
+      List<Object> values = new ArrayList<>();
+      for (RecordComponent component : DataSourceOptions.class.getRecordComponents()) {
+        Object value = component.getAccessor().invoke(options);
+        values.add(component.getName().equals("isStrict") ? isStrict : value);
+      }
+      return (DataSourceOptions)
+          DataSourceOptions.class.getConstructors()[0].newInstance(values.toArray());
+    } catch (ReflectiveOperationException failure) {
+      throw new IllegalStateException("Could not copy " + options, failure);
+    }
   }
 
   private QuorateClient observeClient() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -22,7 +23,11 @@ final class SkippedRollbackTest {
     try (ScratchDatabase database = new ScratchDatabase(engine);
         QuorateClient client = TestCluster.connectClient();
         QuorateDataSource wrapper =
-            QuorateDataSource.wrap(client, database.getName(), createPool(database));
+            QuorateDataSource.wrap(
+                client,
+                database.getName(),
+                createPool(database),
+                DataSourceOptions.builder().disableStrictMode().build());
         Connection connection = wrapper.getConnection();
         Statement batch = connection.createStatement()) {
       database.execute("CREATE TABLE entry (id INT PRIMARY KEY)");

@@ -55,7 +55,10 @@ final class TenantPoolTest extends UndecidedWriteTest {
       pool.setJdbcUrl(database.getUrl());
       try (QuorateDataSource source =
               QuorateDataSource.wrap(
-                  client, database.getName(), selectTenantOnBorrow(pool), createOptions().build());
+                  client,
+                  database.getName(),
+                  selectTenantOnBorrow(pool),
+                  createOptions().disableStrictMode().build());
           Connection connection = source.getConnection()) {
         TENANT.set(tenant);
         connection.setAutoCommit(false);
@@ -91,7 +94,10 @@ final class TenantPoolTest extends UndecidedWriteTest {
               client,
               database.getName(),
               selectTenantOnBorrow(pool),
-              createOptions().setLockWaitTimeout(TestCluster.TIMEOUT).build())) {
+              createOptions()
+                  .disableStrictMode()
+                  .setLockWaitTimeout(TestCluster.TIMEOUT)
+                  .build())) {
         List<FutureTask<Integer>> workers = new ArrayList<>();
         for (int seed = 0; seed < 4; seed++) {
           Random random = new Random(seed);

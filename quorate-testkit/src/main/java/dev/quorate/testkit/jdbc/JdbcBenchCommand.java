@@ -6,6 +6,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.testdatabases.DatabaseProduct;
@@ -148,8 +149,12 @@ public final class JdbcBenchCommand implements Callable<Integer> {
     Random random = new Random(seed);
     long hash = 0;
     for (int index = 0; index < workload.operationCount(); index++) {
-      try (GlobalTransaction transaction =
-          client == null ? null : client.begin(Duration.ofMinutes(5))) {
+      try (TransactionContext.Scope ignored =
+              client == null && source instanceof QuorateDataSource
+                  ? TransactionContext.openLocalScope()
+                  : null;
+          GlobalTransaction transaction =
+              client == null ? null : client.begin(Duration.ofMinutes(5))) {
         try (Connection connection = source.getConnection()) {
           SqlClient sqlClient = new SqlClient(connection);
           if (workload.scope() != Scope.AUTOCOMMIT) {

@@ -196,8 +196,12 @@ final class StatementAdmission {
   private static void checkLocalStatement(Plan plan, boolean isStrict) throws SQLException {
     if (isStrict
         && (plan instanceof Plan.Write
-            || (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded()))) {
-      throw SqlErrors.createRefusal("a write outside a global transaction, in strict mode");
+            || (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded()))
+        && !TransactionContext.isInLocalScope()) {
+      throw SqlErrors.createRefusal(
+          "a write without a declared scope, in strict mode. If it belongs to a global transaction, its thread or request has lost that transaction: submit the task through TransactionContext.wrapExecutor, or pass on the "
+              + TransactionContext.TRANSACTION_ID_HEADER
+              + " header. If it should commit by itself, annotate the bean's method or class with @LocalWrites, or run it in TransactionContext.runLocal. A future's callback needs its own declaration. See docs/scopes.md");
     }
   }
 }

@@ -27,8 +27,9 @@ public final class TransactionScope implements AutoCloseable {
     return new TransactionScope(binding.get());
   }
 
+  /** Like {@link TransactionContext#suspendTransaction}, so it permits local writes. */
   public static TransactionScope suspendContext() {
-    return new TransactionScope(TransactionContext.join(null));
+    return new TransactionScope(TransactionContext.suspendTransaction());
   }
 
   @Override

@@ -190,11 +190,6 @@ public final class DataSourcePostProcessor
               .formatted(beanName));
     }
     TransactionAwareProxies.verifyDataSource(pool, beanName);
-    if (settings.strict() == null) {
-      throw new IllegalArgumentException(
-          "Set %s.strict to true if this service writes resource %s only in global transactions, or to false if it also makes local writes. See the upgrade steps in CHANGELOG.md"
-              .formatted(getSettingsPrefix(beanName), resourceName));
-    }
     DataSourceOptions.Builder options = settings.createOptionsBuilder();
     if (settings.phaseTwo() != null) {
       options.setPhaseTwoDataSource(

@@ -13,7 +13,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * The settings of one data source bean; {@link DataSourceOptions.Builder} describes most of them.
  *
  * @param enabled false leaves the bean unwrapped, so that its writes are never undone
- * @param strict whether writes outside global transactions are refused; it has no default
+ * @param strict whether a write needs a global transaction or a local scope
  */
 public record DataSourceProperties(
     @DefaultValue("true") boolean enabled,
@@ -24,7 +24,7 @@ public record DataSourceProperties(
     @DefaultValue List<String> tablesWithSafeTriggers,
     @DefaultValue List<String> safeFunctions,
     @DefaultValue List<String> unversionedTables,
-    @Nullable Boolean strict,
+    @DefaultValue("true") boolean strict,
     @DefaultValue("true") boolean checkDurability,
     @DefaultValue("true") boolean createTables,
     @Nullable PhaseTwoAccount phaseTwo,
@@ -94,8 +94,8 @@ public record DataSourceProperties(
     tablesWithSafeTriggers.forEach(builder::declareTriggersSafe);
     builder.requireVersionDeclarations(unversionedTables);
     safeFunctions.forEach(builder::declareFunctionSafe);
-    if (Boolean.TRUE.equals(strict)) {
-      builder.enableStrictMode();
+    if (!strict) {
+      builder.disableStrictMode();
     }
     if (!checkDurability) {
       builder.skipDurabilityCheck();
