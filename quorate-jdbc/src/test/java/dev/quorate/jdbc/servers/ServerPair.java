@@ -56,7 +56,11 @@ final class ServerPair implements AutoCloseable {
       executeSql(primaryUrl, "INSTALL PLUGIN rpl_semi_sync_source SONAME 'semisync_source.so'");
       executeSql(standbyUrl, "INSTALL PLUGIN rpl_semi_sync_replica SONAME 'semisync_replica.so'");
     }
-    executeSql(primaryUrl, "SET GLOBAL rpl_semi_sync_" + source + "_enabled = ON");
+    executeSql(
+        primaryUrl,
+        "SET GLOBAL rpl_semi_sync_" + source + "_timeout = 4294967295",
+        "SET GLOBAL rpl_semi_sync_" + source + "_wait_point = AFTER_SYNC",
+        "SET GLOBAL rpl_semi_sync_" + source + "_enabled = ON");
     executeSql(
         standbyUrl,
         "STOP REPLICA",

@@ -65,10 +65,19 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
 
   @Override
   public Optional<String> findFailoverRisk(Connection connection) throws SQLException {
-    if (hasStatus(
-        connection,
-        "IN ('Rpl_semi_sync_master_status', 'Rpl_semi_sync_source_status') AND variable_value = 'ON'")) {
-      return Optional.empty();
+    Optional<SemiSynchronousSettings> settings = SemiSynchronousSettings.readSettings(connection);
+    if (settings.isPresent()) {
+      return hasStatus(
+              connection,
+              "IN ('Rpl_semi_sync_master_status', 'Rpl_semi_sync_source_status') AND variable_value = 'ON'")
+          ? settings.get().findFailoverRisk()
+          : settings
+              .get()
+              .findFailoverRisk()
+              .or(
+                  () ->
+                      Optional.of(
+                          "semi-synchronous replication has become asynchronous, until a replica catches up"));
     }
     if (product == ServerProduct.MYSQL
         && hasRow(connection, "SELECT 1 FROM DUAL WHERE @@log_bin")
