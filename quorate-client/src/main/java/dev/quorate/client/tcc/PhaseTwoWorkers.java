@@ -63,15 +63,21 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   private volatile long lastSetupNanos;
 
   PhaseTwoWorkers(TccStore store, BranchFinisher finisher, TccOptions options) {
-    this.store = store;
-    this.finisher = finisher;
-
-    ThreadFactory threadFactory =
+    this(
+        store,
+        finisher,
+        options,
         task -> {
           Thread thread = new Thread(task, "quorate-tcc-" + store.getResourceName());
           thread.setDaemon(true);
           return thread;
-        };
+        });
+  }
+
+  PhaseTwoWorkers(
+      TccStore store, BranchFinisher finisher, TccOptions options, ThreadFactory threadFactory) {
+    this.store = store;
+    this.finisher = finisher;
     workers = Executors.newFixedThreadPool(options.workerCount(), threadFactory);
     queue = new WorkerQueue(workers);
     dispatchers = Executors.newScheduledThreadPool(2, threadFactory);
@@ -198,15 +204,24 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
         || !pendingTransactionIds.add(transactionId)) {
       return CompletableFuture.completedFuture(UNFINISHED);
     }
-    // A timeout completes the copy. On the original, it would cancel the queued task.
-    return CompletableFuture.supplyAsync(
-            () -> {
-              PhaseTwoReport report = runTask(transactionId, task);
-              queue.recordResult(transactionId, isSuccess(report));
-              return report;
-            },
-            command -> queue.submitTask(transactionId, command))
-        .copy();
+    try {
+      // A timeout completes the copy. On the original, it would cancel the queued task.
+      return CompletableFuture.supplyAsync(
+              () -> {
+                PhaseTwoReport report = runTask(transactionId, task);
+                queue.recordResult(transactionId, isSuccess(report));
+                return report;
+              },
+              command -> queue.submitTask(transactionId, command))
+          .copy();
+    } catch (RuntimeException | Error failure) {
+      // The task is not queued, as when no thread can be created, so a later delivery must start
+      // it.
+      pendingTransactionIds.remove(transactionId);
+      finisher.logFailure(
+          "Starting phase two of transaction " + TransactionIds.format(transactionId), failure);
+      return CompletableFuture.completedFuture(UNFINISHED);
+    }
   }
 
   private static boolean isSuccess(PhaseTwoReport report) {

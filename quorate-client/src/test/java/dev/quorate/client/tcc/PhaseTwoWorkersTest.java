@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +118,31 @@ class PhaseTwoWorkersTest {
 
     try (PhaseTwoWorkers ignored = new PhaseTwoWorkers(store, finisher, options)) {
       await().atMost(Duration.ofMinutes(1)).until(() -> searchCount.get() > 1);
+    }
+  }
+
+  @Test
+  void commandIsRepeatedAfterItsThreadCouldNotBeCreated() {
+    AtomicInteger threadCount = new AtomicInteger();
+    ThreadFactory threadFactory =
+        task -> {
+          // The two dispatchers precede the first worker.
+          if (threadCount.incrementAndGet() == 3) {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+          return new Thread(task);
+        };
+    TccOptions options = TccOptions.DEFAULTS;
+    BranchFinisher finisher = new BranchFinisher(store, new ActionRegistry(List.of()), options);
+    PhaseTwoBatch batch =
+        new PhaseTwoBatch(1, List.of(), List.of(), List.of(createUndo(HEALTHY_ID, 0)), List.of());
+
+    try (PhaseTwoWorkers handler = new PhaseTwoWorkers(store, finisher, options, threadFactory)) {
+      handler.applyBatch(batch).handle((report, failure) -> true).toCompletableFuture().join();
+      assertThat(healthyStart).isNotDone();
+      handler.applyBatch(batch).toCompletableFuture().join();
+
+      assertThat(healthyStart).succeedsWithin(Duration.ofMinutes(1));
     }
   }
 

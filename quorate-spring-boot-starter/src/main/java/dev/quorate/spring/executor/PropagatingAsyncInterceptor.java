@@ -1,6 +1,7 @@
 package dev.quorate.spring.executor;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.BeanCopies;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.transaction.GlobalTransactionAdvisor;
 import java.lang.reflect.Method;
@@ -12,7 +13,6 @@ import org.springframework.core.task.AsyncTaskExecutor;
 import org.springframework.scheduling.annotation.AnnotationAsyncExecutionInterceptor;
 import org.springframework.scheduling.annotation.AsyncAnnotationAdvisor;
 import org.springframework.scheduling.annotation.AsyncAnnotationBeanPostProcessor;
-import org.springframework.util.ReflectionUtils;
 
 /**
  * Runs each {@code @Async} method in its caller's transaction, whichever executor Spring selects.
@@ -32,7 +32,7 @@ final class PropagatingAsyncInterceptor extends AnnotationAsyncExecutionIntercep
               .formatted(postProcessor.getClass().getName()));
     }
     PropagatingAsyncInterceptor copy = new PropagatingAsyncInterceptor();
-    ReflectionUtils.shallowCopyFieldState(advisor.getAdvice(), copy);
+    BeanCopies.copyFields(advisor.getAdvice(), copy);
     fields.setPropertyValue("advisor", new DefaultPointcutAdvisor(advisor.getPointcut(), copy));
   }
 

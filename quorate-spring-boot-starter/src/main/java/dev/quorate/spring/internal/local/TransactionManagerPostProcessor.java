@@ -1,6 +1,7 @@
 package dev.quorate.spring.internal.local;
 
 import dev.quorate.spring.QuorateProperties;
+import dev.quorate.spring.internal.context.BeanCopies;
 import java.lang.reflect.Modifier;
 import java.util.function.Supplier;
 import org.springframework.beans.factory.config.BeanPostProcessor;
@@ -13,7 +14,6 @@ import org.springframework.cglib.proxy.MethodInterceptor;
 import org.springframework.cglib.proxy.NoOp;
 import org.springframework.objenesis.SpringObjenesis;
 import org.springframework.transaction.support.AbstractPlatformTransactionManager;
-import org.springframework.util.ReflectionUtils;
 
 /**
  * Replaces each transaction manager bean with a copy whose class overrides the template methods.
@@ -53,7 +53,7 @@ public final class TransactionManagerPostProcessor implements BeanPostProcessor 
     enhancer.setCallbackTypes(new Class<?>[] {NoOp.class, MethodInterceptor.class});
     Class<?> subclass = enhancer.createClass();
     Factory copy = (Factory) new SpringObjenesis().newInstance(subclass);
-    ReflectionUtils.shallowCopyFieldState(bean, copy);
+    BeanCopies.copyFields(bean, copy);
     copy.setCallbacks(
         new Callback[] {
           NoOp.INSTANCE,
