@@ -22,6 +22,8 @@ public record DataSourceOptions(
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions,
+    List<String> safeChecks,
+    List<ModificationTime> modificationTimes,
     boolean isStrict,
     boolean checksDurability,
     boolean createsTables,
@@ -39,7 +41,12 @@ public record DataSourceOptions(
   /** A column for optimistic locking. */
   public record VersionColumn(String table, String column, List<String> secondaryTables) {}
 
+  /** A column that holds the time of its row's last write. */
+  public record ModificationTime(String table, String column) {}
+
   public DataSourceOptions {
+    safeChecks = List.copyOf(safeChecks);
+    modificationTimes = List.copyOf(modificationTimes);
     versionColumns = List.copyOf(versionColumns);
     unversionedTables = unversionedTables == null ? null : List.copyOf(unversionedTables);
     reservableColumns = List.copyOf(reservableColumns);
@@ -68,6 +75,8 @@ public record DataSourceOptions(
     private final List<String> excludedTables = new ArrayList<>();
     private final List<String> tablesWithSafeTriggers = new ArrayList<>();
     private final List<String> safeFunctions = new ArrayList<>();
+    private final List<String> safeChecks = new ArrayList<>();
+    private final List<ModificationTime> modificationTimes = new ArrayList<>();
     private boolean isStrict = true;
     private boolean checksDurability = true;
     private boolean createsTables = true;
@@ -141,6 +150,27 @@ public record DataSourceOptions(
      */
     public Builder declareFunctionSafe(String name) {
       safeFunctions.add(name);
+      return this;
+    }
+
+    /**
+     * Declares that the PostgreSQL {@code CHECK} constraints named {@code constraintName} keep
+     * accepting a row that they have accepted. Global transactions cannot otherwise update or
+     * delete rows under a check that is not immutable, because it could reject their undo.
+     */
+    public Builder declareCheckSafe(String constraintName) {
+      safeChecks.add(constraintName);
+      return this;
+    }
+
+    /**
+     * Declares that {@code column} holds the time of its row's last write, so an undo may leave a
+     * later time in it. A debit that assigns it then remains a reservation, and a trigger may
+     * assign it any value. {@code ON UPDATE CURRENT_TIMESTAMP}, or a trigger that assigns the
+     * current time whenever the row changes, needs no declaration.
+     */
+    public Builder addModificationTime(String table, String column) {
+      modificationTimes.add(new ModificationTime(table, column));
       return this;
     }
 
@@ -222,6 +252,8 @@ public record DataSourceOptions(
           excludedTables,
           tablesWithSafeTriggers,
           safeFunctions,
+          safeChecks,
+          modificationTimes,
           isStrict,
           checksDurability,
           createsTables,

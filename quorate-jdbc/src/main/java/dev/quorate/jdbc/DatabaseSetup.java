@@ -182,6 +182,10 @@ record DatabaseSetup(
         excludedTables,
         options.tablesWithSafeTriggers(),
         options.safeFunctions(),
+        options.safeChecks(),
+        options.modificationTimes().stream()
+            .map(time -> new Declarations.ModificationTime(time.table(), time.column()))
+            .toList(),
         findOtherAccount(userName, options),
         recordedCounters);
   }

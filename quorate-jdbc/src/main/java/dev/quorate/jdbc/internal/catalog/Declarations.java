@@ -23,6 +23,8 @@ public record Declarations(
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions,
+    List<String> safeChecks,
+    List<ModificationTime> modificationTimes,
     @Nullable DataSource phaseTwoDataSource,
     Set<RecordedCounter> recordedCounters) {
   /** A column that a reservation has debited or added to. */
@@ -33,6 +35,9 @@ public record Declarations(
 
   /** A version column, which also covers the rows with the same key in {@code secondaryTables}. */
   public record Version(String table, String column, List<String> secondaryTables) {}
+
+  /** A column in which an undo may leave a later time. */
+  public record ModificationTime(String table, String column) {}
 
   /** Versions may be added while the database is in use. */
   public Declarations {
@@ -54,6 +59,8 @@ public record Declarations(
         excludedTables,
         tablesWithSafeTriggers,
         safeFunctions,
+        /* safeChecks= */ List.of(),
+        /* modificationTimes= */ List.of(),
         phaseTwoDataSource,
         Set.of());
   }
@@ -77,5 +84,15 @@ public record Declarations(
 
   boolean isSafeFunction(String name) {
     return safeFunctions.stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  boolean isSafeCheck(String constraintName) {
+    return safeChecks.stream().anyMatch(constraintName::equalsIgnoreCase);
+  }
+
+  boolean isModificationTime(TableName table, String columnName) {
+    return modificationTimes.stream()
+        .anyMatch(
+            time -> matchesTable(time.table, table) && time.column.equalsIgnoreCase(columnName));
   }
 }

@@ -23,6 +23,8 @@ public record DataSourceProperties(
     @DefaultValue List<String> excludedTables,
     @DefaultValue List<String> tablesWithSafeTriggers,
     @DefaultValue List<String> safeFunctions,
+    @DefaultValue List<String> safeChecks,
+    @DefaultValue List<ModificationTime> modificationTimes,
     @DefaultValue List<String> unversionedTables,
     @DefaultValue("true") boolean strict,
     @DefaultValue("true") boolean checkDurability,
@@ -62,6 +64,15 @@ public record DataSourceProperties(
     }
   }
 
+  /** A column that holds the time of its row's last write. */
+  public record ModificationTime(String table, String column) {
+    public ModificationTime {
+      if (table == null || column == null) {
+        throw new IllegalArgumentException("A modification time needs both table and column");
+      }
+    }
+  }
+
   /** The database account that undoes writes, so that the application's needs fewer privileges. */
   public record PhaseTwoAccount(String username, @Nullable String password) {
     public PhaseTwoAccount {
@@ -94,6 +105,8 @@ public record DataSourceProperties(
     tablesWithSafeTriggers.forEach(builder::declareTriggersSafe);
     builder.requireVersionDeclarations(unversionedTables);
     safeFunctions.forEach(builder::declareFunctionSafe);
+    safeChecks.forEach(builder::declareCheckSafe);
+    modificationTimes.forEach(time -> builder.addModificationTime(time.table, time.column));
     if (!strict) {
       builder.disableStrictMode();
     }

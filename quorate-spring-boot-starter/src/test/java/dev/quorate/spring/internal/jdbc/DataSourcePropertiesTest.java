@@ -15,9 +15,18 @@ class DataSourcePropertiesTest {
     var source =
         new MapConfigurationPropertySource(
             Map.of(
-                "source.excluded-tables", "audit",
-                "source.tables-with-safe-triggers", "stock",
-                "source.safe-functions", "compute_tax,format_name"));
+                "source.excluded-tables",
+                "audit",
+                "source.safe-checks",
+                "loan_check",
+                "source.modification-times[0].table",
+                "stock",
+                "source.modification-times[0].column",
+                "updated_at",
+                "source.tables-with-safe-triggers",
+                "stock",
+                "source.safe-functions",
+                "compute_tax,format_name"));
 
     DataSourceOptions options =
         new Binder(source)
@@ -26,6 +35,9 @@ class DataSourcePropertiesTest {
             .build();
 
     assertThat(options.excludedTables()).containsExactly("audit");
+    assertThat(options.safeChecks()).containsExactly("loan_check");
+    assertThat(options.modificationTimes())
+        .containsExactly(new DataSourceOptions.ModificationTime("stock", "updated_at"));
     assertThat(options.tablesWithSafeTriggers()).containsExactly("stock");
     assertThat(options.safeFunctions()).containsExactly("compute_tax", "format_name");
   }
