@@ -8,9 +8,16 @@ import java.util.List;
  *
  * @param position {@link Resource#getReadPosition} from before the database took the snapshot of
  *     the earliest of the reads (V4)
+ * @param replicaCheckpoint if not 0, replaces {@code position} by the checkpoint that a read
+ *     replica had stored before that snapshot (V10)
  */
-public record ReadSet(long position, Collection<ReadKey> keys) {
+public record ReadSet(long position, long replicaCheckpoint, Collection<ReadKey> keys) {
   public ReadSet {
     keys = List.copyOf(keys);
+  }
+
+  /** Describes reads of the primary. */
+  public ReadSet(long position, Collection<ReadKey> keys) {
+    this(position, /* replicaCheckpoint= */ 0, keys);
   }
 }

@@ -9,6 +9,7 @@ import dev.quorate.protocol.wire.BranchReference;
 import dev.quorate.protocol.wire.DatabaseClaim;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.ReadResult;
 import dev.quorate.protocol.wire.Status;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -325,6 +326,51 @@ class DatabaseBindingTest {
 
     assertThat(claimDatabase(other, SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
         .isEqualTo(Status.OK);
+  }
+
+  /** A stored checkpoint that is ahead of the log adds an offset to all later ones. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1L << 40})
+  void readOfAReplicaIsStaleUntilItsCheckpointFollowsTheUndo(long storedCheckpoint) {
+    bindDatabase();
+    stock.group.coordinator.getInspector().rebindResource(stock.resource, SERVER_ID, 1);
+    claimDatabase(stock, SERVER_ID, ENDPOINT_ID, storedCheckpoint);
+    long checkpointBeforeUndo = stock.applyOrders().getNewCheckpoint();
+    TestReads reads = new TestReads(stock);
+    reads.undoTransaction(reads.prepareMarks(7));
+    cluster.commit(reads.prepareMarks(8));
+    long checkpointAfterUndo = stock.applyOrders().getNewCheckpoint();
+
+    assertThat(reads.validateRead(reads.createRead(7).setCheckpoint(checkpointBeforeUndo)))
+        .isEqualTo(ReadResult.READ_STALE);
+    assertThat(reads.validateRead(reads.createRead(8).setCheckpoint(checkpointBeforeUndo)))
+        .isEqualTo(ReadResult.READ_VALID);
+    assertThat(
+            reads.validateRead(
+                reads.createRead(7).setPosition(0).setCheckpoint(checkpointAfterUndo)))
+        .isEqualTo(ReadResult.READ_VALID);
+  }
+
+  @Test
+  void newCheckpointPrecedesTheDeletionOfABarrierInABatchWithAnUndo() {
+    bindDatabase();
+    long transactionId = stock.prepare(1);
+    cluster.rollBack(transactionId);
+    OrderBatch undo = stock.receiveOrders();
+    stock.report(
+        undo,
+        OrderReport.newBuilder()
+            .addAppliedBranches(
+                BranchReference.newBuilder()
+                    .setTransactionId(transactionId)
+                    .setBranchId(stock.getBranchId())));
+    cluster.rollBack(stock.prepare(2));
+
+    OrderBatch deletion = stock.applyOrders();
+
+    assertThat(deletion.getUndosList()).hasSize(1);
+    assertThat(deletion.getEndedBranchesList()).hasSize(1);
+    assertThat(deletion.getNewCheckpoint()).isGreaterThan(undo.getFinalCheckpoint());
   }
 
   @Test

@@ -29,7 +29,7 @@ class TestClient implements ClientConnection {
 
   /** A request that may not have been answered yet. */
   final class Call {
-    private final long requestId = ++nextRequestId;
+    final long requestId = ++nextRequestId;
 
     private boolean isVote;
 

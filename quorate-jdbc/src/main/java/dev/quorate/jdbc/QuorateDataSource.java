@@ -21,6 +21,7 @@ import dev.quorate.jdbc.internal.transaction.PendingUndos;
 import dev.quorate.jdbc.internal.transaction.PoolQueue;
 import dev.quorate.jdbc.internal.transaction.QueryValidator;
 import dev.quorate.jdbc.internal.transaction.RecentQueries;
+import dev.quorate.jdbc.internal.undo.UndoScanner;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.ResourceName;
 import java.io.PrintWriter;
@@ -114,12 +115,17 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
 
       Resource resource = client.openResource(name, worker);
       resource.witnessTerm(setup.storedTerm());
+      OutsideCatalogReader outsideReader =
+          new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions);
       return new QuorateDataSource(
           pool,
           new Participant(
               client,
               resource,
-              new QueryValidator(resource),
+              new QueryValidator(
+                  resource,
+                  new UndoScanner(dialect, resourceName, client.getClusterId()),
+                  outsideReader),
               setup.sessions(),
               setup.guard(),
               new PoolQueue(setup.sessions()::openSession),
@@ -128,7 +134,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               new PendingUndos(),
               new RecentQueries(resource),
               catalog,
-              new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions),
+              outsideReader,
               new Planner(dialect, catalog),
               new ReadAnalyzer(dialect, catalog),
               undoTable,

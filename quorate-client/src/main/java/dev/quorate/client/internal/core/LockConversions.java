@@ -31,7 +31,8 @@ final class LockConversions {
   }
 
   static Read convertRead(ReadSet read) {
-    Read.Builder message = Read.newBuilder().setPosition(read.position());
+    Read.Builder message =
+        Read.newBuilder().setPosition(read.position()).setCheckpoint(read.replicaCheckpoint());
     for (ReadKey key : read.keys()) {
       if (key instanceof ReadKey.WriteLock lock) {
         message.addLockKeys(lock.key().encoded());

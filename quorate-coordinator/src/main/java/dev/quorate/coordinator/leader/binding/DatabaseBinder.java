@@ -291,6 +291,11 @@ public final class DatabaseBinder {
         });
   }
 
+  /** Returns the applied index at which {@code checkpoint} was issued, or a lower one. */
+  public long computeLogIndex(long checkpoint) {
+    return Math.max(0, checkpoint - binding.getCheckpointOffset()) >> CHECKPOINT_COUNTER_BITS;
+  }
+
   private long computeFirstCheckpoint(long index) {
     return (index << CHECKPOINT_COUNTER_BITS) + binding.getCheckpointOffset();
   }

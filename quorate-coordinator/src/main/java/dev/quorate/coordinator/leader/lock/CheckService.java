@@ -30,6 +30,7 @@ public final class CheckService {
   /** Checks whose wait ended while an entry was applied, when Raft must not be called. */
   private final ArrayDeque<Check> decidedChecks = new ArrayDeque<>();
 
+  private final LocalCheckQueue localChecks = new LocalCheckQueue(this::startCheck);
   private long nextCheckId;
 
   private record Check(
@@ -47,6 +48,10 @@ public final class CheckService {
   }
 
   public void handleCheck(ClientSession session, CheckLocksRequest message) {
+    localChecks.addCheck(session, message, context.nowMs);
+  }
+
+  private void startCheck(ClientSession session, CheckLocksRequest message) {
     Request request = new Request(session, message.getRequestId());
     AttachedResource resource = resources.authorize(request, message.getResourceId());
     if (resource == null
@@ -83,6 +88,7 @@ public final class CheckService {
   }
 
   public void flush() {
+    localChecks.serveChecks(context.nowMs);
     while (decidedChecks.poll() instanceof Check check) {
       finishCheck(check);
     }

@@ -72,7 +72,7 @@ final class ReadValidation {
     this.branchId = branchId;
     this.reads = new ArrayList<>(reads.size());
     for (Read read : reads) {
-      this.reads.add(validateRead(read));
+      this.reads.add(validateRead(resolveCheckpoint(read)));
     }
     undosOfEarlierGrants = null;
   }
@@ -182,6 +182,15 @@ final class ReadValidation {
     List<Dependency> dependencies = new ArrayList<>(keyHolders.dependencies);
     reads.forEach(read -> dependencies.addAll(read.dependencies));
     return dependencies;
+  }
+
+  /** A replica that has a checkpoint has every undo that was released before its issue (V10). */
+  private Read resolveCheckpoint(Read read) {
+    return read.getCheckpoint() == 0
+        ? read
+        : read.toBuilder()
+            .setPosition(resource.binder.computeLogIndex(read.getCheckpoint()))
+            .build();
   }
 
   private ReadState validateRead(Read read) {

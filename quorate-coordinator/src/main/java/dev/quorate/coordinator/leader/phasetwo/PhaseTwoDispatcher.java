@@ -277,7 +277,9 @@ public final class PhaseTwoDispatcher {
   /** A server without the first has had no deletion. One with the second has every undo. */
   private void addCheckpoints(OrderBatch.Builder message, @Nullable Claim content) {
     boolean hasOrders = content != null && !content.orders().isEmpty();
-    if (!hasOrders || message.getCleanupTransactionIdsCount() > 0) {
+    if (!hasOrders
+        || message.getCleanupTransactionIdsCount() > 0
+        || message.getEndedBranchesCount() > 0) {
       message.setNewCheckpoint(binder.issueCheckpoint());
     }
     if (hasOrders) {

@@ -43,6 +43,11 @@ public final class ClientSession {
     return sessions.getPosition();
   }
 
+  /** Returns how long the latest request batch waited for the event loop. */
+  public int getQueueDelayMs() {
+    return queueDelayMs;
+  }
+
   void add(Reply reply) {
     replies.addReplies(reply);
     orderBytes += reply.hasOrders() ? reply.getSerializedSize() : 0;

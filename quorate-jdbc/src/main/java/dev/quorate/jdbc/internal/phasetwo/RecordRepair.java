@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.session.CheckpointTable;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.undo.Change;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's access to the undo records of one database, without a service or a coordinator. It
@@ -50,6 +52,9 @@ public final class RecordRepair implements BranchRepair {
   private final FormerSchemas formerSchemas;
   private final UndoTable undoTable;
 
+  /** Null for a database of release 0.1. */
+  private final @Nullable CheckpointTable checkpoints;
+
   /** Fails unless {@code database} is that of {@code resourceName}. */
   public RecordRepair(DataSource database, String resourceName) throws SQLException {
     Dialect dialect;
@@ -59,6 +64,11 @@ public final class RecordRepair implements BranchRepair {
           Queries.queryString(connection, "SELECT resource_name FROM " + ResourceTable.NAME);
       checkIdentity("resource", storedName, resourceName);
       clusterId = Queries.queryString(connection, "SELECT cluster_id FROM " + ResourceTable.NAME);
+      TableName checkpointTable = new TableName(dialect.getHomeSchema(), CheckpointTable.NAME);
+      checkpoints =
+          dialect.loadTable(connection, checkpointTable).isEmpty()
+              ? null
+              : new CheckpointTable(dialect, resourceName, clusterId);
     }
     formerSchemas = new FormerSchemas(new ResourceTable(dialect, resourceName, clusterId));
     undoTable = new UndoTable(dialect);
@@ -147,6 +157,9 @@ public final class RecordRepair implements BranchRepair {
                 transactionId, records, resolution == Resolution.RESTORE, /* fingerprint= */ null);
           }
           undoTable.deleteRecords(session, List.of(transactionId));
+          if (checkpoints != null) {
+            checkpoints.incrementCheckpoint(session.getConnection());
+          }
           session.getWrittenTables().verifyDefinitions(null, null);
           session.commit();
           return resolution;

@@ -35,7 +35,7 @@ public final class CheckpointTable {
   /** The position that this instance stored last. Another instance may have replaced it. */
   private volatile String cachedPosition = "";
 
-  CheckpointTable(Dialect dialect, String resourceName, String clusterId) {
+  public CheckpointTable(Dialect dialect, String resourceName, String clusterId) {
     this.sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
     this.checkpointPlaceholder = dialect.formatDurableValue("?");
     this.resourceName = resourceName;
@@ -55,6 +55,15 @@ public final class CheckpointTable {
         )%s\
         """
         .formatted(isMysql ? " ENGINE = InnoDB COLLATE = ascii_bin" : "");
+  }
+
+  /**
+   * Changes the checkpoint for an undo that leaves no barrier (V9). The lowest bits are a counter,
+   * so its log index stays.
+   */
+  public void incrementCheckpoint(Connection connection) throws SQLException {
+    String sql = "UPDATE " + sqlName + " SET log_index = log_index + 1" + KEY_PREDICATE;
+    writeRow(connection, sql, resourceName, clusterId);
   }
 
   /** Returns 0 if the resource has no row. */

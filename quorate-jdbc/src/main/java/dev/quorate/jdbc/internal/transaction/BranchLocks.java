@@ -6,6 +6,7 @@ import dev.quorate.client.BranchVote;
 import dev.quorate.client.CheckResult;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
+import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.catalog.LockSet;
@@ -24,6 +25,8 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
+import dev.quorate.jdbc.internal.undo.WriteHashes;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.TransactionIds;
 import java.sql.SQLException;
@@ -42,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final TransactionContext context;
   private final ContextReads contextReads;
+  private final Resource resource;
   private final Branch branch;
   private final UndoTable undoTable;
   private final CatalogReader outsideReader;
@@ -54,7 +58,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   BranchLocks(Participant participant, TransactionContext context) {
     this.context = context;
-    branch = participant.resource().openBranch(context);
+    resource = participant.resource();
+    branch = resource.openBranch(context);
     contextReads = ContextReads.forContext(participant, context);
     undoTable = participant.undoTable();
     outsideReader = participant.outsideReader();
@@ -77,7 +82,10 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   UndoTable.Row createUndoRow(UndoRecord record) {
-    return new UndoTable.Row(getTransactionId(), getBranchId(), record);
+    // An instance of release 0.3 cannot decode a payload with hashes.
+    WriteHashes hashes =
+        resource.getFormatVersion() < FormatVersions.V4 ? null : WriteHashes.hashLocks(held);
+    return new UndoTable.Row(getTransactionId(), getBranchId(), record, hashes);
   }
 
   @Override
@@ -192,7 +200,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
       if (overlappedAcquire != null) {
         overlappedAcquire.guardCommit(session, undoTable);
       }
-      undoTable.insertRecord(session, getTransactionId(), branch.getBranchId(), undoRecord, checks);
+      undoTable.insertRecord(session, createUndoRow(undoRecord), checks);
     } catch (SQLException failure) {
       FailureKind kind = session.getDialect().classifyFailure(failure);
       if (!UndoTable.isMissingRecord(failure)

@@ -60,6 +60,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private String namespace;
   private int isolationLevel;
   private Snapshot snapshot;
+  private @Nullable ServerState server;
   private boolean isSessionModified;
   private boolean hasSetReadUncommitted;
   private boolean readsGeneratedKey;
@@ -245,7 +246,9 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
         current.isInTransaction()
             || (current.getDialect().getSingleWriter().isPresent()
                 && cursors.stream().anyMatch(Cursor::pinsSession));
-    if (!keepsSnapshot) {
+    ServerState previousServer = server;
+    server = participant.queryValidator().prepareServer(current, hasRunStatement);
+    if (!keepsSnapshot || (server.isReplica() && !server.equals(previousServer))) {
       snapshot = createSnapshot();
     }
     return current;
@@ -264,7 +267,21 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   }
 
   private Snapshot createSnapshot() {
-    return new Snapshot(participant.resource().getReadPosition(), System.nanoTime());
+    return participant.queryValidator().createSnapshot(server);
+  }
+
+  /** Returns whether the next query reads exactly the database snapshot of {@code earlier}. */
+  @SuppressWarnings("ReferenceEquality") // Each transaction has its own instance.
+  boolean isSnapshotOpen(Snapshot earlier) {
+    Session current = session;
+    return earlier == snapshot
+        && current != null
+        && current.isInTransaction()
+        && !current.isWriting()
+        && !isSessionModified
+        && (current.getDialect().getSingleWriter().isPresent()
+            || (isolationLevel == Connection.TRANSACTION_REPEATABLE_READ
+                && !participant.hasSqlSetIsolation().get()));
   }
 
   /** Returns whether a transaction is open, which may have either level. */
@@ -493,6 +510,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     } finally {
       cursors.clear();
       session = null;
+      server = null;
       if (hasRunStatement || lastKey.wasLost()) {
         lastKey.recordLoss();
       }

@@ -37,7 +37,7 @@ public final class RecordBatch {
 
   /** On MariaDB and MySQL, a violated constraint rolls back only its statement. */
   private static boolean tryInsertRecord(Session session, Row row) throws SQLException {
-    byte[] payload = UndoEncoding.encodeRecord(row.record(), session.getDialect().getHomeSchema());
+    byte[] payload = row.encodePayload(session.getDialect());
     try {
       session.executeUpdate(
           new SqlBuilder(session.getDialect().getInsertUndoSql(Checks.NONE, UndoCommit.NONE))

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * An update stores its key once. A counter change stores its key and its amount, and the remaining
- * kinds only a key.
+ * kinds only a key. A {@link HashPrefix} may precede the record.
  */
 public final class UndoEncoding {
   private static final int VERSION_WITHOUT_HOME_SCHEMA = 1;
@@ -125,8 +125,8 @@ public final class UndoEncoding {
    */
   public static UndoRecord decodeRecord(byte[] payload, UnaryOperator<String> schemaMapper)
       throws SQLDataException {
-    CodedInputStream input = CodedInputStream.newInstance(payload);
     try {
+      CodedInputStream input = openRecord(payload);
       readHeader(input);
       UndoRecord record = UndoRecord.createEmpty();
       List<Layout> layouts = new ArrayList<>();
@@ -150,10 +150,16 @@ public final class UndoEncoding {
   /** Returns the home schema of the branch, or null for a record of release 0.1 or 0.2. */
   public static @Nullable String readHomeSchema(byte[] payload) throws SQLDataException {
     try {
-      return readHeader(CodedInputStream.newInstance(payload));
+      return readHeader(openRecord(payload));
     } catch (IOException failure) {
       throw new UnreadableRecordException(failure);
     }
+  }
+
+  private static CodedInputStream openRecord(byte[] payload) throws IOException {
+    CodedInputStream input = CodedInputStream.newInstance(payload);
+    input.skipRawBytes(HashPrefix.measurePrefix(payload));
+    return input;
   }
 
   private static @Nullable String readHeader(CodedInputStream input) throws IOException {

@@ -33,8 +33,16 @@ public final class UndoTable {
   /** Lists of ids are padded to a power of two, so that few distinct statements are prepared. */
   private static final int MAX_LIST_EXPONENT = 9;
 
-  /** A branch's record. */
-  public record Row(long transactionId, long branchId, UndoRecord record) {}
+  /** A branch's record. {@code hashes} is null before format version 4. */
+  public record Row(
+      long transactionId, long branchId, UndoRecord record, @Nullable WriteHashes hashes) {
+    /** Omits hashes that exceed the database's limit; the record then matches every read. */
+    byte[] encodePayload(Dialect dialect) {
+      byte[] encoded = UndoEncoding.encodeRecord(record, dialect.getHomeSchema());
+      byte[] payload = hashes == null ? encoded : HashPrefix.addPrefix(hashes, encoded);
+      return payload.length > dialect.getMaxUndoPayloadBytes() ? encoded : payload;
+    }
+  }
 
   private final Dialect dialect;
   private final String uncheckedInsertSql;
@@ -69,10 +77,8 @@ public final class UndoTable {
    * Fails with a duplicate key if an undo has written the branch's barrier, and with a NULL {@code
    * branch_id} from {@code deadlineS} on. {@code checks} run first.
    */
-  public void insertRecord(
-      Session session, long transactionId, long branchId, UndoRecord record, Checks checks)
-      throws SQLException {
-    byte[] payload = UndoEncoding.encodeRecord(record, dialect.getHomeSchema());
+  public void insertRecord(Session session, Row row, Checks checks) throws SQLException {
+    byte[] payload = row.encodePayload(dialect);
     if (payload.length > dialect.getMaxUndoPayloadBytes()) {
       throw new SQLDataException(
           "The undo record has "
@@ -90,8 +96,8 @@ public final class UndoTable {
           .getWriteCounter()
           .executeLastInsert(
               beginInsert(write, checks, session.getUndoCommit())
-                  .addLong(transactionId)
-                  .addLong(branchId)
+                  .addLong(row.transactionId)
+                  .addLong(row.branchId)
                   .addBinding((statement, index) -> statement.setBytes(index, payload)));
       session.recordUndoInsert();
     } catch (SQLException failure) {
@@ -122,7 +128,7 @@ public final class UndoTable {
   public Set<Long> insertRecords(Session session, List<Row> rows) throws SQLException {
     byte[][] payloads = new byte[rows.size()][];
     for (int index = 0; index < payloads.length; index++) {
-      payloads[index] = UndoEncoding.encodeRecord(rows.get(index).record, dialect.getHomeSchema());
+      payloads[index] = rows.get(index).encodePayload(dialect);
     }
     SqlBuilder insert =
         new SqlBuilder(
@@ -225,9 +231,11 @@ public final class UndoTable {
               byte[] storedPayload = row.getBytes(1);
               UndoRecord stored = UndoEncoding.decodeRecord(storedPayload);
               byte[] payload =
-                  UndoEncoding.encodeRecord(
-                      new UndoRecord(stored.statements(), digest),
-                      UndoEncoding.readHomeSchema(storedPayload));
+                  HashPrefix.replaceRecord(
+                      storedPayload,
+                      UndoEncoding.encodeRecord(
+                          new UndoRecord(stored.statements(), digest),
+                          UndoEncoding.readHomeSchema(storedPayload)));
               return new SqlBuilder(
                       "UPDATE "
                           + sqlName

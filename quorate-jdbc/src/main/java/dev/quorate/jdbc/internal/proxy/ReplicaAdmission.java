@@ -1,0 +1,37 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.capture.LockingReadPlan;
+import dev.quorate.jdbc.internal.capture.Plan;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.transaction.PoolServers.Routing;
+import java.sql.SQLException;
+
+/** Refuses the statements that cannot be validated on a read replica's connection. */
+final class ReplicaAdmission {
+  private ReplicaAdmission() {}
+
+  /** Precedes the planning of a statement. */
+  static void checkContext(LogicalConnection connection) throws SQLException {
+    Routing routing = connection.getParticipant().queryValidator().getRouting();
+    TransactionContext context =
+        routing == Routing.PRIMARY ? null : TransactionContext.getCurrent();
+    if (context != null) {
+      context.markRollbackOnly("it used a read replica's connection");
+      throw SqlErrors.createRefusal(
+          "a statement of a global transaction on a read replica's connection. Obtain the connection inside the transaction; with Spring, set spring.jpa.open-in-view to false");
+    } else if (routing == Routing.REPLICA_PER_TRANSACTION && connection.isAutoCommit()) {
+      throw SqlErrors.createRefusal(
+          "autocommit mode on a read replica's connection whose server a pooler or the driver can change. Use a read-only transaction, or connect directly to the replica");
+    }
+  }
+
+  /** A free global lock does not show that a replica has the undo of its last holder. */
+  static void checkPlan(Routing routing, Plan plan) throws SQLException {
+    if (routing != Routing.PRIMARY
+        && (plan instanceof Plan.Write || plan instanceof LockingReadPlan)) {
+      throw SqlErrors.createRefusal(
+          "a write or a locking read on a read replica's connection. Use the primary's data source");
+    }
+  }
+}
