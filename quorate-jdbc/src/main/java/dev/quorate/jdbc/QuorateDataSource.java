@@ -165,10 +165,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
   /** Returns a connection that borrows from the pool only once it has its first global locks. */
   @Override
   public QuorateConnection getConnection() throws SQLException {
-    if (isClosed) {
-      throw new SQLException("The data source is closed", "08003");
-    }
-    formerRecords.checkDatabase();
+    checkAvailable();
     if (functionRepair != null) {
       functionRepair.repairFunctions();
     }
@@ -178,6 +175,24 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
   @Override
   public Connection getConnection(String username, String password) throws SQLException {
     throw SqlErrors.createRefusal("a connection with other credentials than those of its pool");
+  }
+
+  /**
+   * Wraps a pool whose connections reach read replicas of this database. Its queries are validated
+   * like those of this data source. Inside a global transaction, the result returns connections of
+   * this data source instead. It connects at its first use, and needs no {@code close}.
+   */
+  public ReplicaDataSource wrapReplica(DataSource replicaPool) {
+    return new ReplicaDataSource(
+        this, participant, participant.client().getClusterId(), replicaPool);
+  }
+
+  /** Fails if this data source is closed, or its database must not be used yet. */
+  void checkAvailable() throws SQLException {
+    if (isClosed) {
+      throw new SQLException("The data source is closed", "08003");
+    }
+    formerRecords.checkDatabase();
   }
 
   /** Stops phase two and returns its connection. The pool and the client stay open. */

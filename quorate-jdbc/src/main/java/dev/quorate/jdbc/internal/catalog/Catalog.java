@@ -45,6 +45,11 @@ public final class Catalog {
     publishSchema(new Schema(dialect, declarations), UNKNOWN_VERSION);
   }
 
+  /** Returns a catalog with the same declarations, for a replica whose definitions may lag. */
+  public Catalog createReplicaCatalog(Dialect replicaDialect) {
+    return new Catalog(replicaDialect, declarations);
+  }
+
   public Schema getSchema() {
     Generation generation = getGeneration();
     long nowNanos = System.nanoTime();

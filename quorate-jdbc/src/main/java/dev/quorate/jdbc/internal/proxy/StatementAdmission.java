@@ -47,6 +47,7 @@ final class StatementAdmission {
   static Admission admitStatement(LogicalConnection connection, String sql) throws SQLException {
     Participant participant = connection.getParticipant();
     SessionHolder holder = connection.getHolder();
+    ReplicaAdmission.checkContext(connection);
     if (holder.needsNamespace()) {
       resolveNamespace(connection, sql);
     }
@@ -185,6 +186,7 @@ final class StatementAdmission {
               null);
     }
     if (control == null) {
+      ReplicaAdmission.checkPlan(participant.queryValidator().getRouting(), planned.plan());
       checkLocalStatement(planned.plan(), participant.isStrict());
     }
     return new Admission(

@@ -44,6 +44,7 @@ public final class DatabaseGuard {
   private final String contentName;
   private final Dialect dialect;
   private final boolean hasUndoTable;
+  private final boolean isReplica;
   private final @Nullable SequenceRebase sequenceRebase;
   private final ServerInspector inspector;
   private final CheckpointTable checkpoints;
@@ -67,6 +68,7 @@ public final class DatabaseGuard {
     this.client = client;
     this.resourceName = resourceName;
     this.dialect = dialect;
+    isReplica = false;
     hasUndoTable = tableName.equals(UndoTable.NAME);
     contentName = dialect.getHomeSchema() + "." + tableName + " in ";
 
@@ -79,6 +81,23 @@ public final class DatabaseGuard {
             .map(source -> new SequenceRebase(sqlName, source))
             .orElse(null);
     checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
+  }
+
+  private DatabaseGuard(DatabaseGuard primary) {
+    client = primary.client;
+    resourceName = primary.resourceName;
+    dialect = primary.dialect;
+    isReplica = true;
+    hasUndoTable = primary.hasUndoTable;
+    contentName = primary.contentName;
+    inspector = primary.inspector;
+    sequenceRebase = null;
+    checkpoints = primary.checkpoints;
+  }
+
+  /** Returns a guard for a read replica, which never claims its server for the resource. */
+  public DatabaseGuard createReplicaGuard() {
+    return new DatabaseGuard(this);
   }
 
   /** Returns whether {@code connection} is known to reach the bound database. It runs no SQL. */
@@ -233,6 +252,9 @@ public final class DatabaseGuard {
   }
 
   private void claimDatabase(Connection connection) throws SQLException {
+    if (isReplica) {
+      return;
+    }
     for (int attemptCount = 1; ; attemptCount++) {
       Route route = readRoute(connection);
       DatabaseIdentity identity =

@@ -4,6 +4,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.internal.capture.Planner;
 import dev.quorate.jdbc.internal.catalog.Catalog;
+import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.reads.ReadAnalyzer;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
@@ -41,6 +42,34 @@ public record Participant(
     Semaphore waiterPermits,
     Duration lockWaitTimeout,
     boolean isStrict) {
+
+  /** Returns the participant of a read replica's pool, which runs no branch. */
+  public Participant createReplica(
+      SessionSource replicaSessions, PoolDefaults replicaDefaults, QueryValidator validator) {
+    Dialect dialect = replicaSessions.getDialect();
+    Catalog replicaCatalog = catalog.createReplicaCatalog(dialect);
+    return new Participant(
+        client,
+        resource,
+        validator,
+        replicaSessions,
+        guard.createReplicaGuard(),
+        new PoolQueue(replicaSessions::openSession),
+        contendedRows,
+        hotRows,
+        pendingUndos,
+        recentQueries,
+        replicaCatalog,
+        outsideReader,
+        new Planner(dialect, replicaCatalog),
+        new ReadAnalyzer(dialect, replicaCatalog),
+        undoTable,
+        replicaDefaults,
+        new AtomicBoolean(),
+        waiterPermits,
+        lockWaitTimeout,
+        isStrict);
+  }
 
   /** The state of a connection that the pool hands out, known without borrowing one. */
   public record PoolDefaults(

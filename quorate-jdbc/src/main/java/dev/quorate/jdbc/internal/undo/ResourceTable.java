@@ -61,6 +61,26 @@ public final class ResourceTable {
     session.executeQuery(new SqlBuilder(selectSql), this::readTerm);
   }
 
+  /** Fails unless a replica has the identity of its primary. */
+  public void verifyReplica(Session session) throws SQLException {
+    SQLException cause = null;
+    try {
+      if (session.executeQuery(new SqlBuilder(selectSql), this::readTerm).isPresent()) {
+        return;
+      }
+    } catch (SQLException failure) {
+      if (dialect.classifyFailure(failure) == FailureKind.CONNECTION) {
+        throw failure;
+      }
+      cause = failure;
+    }
+    throw new SQLNonTransientException(
+        "The replica's %s does not identify resource %s of cluster %s. Replicate the quorate_ tables with the others, and grant SELECT on them"
+            .formatted(sqlName, resourceName, clusterId),
+        "55000",
+        cause);
+  }
+
   /** Returns whether {@code schema} is not the home schema, and has a copy of its identity. */
   public boolean isCopyOfHomeSchema(Session session, String schema) throws SQLException {
     if (!dialect.isOtherHomeSchema(session.getConnection(), schema)) {
