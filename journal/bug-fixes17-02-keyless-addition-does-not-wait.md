@@ -11,3 +11,5 @@ The undo is parked, and the rolled-back row stays until the operator deletes it.
 on MariaDB and MySQL, waiting after the commit that the DDL implies.
 
 **Test.** Expected to fail: `AddedColumnTest#undoAfterDdlThatFollowsAWriteOfItsMigrationIsNotParked`. It passes without the migration's insert.
+
+**Closed.** The DDL now [always waits](outside-migrations.md).

@@ -29,3 +29,5 @@ It then failed once with `SQLITE_BUSY_SNAPSHOT`: another instance had stored a c
 transaction that has read no table of the application now starts again in that case (`MigrationTest#checkpointAfterCatalogQueryDoesNotFailMigration`).
 
 **Test.** `MigrationOverlapTest`, `MigrationTest#queryOfMigrationToolDoesNotReturnUndoneValue`, `RollingMigrationTest`.
+
+**Closed** by [`quorate migrate` and the guards](outside-migrations.md).

@@ -1,8 +1,10 @@
 package dev.quorate.cli;
 
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -35,6 +37,20 @@ final class DatabaseAccount {
       }
       throw failure;
     }
+  }
+
+  DataSource createDataSource(String jdbcUrl) {
+    Object database =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {DataSource.class},
+            (_, method, _) -> {
+              if (!method.getName().equals("getConnection")) {
+                throw new UnsupportedOperationException(method.getName());
+              }
+              return openConnection(jdbcUrl);
+            });
+    return (DataSource) database;
   }
 
   private Connection connectTo(String url) throws SQLException {

@@ -25,6 +25,8 @@ import picocli.CommandLine.ScopeType;
       RecoverCommand.class,
       SchemaCommand.class,
       CheckCommand.class,
+      MigrateCommand.class,
+      GuardCommand.class,
       HelpCommand.class,
     })
 public final class QuorateCommand {

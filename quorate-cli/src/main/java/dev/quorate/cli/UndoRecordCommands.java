@@ -18,7 +18,6 @@ import dev.quorate.server.admin.ResourceStatus;
 import dev.quorate.server.admin.TransactionAdmin;
 import dev.quorate.server.admin.TransactionReport;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,17 +73,7 @@ final class UndoRecordCommands {
     }
 
     final DataSource createDataSource() {
-      Object database =
-          Proxy.newProxyInstance(
-              getClass().getClassLoader(),
-              new Class<?>[] {DataSource.class},
-              (_, method, _) -> {
-                if (!method.getName().equals("getConnection")) {
-                  throw new UnsupportedOperationException(method.getName());
-                }
-                return account.openConnection(jdbcUrl);
-              });
-      return (DataSource) database;
+      return account.createDataSource(jdbcUrl);
     }
 
     private static List<OrphanedRecord> findOrphans(

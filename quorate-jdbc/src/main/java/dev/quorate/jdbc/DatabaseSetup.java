@@ -3,10 +3,12 @@ package dev.quorate.jdbc;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Declarations;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.migration.DdlGuard;
 import dev.quorate.jdbc.internal.session.CheckpointTable;
 import dev.quorate.jdbc.internal.session.ConnectionLease;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
@@ -67,6 +69,10 @@ record DatabaseSetup(
         guard.monitorDurability(pool, dialect);
       }
       ensureTables(connection, provider, dialect, options.createsTables());
+      if (options.createsTables()
+          && dialect.getConstraintControl() == ConstraintControl.POSTGRESQL) {
+        DdlGuard.installIfPermitted(connection);
+      }
       recordedCounters = RecordedCounters.readCounters(connection, dialect);
       userName = connection.getMetaData().getUserName();
       poolDefaults =

@@ -16,7 +16,6 @@ import java.time.Duration;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The undo of rows without a key after a column was added to their table. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -66,19 +65,6 @@ final class AddedColumnTest extends EngineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void undoAfterDdlThatBypassesTheWrapperIsNotParked() throws SQLException {
-    assumeTrue(engine == Engine.POSTGRESQL, "One server suffices, and SQLite has row ids");
-    GlobalTransaction transaction = insertTagsAndAddColumn("(5)");
-    database.execute("INSERT INTO tag VALUES (5, 3)");
-
-    assertThatCode(() -> wrapped.rollBack(transaction)).doesNotThrowAnyException();
-    assertThat(database.queryRows("SELECT weight FROM tag WHERE purchase_id = 5"))
-        .containsExactly("3");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoAfterDdlThatFollowsAWriteOfItsMigrationIsNotParked() throws SQLException {
     assumeTrue(engine != Engine.SQLITE, "SQLite identifies a row by its row id");
     database.execute(

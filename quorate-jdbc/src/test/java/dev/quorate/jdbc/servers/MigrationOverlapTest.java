@@ -271,7 +271,7 @@ final class MigrationOverlapTest {
   }
 
   @Test
-  void newColumnOfKeylessTableDoesNotWaitAfterAWriteOfItsTransaction() throws Exception {
+  void newColumnOfKeylessTableFailsIfItsMigrationBlocksTheWriter() throws Exception {
     try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, TestCluster.TIMEOUT);
         Connection connection = openMigrationConnection(wrapped, SHORT_TIMEOUT)) {
       wrapped.getDatabase().execute("CREATE TABLE tag (name TEXT)");
@@ -283,8 +283,9 @@ final class MigrationOverlapTest {
       wrapped.execute(transaction, "INSERT INTO tag VALUES ('gift')");
       CompletableFuture<Void> write = wrapped.executeAsync(transaction, UPDATE_SQL);
 
-      executeSql(connection, "ALTER TABLE tag ADD weight INT");
-      connection.commit();
+      assertThatThrownBy(() -> executeSql(connection, "ALTER TABLE tag ADD weight INT"))
+          .hasMessageContaining("could invalidate the undo");
+      connection.rollback();
 
       write.join();
       wrapped.rollBack(transaction);

@@ -20,8 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 
 /**
- * An empty database for one test, with a connection that bypasses the wrapper. On PostgreSQL it is
- * a schema, which is much quicker to create.
+ * An empty database for one test, with a connection that bypasses the wrapper and the DDL guard. On
+ * PostgreSQL it is a schema, which is much quicker to create.
  */
 public final class ScratchDatabase implements AutoCloseable {
   private static final AtomicInteger NEXT_NUMBER = new AtomicInteger();
@@ -48,7 +48,7 @@ public final class ScratchDatabase implements AutoCloseable {
     }
     connection = DriverManager.getConnection(url);
     if (engine == Engine.POSTGRESQL) {
-      execute("CREATE SCHEMA " + name, "SET TimeZone = 'UTC'");
+      execute("CREATE SCHEMA " + name, "SET TimeZone = 'UTC'", "SET quorate.guard = off");
     } else if (engine.isMysqlFamily()) {
       execute("SET time_zone = '+00:00'");
     }
@@ -144,7 +144,7 @@ public final class ScratchDatabase implements AutoCloseable {
   /** A worker of a closed participant can still open a connection, which creates the files. */
   private void deleteSqliteDirectory() throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
-      for (String suffix : List.of("", "-wal", "-shm", "-journal")) {
+      for (String suffix : List.of("", "-wal", "-shm", "-journal", "-migrate")) {
         Files.deleteIfExists(sqliteDirectory.resolve("scratch.db" + suffix));
       }
       try {

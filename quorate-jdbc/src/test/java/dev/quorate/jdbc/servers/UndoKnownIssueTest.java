@@ -255,19 +255,6 @@ final class UndoKnownIssueTest extends EngineTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void migrationOutsideTheServiceCopiesNoUndoneValue() throws SQLException {
-    createStock();
-    GlobalTransaction transaction = wrapped.beginTransaction();
-    wrapped.execute(transaction, UPDATE_SQL);
-
-    database.execute("UPDATE stock SET depot = quantity");
-    wrapped.rollBack(transaction);
-
-    assertThat(database.queryRows("SELECT depot FROM stock WHERE id = 1")).containsExactly("10");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoBehindSeveralBlockedOnesIsAppliedInItsBatch() throws Exception {
     try (WrappedDatabase mariadb = new WrappedDatabase(Engine.MARIADB);
         Connection blocker = DriverManager.getConnection(mariadb.getDatabase().getUrl())) {

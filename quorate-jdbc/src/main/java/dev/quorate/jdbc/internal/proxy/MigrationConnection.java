@@ -205,12 +205,7 @@ public final class MigrationConnection extends JdbcProxy {
     }
     MigrationDdlLog log = ddlLog;
     ddlLog = null;
-    // A wait for the writers of a table without a key fails if earlier locks block them, which is
-    // more likely than the conflict that it prevents.
-    MigrationEffects effects =
-        (isRestartable || log != null)
-            ? resolveEffects(statements)
-            : MigrationEffects.findEffects(statements, dialect.getSyntax());
+    MigrationEffects effects = resolveEffects(statements);
     boolean isReplayable =
         !isPrepared && MigrationDdlLog.isReplayable(texts, statements, effects, dialect);
     if (log != null && (isReplayable || effects.kind() != MigrationEffects.Kind.NONE)) {

@@ -22,7 +22,9 @@ public record MigrationEffects(
     List<FunctionCalls.Call> calls,
     List<Addition> additions) {
   private static final MigrationEffects NONE = new MigrationEffects(Kind.NONE, List.of());
-  private static final MigrationEffects UNKNOWN = new MigrationEffects(Kind.UNKNOWN, List.of());
+
+  /** The effects of a statement that may concern any table. */
+  public static final MigrationEffects UNKNOWN = new MigrationEffects(Kind.UNKNOWN, List.of());
 
   /** The forms of such a statement. The handling of each also suits the earlier ones. */
   public enum Kind {

@@ -130,7 +130,7 @@ public final class MigrationGuard {
   public static MigrationEffects avoidCatalogQueries(Dialect dialect, MigrationEffects effects) {
     return effects.relations().isEmpty() && listUnknownFunctions(dialect, effects.calls()).isEmpty()
         ? effects
-        : new MigrationEffects(Kind.UNKNOWN, List.of(), List.of(), List.of());
+        : MigrationEffects.UNKNOWN;
   }
 
   private boolean hasTimedOut() {

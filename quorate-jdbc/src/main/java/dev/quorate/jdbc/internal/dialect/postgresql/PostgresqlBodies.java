@@ -67,6 +67,7 @@ final class PostgresqlBodies {
           WHERE classid = t.tableoid AND objid = t.oid AND refclassid = 'pg_proc'::regclass)),
         split_part(encode(tgargs, 'escape'), chr(92) || '000', 1)
       FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgrelid = %s
+        AND tgname <> 'quorate_write_guard'
       """
           .formatted(WRITTEN_SQL);
 

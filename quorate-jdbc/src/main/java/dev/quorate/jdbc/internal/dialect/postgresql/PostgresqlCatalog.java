@@ -184,7 +184,7 @@ final class PostgresqlCatalog {
   private static final String TRIGGERS_SQL =
       """
       SELECT DISTINCT tgname FROM pg_trigger
-      WHERE NOT tgisinternal AND tgenabled <> 'D' AND (tgrelid = CAST(? AS oid)
+      WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgname <> 'quorate_write_guard' AND (tgrelid = CAST(? AS oid)
         OR tgrelid IN (SELECT relid FROM pg_partition_tree(CAST(? AS oid))))
       ORDER BY tgname
       """;

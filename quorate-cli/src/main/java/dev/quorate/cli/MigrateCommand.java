@@ -1,0 +1,96 @@
+package dev.quorate.cli;
+
+import dev.quorate.jdbc.internal.migration.OutsideMigration;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs a migration tool or a script that does not use the wrapper. */
+@Command(
+    name = "migrate",
+    showEndOfOptionsDelimiterInUsageHelp = true,
+    description = {
+      "Run a command while no global transaction has an unsettled write in a database.",
+      "Global writes to the database wait until it ends. Exits with the command's exit code."
+    })
+final class MigrateCommand extends Subcommand {
+  @Parameters(
+      index = "0",
+      paramLabel = "JDBC_URL",
+      description = "The database. Its account must be able to alter quorate_undo.")
+  private String jdbcUrl = "";
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "COMMAND",
+      description = "The program and its arguments, after `--`.")
+  private List<String> command = new ArrayList<>();
+
+  @Mixin private final DatabaseAccount account = new DatabaseAccount();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "The wait for unsettled writes. The default is ${DEFAULT-VALUE}.")
+  private int timeoutSeconds = 60;
+
+  private int exitCode = ExitCode.SOFTWARE;
+
+  @Override
+  public Integer call() throws SQLException, IOException {
+    if (timeoutSeconds < 1) {
+      throw new IllegalArgumentException("--timeout must be at least 1, but is " + timeoutSeconds);
+    }
+    // On SIGINT and SIGTERM, the JVM waits until the command has ended and the database is
+    // released.
+    Thread commandThread = Thread.currentThread();
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  if (!completion.isDone()) {
+                    commandThread.interrupt();
+                    completion.join();
+                  }
+                }));
+    try {
+      OutsideMigration.runMigration(
+          account.createDataSource(jdbcUrl), Duration.ofSeconds(timeoutSeconds), this::runProcess);
+      return exitCode;
+    } finally {
+      completion.complete(true);
+    }
+  }
+
+  private void runProcess() {
+    if (Thread.interrupted()) {
+      return;
+    }
+    Process process;
+    try {
+      process = new ProcessBuilder(command).inheritIO().start();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure.getMessage(), failure);
+    }
+    try {
+      exitCode = process.waitFor();
+    } catch (InterruptedException shutdown) {
+      List<ProcessHandle> processes =
+          Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
+      processes.forEach(ProcessHandle::destroy);
+      processes.forEach(each -> each.onExit().join());
+    }
+  }
+}
