@@ -201,6 +201,7 @@
                 <include>dev/quorate/client/*.java</include>
                 <include>dev/quorate/client/tcc/*.java</include>
                 <include>dev/quorate/jdbc/*.java</include>
+                <include>dev/quorate/jdbc/outbox/*.java</include>
                 <include>dev/quorate/jdbc/tcc/*.java</include>
                 <include>dev/quorate/protocol/*.java</include>
               </sourceFileIncludes>

@@ -1,6 +1,7 @@
 package dev.quorate.cli;
 
 import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import java.io.PrintWriter;
 import java.util.Iterator;
@@ -31,6 +32,7 @@ final class SchemaCommand implements Runnable {
     PrintWriter output = spec.commandLine().getOut();
     Set<String> statements = new LinkedHashSet<>(QuorateSchema.getStatements(dialectName));
     statements.addAll(JdbcTccStore.getSchemaStatements(dialectName));
+    statements.addAll(Outbox.getSchemaStatements(dialectName));
     for (String statement : statements) {
       // The mysql client splits its input at every semicolon, also inside a procedure.
       boolean needsDelimiter = dialectName.equals("mysql") && statement.contains(";");

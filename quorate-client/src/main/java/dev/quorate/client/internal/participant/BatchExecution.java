@@ -260,8 +260,8 @@ public final class BatchExecution<R> {
 
   private void applyUndo(Undo undo, ReportBuilder results) {
     if (undo.mode() == UndoMode.KEEP) {
-      // The records are not read, so this also resolves one that is unreadable.
-      int recordCount = store.deleteRecords(List.of(undo.transactionId())).size();
+      // This also resolves a record that is unreadable.
+      int recordCount = store.discardRecords(undo.transactionId());
       LOGGER.info(
           "Deleting {} records of transaction {} without an undo, by an operator's choice",
           recordCount,

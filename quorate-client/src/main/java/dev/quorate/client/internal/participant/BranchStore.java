@@ -74,6 +74,11 @@ public interface BranchStore<R> {
   /** Deletes records and no barrier. Returns the transaction id of each deleted record. */
   List<Long> deleteRecords(List<Long> transactionIds);
 
+  /** Deletes the records of a rolled-back transaction without an undo, and returns their number. */
+  default int discardRecords(long transactionId) {
+    return deleteRecords(List.of(transactionId)).size();
+  }
+
   /** Deletes barriers and no record. */
   void deleteBarriers(List<EndedBranch> branches);
 }

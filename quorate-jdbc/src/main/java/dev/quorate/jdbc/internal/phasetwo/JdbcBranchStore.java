@@ -11,6 +11,7 @@ import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
+import dev.quorate.jdbc.internal.undo.EventRows;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
@@ -193,6 +194,18 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   @Override
   public List<Long> deleteRecords(List<Long> transactionIds) {
     return runCall(() -> undoTable.deleteAndListRecords(session, transactionIds));
+  }
+
+  @Override
+  public int discardRecords(long transactionId) {
+    List<byte[]> payloads = new ArrayList<>();
+    for (var branch : runCall(() -> undoTable.claimBranches(session, transactionId))) {
+      if (branch.record() != null) {
+        payloads.add(branch.record());
+      }
+    }
+    runAction(() -> EventRows.discardEvents(session, transactionId, payloads));
+    return deleteRecords(List.of(transactionId)).size();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.jdbc.internal.undo.EventRows;
 import dev.quorate.jdbc.internal.undo.LargeObjects;
 import dev.quorate.jdbc.internal.undo.References;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
@@ -58,6 +59,7 @@ final class OrderApplier {
     plan.restoredRows().restoreTriggerTimes(session, plan.timeZone());
     session.getWrittenTables().verifyDefinitions(null, null);
     LargeObjects.deleteCreatedObjects(session, record);
+    EventRows.deleteRecordedEvents(session, transactionId, record);
   }
 
   void applyCredits(List<UndoRecord> records) throws SQLException {

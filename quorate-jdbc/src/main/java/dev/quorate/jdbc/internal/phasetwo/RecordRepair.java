@@ -15,6 +15,7 @@ import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.ChangeFormat;
+import dev.quorate.jdbc.internal.undo.EventRows;
 import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
@@ -152,7 +153,9 @@ public final class RecordRepair implements BranchRepair {
               new OrderApplier(session, loadSchema(session, records), undoTable, true);
           if (resolution == Resolution.COMMIT) {
             applier.applyCredits(records);
-          } else if (resolution != Resolution.DISCARD) {
+          } else if (resolution == Resolution.DISCARD) {
+            EventRows.discardEvents(session, transactionId, payloads);
+          } else {
             applier.undoChanges(
                 transactionId, records, resolution == Resolution.RESTORE, /* fingerprint= */ null);
           }

@@ -4,6 +4,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.RowKey;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.outbox.EventRow;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
@@ -182,6 +183,22 @@ public final class LogicalConnection extends JdbcProxy {
     }
   }
 
+  /** Adds {@code row} to the open transaction, or commits it by itself in autocommit mode. */
+  void addEvent(EventRow row) throws SQLException {
+    checkOpen();
+    hasUsedTables = true;
+    hasWriteOutsideContext |= enclosingContext != null && !isCurrent(enclosingContext);
+    try {
+      getTransaction().addEvent(row);
+    } catch (SQLException | RuntimeException failure) {
+      endAutoCommitAfterFailure(failure);
+      throw failure;
+    }
+    if (isAutoCommit) {
+      commit();
+    }
+  }
+
   /** Does what a statement of {@code kind} would do. */
   void applyControl(TransactionControl.Kind kind) throws SQLException {
     switch (kind) {
@@ -236,6 +253,9 @@ public final class LogicalConnection extends JdbcProxy {
    * SQLite.
    */
   StatementRouter.Execution runSavepointCommand(DirectRunner runner) throws SQLException {
+    if (transaction != null) {
+      transaction.getEvents().checkEmpty("a savepoint command as SQL text");
+    }
     Dialect dialect = participant.sessions().getDialect();
     if (dialect.getSingleWriter().isEmpty() || (!isAutoCommit && savepointNames.isEmpty())) {
       return runner.runCommand(Direct.Kind.SESSION);

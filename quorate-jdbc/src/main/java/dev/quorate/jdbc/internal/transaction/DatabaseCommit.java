@@ -122,6 +122,7 @@ final class DatabaseCommit {
     scheduleWriteCount();
     // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
     if (hasChangedSchema && !(locks instanceof BranchLocks)) {
+      transaction.getEvents().insertEvents(holder.getSession(), locks);
       return;
     }
     transaction.getReads().verifyTableNames(/* precedesCommit= */ true);
@@ -133,6 +134,7 @@ final class DatabaseCommit {
           boolean mayHideOrphans = branch.completeUndoRecord(holder.getSession(), schema);
           UndoTrial.verifyUndo(holder.getSession(), schema, branch.getUndoRecord(), mayHideOrphans);
         }
+        transaction.getEvents().insertEvents(holder.getSession(), locks);
         tables.verifyDefinitions(
             tables.isEmpty() ? null : holder.findOutsideReader(),
             transaction.getCommitVote() == BranchVote.READ_ONLY ? null : this::writeUndoRecord);

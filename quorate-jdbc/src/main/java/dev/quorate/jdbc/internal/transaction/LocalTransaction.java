@@ -5,6 +5,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.outbox.EventRow;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -26,6 +27,7 @@ public final class LocalTransaction {
   private final SessionHolder holder;
   private final ReplayLog log = new ReplayLog();
   private final AdmittedStatements admittedStatements = new AdmittedStatements();
+  private final PendingEvents events = new PendingEvents();
 
   private final ReadTracker reads;
   private @Nullable CommitConditions conditions;
@@ -51,6 +53,16 @@ public final class LocalTransaction {
 
   public AdmittedStatements getAdmittedStatements() {
     return admittedStatements;
+  }
+
+  public PendingEvents getEvents() {
+    return events;
+  }
+
+  /** Makes the transaction a writer, whose commit inserts {@code row}. */
+  public void addEvent(EventRow row) throws SQLException {
+    runStep(new EmptyStep(Access.WRITE), /* precedesCommit= */ false);
+    events.addEvent(row);
   }
 
   public ReplayLog getLog() {
@@ -147,6 +159,7 @@ public final class LocalTransaction {
 
   /** Precedes DDL, which may commit implicitly and may be rolled back. */
   public void recordSchemaChange() throws SQLException {
+    events.checkEmpty("DDL");
     checkUsable();
     runPostponedDebit();
     try {
@@ -201,6 +214,7 @@ public final class LocalTransaction {
     abortCause = isEnded ? cause : null;
     try {
       runStep(rollback, false);
+      events.truncateEvents(savepoint.getEventCount());
       holder.refreshNamespace();
     } catch (SQLException failure) {
       abortCause = abortCause == null ? cause : abortCause;
@@ -218,6 +232,9 @@ public final class LocalTransaction {
     DatabaseCommit databaseCommit = null;
     try {
       checkUsable();
+      if (locks instanceof BranchLocks branch) {
+        events.requireMembership(this, branch);
+      }
       confirmConditions();
       if (hotDebit != null && hotDebit.isPostponed() && locks instanceof BranchLocks branch) {
         debitOutcome = hotDebit.commitInGroup(this, branch, holder);
@@ -349,7 +366,10 @@ public final class LocalTransaction {
   }
 
   BranchVote getCommitVote() {
-    return locks instanceof BranchLocks branch ? branch.getCommitVote() : BranchVote.READ_ONLY;
+    if (locks instanceof BranchLocks branch) {
+      return events.getEventCount() > 0 ? BranchVote.PREPARED : branch.getCommitVote();
+    }
+    return BranchVote.READ_ONLY;
   }
 
   private CommitConditions joinContext(Access access) throws SQLException {

@@ -17,6 +17,7 @@ public final class SavepointStep implements Step, Savepoint {
   /** The database never sees the application's name, which need not be an identifier. */
   private final String sql;
 
+  private final int eventCount;
   private int statementCount;
 
   SavepointStep(LocalTransaction owner, int savepointId, @Nullable String name) {
@@ -24,6 +25,12 @@ public final class SavepointStep implements Step, Savepoint {
     this.savepointId = savepointId;
     this.name = name;
     sql = "SAVEPOINT quorate_" + savepointId;
+    eventCount = owner.getEvents().getEventCount();
+  }
+
+  /** Returns the number of events that were published before this savepoint. */
+  int getEventCount() {
+    return eventCount;
   }
 
   @Override

@@ -52,6 +52,9 @@ public sealed interface Change {
   /** The type names that the layout's columns had when the branch recorded their values. */
   record ColumnTypes(Layout layout, Tuple key) implements KeyedChange {}
 
+  /** The branch has inserted rows of the event table, whose transaction id is the key. */
+  record StoredEvents(Layout layout, Tuple key) implements KeyedChange {}
+
   /** A change without row images. */
   sealed interface KeyedChange extends Change {
     Tuple key();

@@ -29,6 +29,8 @@ public final class ChangeFormat {
           counter.amount().toPlainString(),
           column,
           row);
+    } else if (change instanceof Change.StoredEvents) {
+      return "Events " + row;
     } else if (change instanceof VersionChange) {
       return "Version column " + column + " in row " + row;
     }

@@ -51,6 +51,7 @@ public final class UndoEncoding {
   private static final int ORPHANED_VALUE = 6;
   private static final int CREATED_OBJECT = 7;
   private static final int COLUMN_TYPES = 8;
+  private static final int STORED_EVENTS = 20;
 
   private static final int NULL = 0;
   private static final int LONG = 1;
@@ -191,7 +192,9 @@ public final class UndoEncoding {
               ? VERSION_CHANGE
               : change instanceof OrphanedValue
                   ? ORPHANED_VALUE
-                  : change instanceof CreatedObject ? CREATED_OBJECT : COLUMN_TYPES);
+                  : change instanceof CreatedObject
+                      ? CREATED_OBJECT
+                      : change instanceof Change.StoredEvents ? STORED_EVENTS : COLUMN_TYPES);
       writeLayout(output, change.layout(), layoutIndexes);
       writeValues(output, change.getKey(), 0);
     }
@@ -217,6 +220,7 @@ public final class UndoEncoding {
       case VERSION_CHANGE -> new VersionChange(layout, readKey(input, layout));
       case ORPHANED_VALUE -> new OrphanedValue(layout, readKey(input, layout));
       case CREATED_OBJECT -> new CreatedObject(layout, readKey(input, layout));
+      case STORED_EVENTS -> new Change.StoredEvents(layout, readKey(input, layout));
       case COLUMN_TYPES -> new Change.ColumnTypes(layout, readKey(input, layout));
       default -> throw new IOException("it has the unknown change kind " + kind);
     };

@@ -1,4 +1,4 @@
-package dev.quorate.client.tcc;
+package dev.quorate.client.internal.json;
 
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;

@@ -1,0 +1,148 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.outbox.EventRow;
+import dev.quorate.jdbc.internal.outbox.OutboxDatabase;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.transaction.Participant;
+import dev.quorate.jdbc.internal.undo.UndoTable;
+import dev.quorate.protocol.FormatVersions;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.SQLException;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/** Gives an outbox the database of a data source whose branches have undo records. */
+public final class WrappedOutboxDatabase implements OutboxDatabase {
+  private final Participant participant;
+  private final Dialect dialect;
+
+  /** {@code source} is a {@code QuorateDataSource}, or delegates to one. */
+  public WrappedOutboxDatabase(DataSource source) throws SQLException {
+    try (Connection connection = source.getConnection()) {
+      LogicalConnection logical = findLogicalConnection(connection);
+      if (logical == null) {
+        throw new IllegalArgumentException(
+            "An outbox needs a QuorateDataSource, and got a " + source.getClass().getName());
+      }
+      participant = logical.getParticipant();
+    }
+    dialect = participant.sessions().getDialect();
+  }
+
+  @Override
+  public String getResourceName() {
+    return participant.resource().getName().value();
+  }
+
+  @Override
+  public String quoteTable(String name) {
+    return dialect.quoteTable(new TableName(dialect.getHomeSchema(), name));
+  }
+
+  @Override
+  public boolean hasTable(String name) throws SQLException {
+    TableName table = new TableName(dialect.getHomeSchema(), name);
+    return runQuery(connection -> dialect.loadTable(connection, table).isPresent());
+  }
+
+  @Override
+  public boolean canStoreEvents() {
+    return participant.resource().getFormatVersion() >= FormatVersions.V4;
+  }
+
+  @Override
+  public String formatUnsettledCount(String transactionIdSql) {
+    return "(SELECT count(*) FROM %s u WHERE u.transaction_id = %s AND u.payload IS NOT NULL)"
+        .formatted(quoteTable(UndoTable.NAME), transactionIdSql);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public boolean ownsConnection(Connection connection) throws SQLException {
+    LogicalConnection logical = findLogicalConnection(connection);
+    return logical != null && logical.getParticipant() == participant;
+  }
+
+  @Override
+  public void addEvent(Connection connection, EventRow row) throws SQLException {
+    LogicalConnection logical = findLogicalConnection(connection);
+    if (logical == null || !ownsConnection(connection)) {
+      throw new IllegalArgumentException(
+          "The connection is not from the data source of the outbox of " + getResourceName());
+    } else if (!canStoreEvents()) {
+      throw logical.recordRefusal(
+          SqlErrors.createRefusal(
+              "an event before the cluster has switched to format version 4; see the upgrade steps in CHANGELOG.md"));
+    } else if (participant.isStrict()
+        && TransactionContext.getCurrent() == null
+        && !TransactionContext.isInLocalScope()) {
+      throw logical.recordRefusal(
+          SqlErrors.createRefusal(
+              "an event without a declared scope; publish it in a global transaction, or in TransactionContext.runLocal"));
+    }
+    logical.addEvent(row);
+  }
+
+  @Override
+  public <T> T runQuery(SqlCall<T> call) throws SQLException {
+    return runCall(call, /* needsWriterPermit= */ false);
+  }
+
+  @Override
+  public <T> T runUpdate(SqlCall<T> call) throws SQLException {
+    return runCall(call, dialect.getSingleWriter().isPresent());
+  }
+
+  /** In autocommit mode, a paused instance holds no row lock. */
+  private <T> T runCall(SqlCall<T> call, boolean needsWriterPermit) throws SQLException {
+    try (Session session = participant.sessions().openSession()) {
+      participant.guard().verifySession(session);
+      if (needsWriterPermit) {
+        session.beginWrite(participant.lockWaitTimeout());
+      }
+      T result = runAtReadCommitted(session.getConnection(), call);
+      session.commit();
+      return result;
+    }
+  }
+
+  /**
+   * READ UNCOMMITTED would show an event before its undo record, and the higher levels take gap or
+   * predicate locks that affect the application's transactions.
+   */
+  private <T> T runAtReadCommitted(Connection connection, SqlCall<T> call) throws SQLException {
+    int level =
+        participant.hasSqlSetIsolation().get()
+            ? connection.getTransactionIsolation()
+            : participant.poolDefaults().isolationLevel();
+    if (level == Connection.TRANSACTION_READ_COMMITTED || dialect.getSingleWriter().isPresent()) {
+      return call.runCall(connection);
+    }
+    connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+    try {
+      return call.runCall(connection);
+    } finally {
+      if (!connection.isClosed()) {
+        connection.setTransactionIsolation(level);
+      }
+    }
+  }
+
+  private static @Nullable LogicalConnection findLogicalConnection(Connection connection)
+      throws SQLException {
+    Connection proxy =
+        connection.isWrapperFor(QuorateConnection.class)
+            ? connection.unwrap(QuorateConnection.class)
+            : connection;
+    return Proxy.isProxyClass(proxy.getClass())
+            && Proxy.getInvocationHandler(proxy) instanceof LogicalConnection logical
+        ? logical
+        : null;
+  }
+}

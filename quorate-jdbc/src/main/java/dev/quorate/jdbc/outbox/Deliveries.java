@@ -1,0 +1,203 @@
+package dev.quorate.jdbc.outbox;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.outbox.OutboxTables.Entry;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One destination's events between their selection and the storage of their result. Workers call
+ * the listener, and hold no connection. All other methods belong to the relay's thread.
+ */
+final class Deliveries {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
+  private static final long FIRST_RETRY_DELAY_MS = 200;
+  private static final long MAX_RETRY_DELAY_MS = 30_000;
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The {@code entries} were skipped unless {@code isDelivered} or there is a {@code failure}. */
+  private record Result(List<Entry> entries, boolean isDelivered, @Nullable Throwable failure) {}
+
+  private record Retry(long delayMs, String failure) {}
+
+  private final OutboxTables tables;
+  private final Subscription subscription;
+  private final Executor workers;
+  private final BooleanSupplier mayDeliver;
+  private final Map<UUID, Entry> pendingEntries = new HashMap<>();
+  private final Map<Long, Long> startNanosByKeyHash = new HashMap<>();
+  private final Queue<Result> results = new ConcurrentLinkedQueue<>();
+  private int consecutiveFailureCount;
+  private long nextLogNanos = System.nanoTime();
+
+  Deliveries(
+      OutboxTables tables,
+      Subscription subscription,
+      Executor workers,
+      BooleanSupplier mayDeliver) {
+    this.tables = tables;
+    this.subscription = subscription;
+    this.workers = workers;
+    this.mayDeliver = mayDeliver;
+  }
+
+  boolean isPending(Entry entry) {
+    return pendingEntries.containsKey(entry.eventId());
+  }
+
+  /**
+   * Returns the hashes of the keys whose pending events were selected within {@code maxAgeNanos}.
+   */
+  Set<Long> listRecentKeyHashes(long maxAgeNanos) {
+    long nowNanos = System.nanoTime();
+    startNanosByKeyHash.values().removeIf(startNanos -> nowNanos - startNanos > maxAgeNanos);
+    return pendingEntries.values().stream()
+        .map(Entry::keyHash)
+        .filter(startNanosByKeyHash::containsKey)
+        .collect(Collectors.toSet());
+  }
+
+  int getPendingCount() {
+    return pendingEntries.size();
+  }
+
+  long sumPendingBytes() {
+    return pendingEntries.values().stream().mapToLong(Entry::sizeBytes).sum();
+  }
+
+  /** Returns the number of events that have failed since the last success. */
+  int getConsecutiveFailureCount() {
+    return consecutiveFailureCount;
+  }
+
+  /**
+   * Each of {@code keyGroups} has the first events of one key, in order, and goes to one worker.
+   */
+  void startDeliveries(Collection<List<Entry>> keyGroups) throws SQLException {
+    Map<UUID, OutboxEvent> events = new HashMap<>();
+    tables
+        .readEvents(
+            subscription.destinationHash(), keyGroups.stream().flatMap(List::stream).toList())
+        .forEach(event -> events.put(event.id(), event));
+    // By their batch size, so that new events do not share the failure of old ones.
+    Map<Integer, List<Entry>> tasks = new HashMap<>();
+    for (List<Entry> group : keyGroups) {
+      int batchSize = computeBatchSize(group.get(0));
+      List<Entry> task = tasks.computeIfAbsent(batchSize, absent -> new ArrayList<>());
+      group.stream().filter(entry -> events.containsKey(entry.eventId())).forEach(task::add);
+      if (task.size() >= batchSize) {
+        tasks.remove(batchSize);
+        startTask(task, events);
+      }
+    }
+    tasks.values().forEach(task -> startTask(task, events));
+  }
+
+  /**
+   * Deletes the delivered events and delays the failed ones. Returns whether there were results.
+   */
+  boolean storeResults() throws SQLException {
+    List<Result> finished = List.copyOf(results);
+    List<Entry> delivered = new ArrayList<>();
+    Map<Retry, List<Entry>> retries = new HashMap<>();
+    for (Result result : finished) {
+      if (result.isDelivered) {
+        delivered.addAll(result.entries);
+      } else if (result.failure != null) {
+        logFailure(result.entries.get(0), result.failure);
+        consecutiveFailureCount += result.entries.size();
+        for (Entry entry : result.entries) {
+          Retry retry =
+              new Retry(computeRetryDelayMs(entry.failureCount()), result.failure.toString());
+          retries.computeIfAbsent(retry, absent -> new ArrayList<>()).add(entry);
+        }
+      }
+    }
+    if (!delivered.isEmpty()) {
+      consecutiveFailureCount = 0;
+      tables.deleteEvents(subscription.destinationHash(), delivered);
+    }
+    for (Map.Entry<Retry, List<Entry>> retry : retries.entrySet()) {
+      tables.recordFailure(
+          subscription.destinationHash(),
+          retry.getValue(),
+          retry.getKey().delayMs,
+          retry.getKey().failure);
+    }
+    for (Result result : finished) {
+      results.remove();
+      result.entries.forEach(entry -> pendingEntries.remove(entry.eventId()));
+    }
+    return !finished.isEmpty();
+  }
+
+  private static long computeRetryDelayMs(int earlierFailureCount) {
+    return Math.min(MAX_RETRY_DELAY_MS, FIRST_RETRY_DELAY_MS << Math.min(earlierFailureCount, 16));
+  }
+
+  /** Each failure divides it by 8. */
+  private int computeBatchSize(Entry entry) {
+    return Math.max(1, subscription.maxBatchSize() >> (3 * Math.min(entry.failureCount(), 10)));
+  }
+
+  private void startTask(List<Entry> entries, Map<UUID, OutboxEvent> eventsById) {
+    entries.sort(Comparator.comparingLong(Entry::sequenceNumber));
+    List<OutboxEvent> events =
+        entries.stream()
+            .map(entry -> Objects.requireNonNull(eventsById.get(entry.eventId())))
+            .toList();
+    workers.execute(() -> runTask(entries, events));
+    for (Entry entry : entries) {
+      pendingEntries.put(entry.eventId(), entry);
+      startNanosByKeyHash.put(entry.keyHash(), System.nanoTime());
+    }
+  }
+
+  /** Skips the events behind a failure, because they may have the same key. */
+  private void runTask(List<Entry> entries, List<OutboxEvent> events) {
+    int index = 0;
+    Throwable failure = null;
+    while (index < entries.size() && failure == null && mayDeliver.getAsBoolean()) {
+      int endIndex = Math.min(entries.size(), index + computeBatchSize(entries.get(index)));
+      try (TransactionContext.Scope ignored = TransactionContext.suspendTransaction()) {
+        subscription.listener().handleEvents(events.subList(index, endIndex));
+      } catch (Throwable listenerFailure) {
+        failure = listenerFailure;
+      }
+      results.add(new Result(entries.subList(index, endIndex), failure == null, failure));
+      index = endIndex;
+    }
+    if (index < entries.size()) {
+      results.add(new Result(entries.subList(index, entries.size()), false, null));
+    }
+  }
+
+  private void logFailure(Entry entry, Throwable failure) {
+    if (System.nanoTime() - nextLogNanos >= 0) {
+      nextLogNanos = System.nanoTime() + LOG_INTERVAL_NANOS;
+      LOGGER.warn(
+          "Delivery {} of event {} to {} failed and will be repeated. The table quorate_outbox has every failure",
+          entry.failureCount() + 1,
+          entry.eventId(),
+          subscription.destination(),
+          failure);
+    }
+  }
+}
