@@ -1,7 +1,9 @@
 package dev.quorate.cli;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.server.admin.AdminCodec;
+import dev.quorate.server.admin.ClusterFormat;
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.GroupStatus;
 import dev.quorate.server.admin.NodeStatus;
@@ -38,11 +40,24 @@ final class StatusCommand extends Subcommand {
     } else {
       output.println("Cluster " + status.clusterId() + " is " + status.describeHealth() + ".");
       status.listProblems().forEach(problem -> output.println("  " + problem.description()));
+      printFormat(status.getFormat(), output);
       printNodes(status, output);
       printGroups(status, output);
       printBacklogs(status, output);
     }
     return status.hasLeaderlessGroup() ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  private static void printFormat(ClusterFormat format, PrintWriter output) {
+    String command = "`quorate format-version enable " + FormatVersions.LATEST + "`";
+    output.print("The format version is " + format.version() + ".");
+    if (format.requiredVersion() > format.version()) {
+      output.print(" A switch has started; " + command + " completes it.");
+    } else if (format.version() < FormatVersions.LATEST) {
+      output.print(" Once nothing runs release 0.3, run " + command + ".");
+    }
+    output.println();
+    format.describeOutdatedProcesses().forEach(process -> output.println("  " + process));
   }
 
   private static void printNodes(ClusterStatus status, PrintWriter output) {

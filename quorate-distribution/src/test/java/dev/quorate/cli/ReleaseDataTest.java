@@ -8,10 +8,12 @@ import dev.quorate.cli.ReleaseDataWriter.Payment;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.server.QuorateServer;
 import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.FormatAdmin;
 import dev.quorate.server.admin.GroupStatus;
 import dev.quorate.server.admin.ResourceAdmin;
 import dev.quorate.server.admin.TransactionAdmin;
@@ -47,7 +49,14 @@ class ReleaseDataTest {
   private AdminClient admin;
 
   @ParameterizedTest
-  @CsvSource({"0.1-log, 2", "0.1-snapshot, 1", "0.2-log, 0", "0.2-snapshot, 0"})
+  @CsvSource({
+    "0.1-log, 2",
+    "0.1-snapshot, 1",
+    "0.2-log, 0",
+    "0.2-snapshot, 0",
+    "0.3-log, 0",
+    "0.3-snapshot, 0"
+  })
   void pendingWorkSettles(String archiveName, int keptCount) throws Exception {
     extractArchive("release-" + archiveName + ".zip");
     NodeConfig config = ReleaseDataWriter.configureNode(directory, 1 << 20);
@@ -55,7 +64,9 @@ class ReleaseDataTest {
     TransactionAdmin transactions = new TransactionAdmin(admin, TIMEOUT);
     DataSource database = ReleaseDataWriter.openDatabase(directory);
     Payment payment = new Payment(new CopyOnWriteArrayList<>(), "");
-    assertThat(readBalances(database)).isEqualTo("1,7,100,4,2,95,95,8");
+    boolean areCreditsDeferred = !archiveName.startsWith("0.3");
+    assertThat(readBalances(database))
+        .isEqualTo(areCreditsDeferred ? "1,7,100,4,2,95,95,8" : "1,7,135,4,2,125,95,8");
 
     try (var _ = QuorateServer.start(config, ReleaseDataWriter.ENVIRONMENT);
         QuorateClient client = ReleaseDataWriter.connectClient(config);
@@ -100,12 +111,16 @@ class ReleaseDataTest {
           new ResourceName("accounts"), parkedId, UndoOrder.Mode.VERIFY, "");
       waitForBalances(database, "1,100,135,4,100,100,100,100");
 
+      assertThat(client.getFormatVersion()).isEqualTo(FormatVersions.V3);
+      new FormatAdmin(admin, TIMEOUT).enableFormatVersion(FormatVersions.V4);
+
       try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
         ReleaseDataWriter.executeSql(accounts, "UPDATE account SET balance = id");
         transaction.commit();
       }
       assertThat(readBalances(database)).isEqualTo("1,2,3,4,5,6,7,8");
       assertThat(transactions.listConflicts(0, 10)).isEmpty();
+      assertThat(client.getFormatVersion()).isEqualTo(FormatVersions.V4);
     }
   }
 

@@ -251,7 +251,7 @@ public final class AdminClient {
         answers.get(address) instanceof Answer.Failure failure
             ? failure.describeCause()
             : "Another node answers at this address";
-    return new NodeStatus(nodeId, address, null, reason, 0, List.of());
+    return new NodeStatus(nodeId, address, null, reason, 0, List.of(), null);
   }
 
   private sealed interface Answer {

@@ -31,6 +31,7 @@ public final class AdminService {
   private final LoopDispatcher loops;
   private final DiagnosticLog diagnostics;
   private final Supplier<ClusterHistory> history;
+  private final Supplier<NodeFormat> format;
   private final Executor background;
   private final NodeFences fences = new NodeFences();
 
@@ -39,11 +40,13 @@ public final class AdminService {
       LoopDispatcher loops,
       DiagnosticLog diagnostics,
       Supplier<ClusterHistory> history,
+      Supplier<NodeFormat> format,
       Executor background) {
     this.config = config;
     this.loops = loops;
     this.diagnostics = diagnostics;
     this.history = history;
+    this.format = format;
     this.background = background;
   }
 
@@ -110,13 +113,14 @@ public final class AdminService {
                     replicasByLoop.stream()
                         .flatMap(List::stream)
                         .sorted(Comparator.comparingInt(ReplicaStatus::groupId))
-                        .toList()));
+                        .toList(),
+                    format.get()));
   }
 
   /** Returns a status that has only {@code reason}, and what the Welcome has. */
   public NodeStatus createRefusedStatus(String reason) {
     return new NodeStatus(
-        config.nodeId(), config.getAdvertisedAddress(), null, reason, 0, List.of());
+        config.nodeId(), config.getAdvertisedAddress(), null, reason, 0, List.of(), null);
   }
 
   private @Nullable String findOwnZone() {

@@ -2,6 +2,7 @@ package dev.quorate.server.admin;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.quorate.raft.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +58,11 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
   /** Returns whether a group has no {@linkplain #findLeaderNodeId leader}, reachable or not. */
   public boolean hasLeaderlessGroup() {
     return groups.stream().anyMatch(group -> findLeaderNodeId(group) == 0);
+  }
+
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public ClusterFormat getFormat() {
+    return ClusterFormat.summarizeReports(nodes);
   }
 
   /** Returns whether every group has a reachable leader. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone null if the node has none or did not answer
  * @param failure why the node did not answer, or null if it did
  * @param replicasPerGroup the configured number of voters, or 0 if the node did not answer
+ * @param format null if the node did not answer, or runs release 0.3
  */
 public record NodeStatus(
     int nodeId,
@@ -18,7 +19,8 @@ public record NodeStatus(
     @Nullable String zone,
     @Nullable String failure,
     int replicasPerGroup,
-    List<ReplicaStatus> replicas) {
+    List<ReplicaStatus> replicas,
+    @Nullable NodeFormat format) {
   public boolean isReachable() {
     return failure == null;
   }

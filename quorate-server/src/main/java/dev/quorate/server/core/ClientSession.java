@@ -122,7 +122,7 @@ public final class ClientSession implements ClientConnection {
   }
 
   /** The name goes into logs, where a line break would forge a record. */
-  private static String sanitizeName(String name) {
+  static String sanitizeName(String name) {
     String prefix = name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH));
     return NON_PRINTABLE.matcher(prefix).replaceAll("?");
   }

@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.protocol.wire.NodeAddress;
 import dev.quorate.protocol.wire.Topology;
@@ -38,6 +39,8 @@ final class ClusterDirectory {
   private final Int2ObjectMap<NodeEndpoint> endpoints = new Int2ObjectOpenHashMap<>();
 
   private @Nullable Topology topology;
+  private int requiredFormatVersion = FormatVersions.V3;
+  private int clusterFormatVersion = FormatVersions.V3;
 
   /**
    * A peer's configured address overrides the stored one if it was edited since {@code stored} was
@@ -117,6 +120,12 @@ final class ClusterDirectory {
     revokedSerialNumbers.addAll(serialNumbers);
   }
 
+  /** Sets the node's format versions, which {@link #listAllRecords} passes on. */
+  void setFormatVersions(int requiredVersion, int clusterVersion) {
+    requiredFormatVersion = requiredVersion;
+    clusterFormatVersion = clusterVersion;
+  }
+
   void mergeNode(NodeRecord received) {
     NodeRecord known = nodes.getOrDefault(received.getNodeId(), received);
     mergeAddressAndRemoval(received);
@@ -162,6 +171,8 @@ final class ClusterDirectory {
     return Directory.newBuilder()
         .addAllNodes(nodes.values())
         .addAllRoutes(listRoutes())
+        .setRequiredFormatVersion(FormatVersions.encodeVersion(requiredFormatVersion))
+        .setClusterFormatVersion(FormatVersions.encodeVersion(clusterFormatVersion))
         .addAllRevokedSerialNumbers(revokedSerialNumbers);
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.server.config.NodeConfig;
@@ -11,7 +12,8 @@ public final class HelloValidator {
   private HelloValidator() {}
 
   /** Returns why the node refuses {@code hello}, if it does. */
-  public static Optional<String> findRefusal(Hello hello, NodeConfig config) {
+  public static Optional<String> findRefusal(
+      Hello hello, NodeConfig config, int requiredFormatVersion) {
     String clusterId = config.cluster().id();
     int minVersion =
         hello.getPurpose() == Hello.Purpose.ADMIN
@@ -27,6 +29,15 @@ public final class HelloValidator {
     if (!hello.getClusterId().equals(clusterId)
         && !(mayOmitClusterId && hello.getClusterId().isEmpty())) {
       return Optional.of("The node belongs to another cluster, " + clusterId);
+    }
+    int maxFormatVersion = FormatVersions.decodeVersion(hello.getMaxFormatVersion());
+    if (maxFormatVersion < requiredFormatVersion && hello.getPurpose() != Hello.Purpose.ADMIN) {
+      return Optional.of(
+          "The cluster requires format version %d, and this %s supports only version %d; upgrade it to Quorate 0.4"
+              .formatted(
+                  requiredFormatVersion,
+                  hello.getPurpose() == Hello.Purpose.PEER ? "node" : "client",
+                  maxFormatVersion));
     }
     int groupCount = config.cluster().groupCount();
     return switch (hello.getPurpose()) {

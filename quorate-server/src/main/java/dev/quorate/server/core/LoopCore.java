@@ -89,6 +89,8 @@ public final class LoopCore {
             .createChannel(task -> runtime.execute(() -> runStorageCallback(task)));
     directory = new ClusterDirectory(config, dataDirectory.getInitialMetadata());
     directory.mergeRevocations(dataDirectory.listRevokedSerialNumbers());
+    directory.setFormatVersions(
+        dataDirectory.getRequiredFormatVersion(), dataDirectory.getClusterFormatVersion());
     router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
     nextMaintenanceMs = runtime.getMonotonicTimeMs();
     lastFlushMs = nextMaintenanceMs;
@@ -309,6 +311,10 @@ public final class LoopCore {
     return dataDirectory.syncMetadata();
   }
 
+  public int getRequiredFormatVersion() {
+    return dataDirectory.getRequiredFormatVersion();
+  }
+
   public boolean isRevoked(String serialNumber) {
     return dataDirectory.listRevokedSerialNumbers().contains(serialNumber);
   }
@@ -421,6 +427,7 @@ public final class LoopCore {
 
   private void handleGossip(PeerMessage.Gossip gossip) {
     Directory received = gossip.directory();
+    mergeFormatVersions(received);
     if (received.getRevocationQueryId() != 0) {
       if (revocationSync.isIntactSource()) {
         Directory.Builder reply =
@@ -450,6 +457,15 @@ public final class LoopCore {
         && gossip.senderNodeId() != config.nodeId()) {
       revocationQueries.repeatQueries();
     }
+  }
+
+  /** A version of a later release is ignored here. Its first log entry stops the node. */
+  private void mergeFormatVersions(Directory received) {
+    int requiredVersion = Math.min(received.getRequiredFormatVersion(), FormatVersions.LATEST);
+    dataDirectory.raiseFormatVersions(
+        requiredVersion, Math.min(received.getClusterFormatVersion(), requiredVersion));
+    directory.setFormatVersions(
+        getRequiredFormatVersion(), dataDirectory.getClusterFormatVersion());
   }
 
   private List<VoterSet> listLedGroups() {

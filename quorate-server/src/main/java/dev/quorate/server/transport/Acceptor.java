@@ -5,8 +5,10 @@ import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.admin.AdminService;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.config.RuntimeConfig;
+import dev.quorate.server.core.DataDirectory;
 import dev.quorate.server.core.HelloValidator;
 import dev.quorate.server.core.LoopCore;
+import dev.quorate.server.core.OutdatedClients;
 import dev.quorate.server.core.RevocationSync;
 import dev.quorate.server.security.Identity;
 import io.netty.channel.Channel;
@@ -56,6 +58,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private final List<LoopThread> threads;
   private final AdminService adminService;
   private final HttpGateway http;
+  private final DataDirectory dataDirectory;
+  private final OutdatedClients outdatedClients;
   private final RejectionLog rejections = new RejectionLog();
   private final StartupPeers startupPeers = new StartupPeers();
   private final BufferBudget budget;
@@ -72,7 +76,11 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
       List<EventLoop> loops,
       LoopThreads loopThreads,
       AdminService adminService,
-      HttpGateway http) {
+      HttpGateway http,
+      DataDirectory dataDirectory,
+      OutdatedClients outdatedClients) {
+    this.dataDirectory = dataDirectory;
+    this.outdatedClients = outdatedClients;
     this.http = http;
     this.context = context;
     this.loops = loops;
@@ -169,7 +177,10 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     Optional<String> refusal =
         identity
             .flatMap(role -> findRoleRefusal(hello, role))
-            .or(() -> HelloValidator.findRefusal(hello, context.config()));
+            .or(
+                () ->
+                    HelloValidator.findRefusal(
+                        hello, context.config(), dataDirectory.getRequiredFormatVersion()));
     Semaphore purposePermits = permits.get(hello.getPurpose());
     if (refusal.isPresent() || purposePermits == null) {
       refuseConnection(channel, Welcome.newBuilder().setRefusal(refusal.orElseThrow()));
@@ -177,6 +188,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
       channel.getChannel().closeFuture().addListener(_ -> purposePermits.release());
       channel.getChannel().attr(ChannelCustomizer.CLIENT_NAME).set(hello.getClientName());
       channel.getChannel().attr(ChannelCustomizer.PURPOSE).set(hello.getPurpose());
+      recordOutdatedClient(channel.getChannel(), hello);
       admitConnection(channel, loop, hello, identity);
     } else {
       refuseConnection(
@@ -187,6 +199,14 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
                       + hello.getPurpose()
                       + " connections; see max_connection_count and the open-file limit")
               .setIsRetryable(true));
+    }
+  }
+
+  private void recordOutdatedClient(Channel socket, Hello hello) {
+    if (OutdatedClients.isOutdatedClient(hello)
+        && socket.remoteAddress() instanceof InetSocketAddress address) {
+      Runnable onClosed = outdatedClients.addConnection(hello, address.getHostString());
+      socket.closeFuture().addListener(_ -> onClosed.run());
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.quorate.server.transport;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.server.admin.AdminService;
+import dev.quorate.server.admin.NodeFormat;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.core.DataDirectory;
@@ -8,6 +10,7 @@ import dev.quorate.server.core.HeapLayout;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
 import dev.quorate.server.core.LoopLayout;
+import dev.quorate.server.core.OutdatedClients;
 import dev.quorate.server.monitoring.HistoryRecorder;
 import dev.quorate.server.monitoring.HttpRoutes;
 import dev.quorate.server.monitoring.RunningNode;
@@ -106,16 +109,25 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
     HistoryRecorder recorder = new HistoryRecorder(node);
     history = recorder;
     context.backgroundExecutor().execute(context.schedulingDelay());
+    OutdatedClients outdatedClients = new OutdatedClients(EventLoop::getMonotonicTimeMs);
     AdminService adminService =
         new AdminService(
             context.config(),
             this,
             context.heap().getDiagnosticLog(),
             recorder::getHistory,
+            () ->
+                new NodeFormat(
+                    FormatVersions.LATEST,
+                    dataDirectory.getRequiredFormatVersion(),
+                    dataDirectory.getClusterFormatVersion(),
+                    outdatedClients.listNames()),
             context.backgroundExecutor());
     HttpGateway http =
         new HttpGateway(new HttpRoutes(node, recorder), adminService, context.backgroundExecutor());
-    new Acceptor(context, acceptorLoops, loopThreads, adminService, http).bind(listenAddress);
+    new Acceptor(
+            context, acceptorLoops, loopThreads, adminService, http, dataDirectory, outdatedClients)
+        .bind(listenAddress);
     loopThreads.startFollowingLoad();
     ReloadingCredentials reloading = credentials;
     if (reloading != null) {

@@ -30,7 +30,10 @@ class MembershipAdminTest {
       throws IOException {
     List<NodeStatus> nodes =
         NODE_IDS.stream()
-            .map(id -> new NodeStatus(id, new Address("localhost", id), null, null, 3, List.of()))
+            .map(
+                id ->
+                    new NodeStatus(
+                        id, new Address("localhost", id), null, null, 3, List.of(), null))
             .toList();
     GroupStatus group =
         new GroupStatus(0, leaderNodeId, 1, NODE_IDS, List.of(), List.of(), 0, 0, List.of());

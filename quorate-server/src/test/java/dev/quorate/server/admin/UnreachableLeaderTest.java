@@ -25,7 +25,8 @@ class UnreachableLeaderTest {
             "cluster",
             1,
             List.of(
-                new NodeStatus(1, new Address("localhost", 1), null, "timed out", 0, List.of()),
+                new NodeStatus(
+                    1, new Address("localhost", 1), null, "timed out", 0, List.of(), null),
                 createNodeStatus(2, Role.FOLLOWER, 1, 1),
                 createNodeStatus(3, role, term, leaderNodeId)));
 
@@ -53,6 +54,6 @@ class UnreachableLeaderTest {
             Map.of(),
             Map.of());
     return new NodeStatus(
-        nodeId, new Address("localhost", nodeId), null, null, 3, List.of(replica));
+        nodeId, new Address("localhost", nodeId), null, null, 3, List.of(replica), null);
   }
 }

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.simulation;
 
 import dev.quorate.client.ClientConfig;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.testkit.simulation.cluster.LimitChoice;
 import dev.quorate.testkit.simulation.cluster.ReplicaAudit;
@@ -34,16 +35,18 @@ public final class Simulation {
   private static final int FAILOVER_TRIAL_MS = 3_000;
   private static final int SEEDS_PER_OVERLOAD_TRIAL = 125;
   private static final int SEEDS_PER_RECOVERY_TRIAL = 25;
+  private static final int SEEDS_PER_UPGRADE_RUN = 10;
 
   private final Scheduler scheduler;
   private final History history;
   private final @Nullable Bottleneck bottleneck;
   private final Scenario scenario;
   private final SimulatedCluster cluster;
+  private final @Nullable FormatUpgrade upgrade;
   private final Services services;
   private final FaultInjector faults;
 
-  private Simulation(long seed, @Nullable Consumer<String> trace) {
+  private Simulation(long seed, @Nullable Consumer<String> trace, boolean isUpgrade) {
     scheduler = new Scheduler(seed);
     history = new History(scheduler, trace);
     bottleneck =
@@ -60,6 +63,7 @@ public final class Simulation {
     Network network = new Network(scheduler, hostCount, scenario.networkLatencyNanos());
     cluster =
         new SimulatedCluster(scheduler, network, history, scenario.clusterSize(), selectLimits());
+    upgrade = isUpgrade ? new FormatUpgrade(scheduler, cluster) : null;
     services =
         new Services(
             scheduler,
@@ -72,13 +76,18 @@ public final class Simulation {
 
   /** Runs one seed on the calling thread. {@code trace} receives a line for each observation. */
   public static SimulationResult runSeed(long seed, @Nullable Consumer<String> trace) {
-    Simulation simulation = new Simulation(seed, trace);
+    Simulation simulation = new Simulation(seed, trace, /* isUpgrade= */ false);
     Optional<Throwable> failure = Optional.empty();
     try {
       simulation.runLoad();
       simulation.runFaultFreePhase();
       if (seed % SEEDS_PER_RECOVERY_TRIAL == 1) {
         new RecoveryTrial(seed, trace).runTrial();
+      }
+      if (seed % SEEDS_PER_UPGRADE_RUN == 3) {
+        Simulation upgradeRun = new Simulation(seed, trace, /* isUpgrade= */ true);
+        upgradeRun.runLoad();
+        upgradeRun.runFaultFreePhase();
       }
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = Optional.of(e);
@@ -102,7 +111,13 @@ public final class Simulation {
       for (Defect defect : drawDefects()) {
         int hostId = FIRST_INSTANCE_HOST_ID + instances.size();
         instances.add(
-            new ServiceInstance(hostId, database, scheduler, cluster, drawClientConfig(), defect));
+            new ServiceInstance(
+                hostId,
+                database,
+                scheduler,
+                upgrade == null ? cluster : upgrade,
+                drawClientConfig(),
+                defect));
       }
     }
     return instances;
@@ -137,7 +152,16 @@ public final class Simulation {
 
   private void runLoad() {
     history.recordNote(scenario.toString());
-    cluster.startFoundingNodes();
+    if (upgrade == null) {
+      cluster.startFoundingNodes();
+    } else {
+      history.recordNote("start of the run with a format switch");
+      cluster.startFoundingNodes(FormatVersions.V3);
+      upgrade.scheduleSwitch(scenario.durationMs());
+      if (scenario.isTrial()) {
+        upgrade.upgradeClients(); // Every instance must stay available.
+      }
+    }
     if (scenario.faultKinds().contains(FaultKind.MOVE_REPLICA)) {
       cluster.startJoiningNode();
     }
@@ -185,10 +209,16 @@ public final class Simulation {
     history.recordNote("start of the fault-free phase");
     services.stopLoad();
     faults.stop();
+    if (upgrade != null) {
+      upgrade.upgradeClients();
+    }
     FinalAudit audit = new FinalAudit(services);
     ReplicaAudit replicas = new ReplicaAudit(cluster);
     audit.waitUntilEmpty("EveryGroupRecovers", cluster::listDegradedGroupIds);
     audit.waitUntilSettled();
+    if (upgrade != null) {
+      audit.waitUntilEmpty("EveryNodeSwitches", upgrade::listUnswitchedNodeIds);
+    }
     audit.checkUndoLatency();
     audit.waitUntilEmpty("NoStateRemains", replicas::listBusyReplicas);
     audit.checkRows();

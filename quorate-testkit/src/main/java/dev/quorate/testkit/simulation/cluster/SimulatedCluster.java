@@ -3,6 +3,7 @@ package dev.quorate.testkit.simulation.cluster;
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.Connection;
 import dev.quorate.client.internal.core.TunnelRoute;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Replica;
@@ -65,12 +66,20 @@ public final class SimulatedCluster implements Connector {
   }
 
   public void startFoundingNodes() {
-    config.nodes().forEach(node -> startNode(config, /* isFounding= */ true));
+    startFoundingNodes(FormatVersions.LATEST);
+  }
+
+  public void startFoundingNodes(int formatVersion) {
+    for (int count = config.nodes().size(); count > 0; count--) {
+      SimulatedNode node = addNode(config);
+      node.formatAsFounder(formatVersion);
+      node.start();
+    }
   }
 
   /** Starts a node that hosts no replica until a leader adds it. */
   public void startJoiningNode() {
-    startNode(config.withNodes(listEndpoints(nodes.size() + 1)), /* isFounding= */ false);
+    addNode(config.withNodes(listEndpoints(nodes.size() + 1))).start();
   }
 
   public List<SimulatedNode> getNodes() {
@@ -203,13 +212,10 @@ public final class SimulatedCluster implements Connector {
     return nodes.get(nodeId - 1);
   }
 
-  private void startNode(ClusterConfig nodeView, boolean isFounding) {
+  private SimulatedNode addNode(ClusterConfig nodeView) {
     SimulatedNode node = new SimulatedNode(this, nodes.size() + 1, nodeView, eventLoopCount);
     nodes.add(node);
-    if (isFounding) {
-      node.formatAsFounder();
-    }
-    node.start();
+    return node;
   }
 
   private boolean isDegraded(int groupId) {

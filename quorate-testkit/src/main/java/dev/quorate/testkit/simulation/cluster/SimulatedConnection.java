@@ -2,6 +2,7 @@ package dev.quorate.testkit.simulation.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.client.internal.core.Connection;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -10,11 +11,13 @@ import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.core.ClientLink;
 import dev.quorate.server.core.ClientSession;
 import dev.quorate.server.core.HelloValidator;
+import dev.quorate.server.core.OutdatedClients;
 import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
 import dev.quorate.testkit.simulation.runtime.Stream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -186,11 +189,22 @@ final class SimulatedConnection implements Connection {
     }
 
     void sendWelcome() {
-      HelloValidator.findRefusal(hello, node.getConfig())
-          .ifPresent(
-              refusal -> {
-                throw new IllegalStateException("The node refuses " + hello + ": " + refusal);
-              });
+      boolean isOutdated = OutdatedClients.isOutdatedClient(hello);
+      int requiredVersion = loop.getCore().getRequiredFormatVersion();
+      Optional<String> refusal =
+          HelloValidator.findRefusal(hello, node.getConfig(), requiredVersion);
+      if (refusal.isPresent()) {
+        if (!isOutdated || requiredVersion == FormatVersions.V3) {
+          throw new IllegalStateException("The node refuses " + hello + ": " + refusal.get());
+        }
+        Welcome refused = Welcome.newBuilder().setRefusal(refusal.get()).build();
+        loop.writeAtEndOfTurn(() -> sendToClient(() -> listener.handleWelcome(refused)));
+        closeAfterFlush();
+        return;
+      }
+      if (isOutdated) {
+        cluster.getHistory().recordObservation(new Observation.OutdatedClientConnected(id));
+      }
       Welcome welcome = loop.getCore().createWelcome();
       loop.writeAtEndOfTurn(() -> sendToClient(() -> listener.handleWelcome(welcome)));
       if (hello.getPurpose() == Hello.Purpose.CLIENT) {

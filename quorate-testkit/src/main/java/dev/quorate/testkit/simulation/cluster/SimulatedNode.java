@@ -160,6 +160,13 @@ public final class SimulatedNode {
     requestCostNanos = costNanos;
   }
 
+  /** Runs {@code request} on the first event loop, as the admin API does, or drops it. */
+  public void runOnFirstLoop(Consumer<LoopCore> request) {
+    if (process.isRunning() && findLoop(/* groupId= */ 0) instanceof SimulatedLoop loop) {
+      loop.handleInput(() -> request.accept(loop.getCore()));
+    }
+  }
+
   void chargeRequests(RequestBatch batch) {
     process.consumeCpu(
         requestCostNanos
@@ -174,9 +181,10 @@ public final class SimulatedNode {
     return hasPower;
   }
 
-  void formatAsFounder() {
+  void formatAsFounder(int formatVersion) {
     try {
-      DataDirectory.formatFoundingNode(config, disk.getDisk(), scheduler.getRandom());
+      DataDirectory.formatFoundingNode(
+          config, disk.getDisk(), scheduler.getRandom(), formatVersion);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

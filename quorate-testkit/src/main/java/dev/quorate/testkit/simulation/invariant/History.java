@@ -22,6 +22,7 @@ public final class History {
           new RowsMatchReplay(outcomes),
           new ValidReadsSeeNoUndoneWrite(),
           new RaftLogsAgree(),
+          new SwitchExcludesOutdatedClients(),
           new ReplacedLeaderConfirmsNothing());
 
   private boolean isLossExpected;

@@ -50,6 +50,9 @@ public sealed interface Observation {
   /** The committed value of a row after the run has settled. */
   record FinalValue(Row row, long value) implements Observation {}
 
+  /** A node has accepted a client that supports only format version 3. */
+  record OutdatedClientConnected(int connectionId) implements Observation {}
+
   record RequestsArrived(int connectionId, int groupId, RequestBatch requests)
       implements Observation {}
 

@@ -1,0 +1,114 @@
+package dev.quorate.testkit.simulation.invariant;
+
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.PollRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/**
+ * Once any node has announced format version 4, no request of an outdated client is served, and
+ * every undo that such a client has received is applied.
+ */
+final class SwitchExcludesOutdatedClients implements Invariant {
+  private record RequestKey(int connectionId, long requestId) {}
+
+  private record BatchKey(int connectionId, long resourceId, long batchId) {}
+
+  private record UndoKey(long resourceId, long transactionId) {}
+
+  private final Set<Integer> outdatedConnectionIds = new HashSet<>();
+  private final Set<RequestKey> forbiddenRequests = new HashSet<>();
+  private final Map<RequestKey, Long> resourceIdsByPoll = new HashMap<>();
+  private final Map<BatchKey, List<UndoKey>> undosByBatch = new HashMap<>();
+  private final Set<UndoKey> appliedUndos = new HashSet<>();
+  private final Set<UndoKey> outdatedClientUndos = new HashSet<>();
+  private boolean isAnnounced;
+
+  @Override
+  public void checkObservation(Observation observation, long nowNanos) {
+    switch (observation) {
+      case Observation.OutdatedClientConnected connected ->
+          outdatedConnectionIds.add(connected.connectionId());
+      case Observation.RequestsArrived arrived ->
+          recordRequests(arrived.connectionId(), arrived.requests());
+      case Observation.RepliesSent sent -> checkReplies(sent.connectionId(), sent.replies());
+      default -> {}
+    }
+  }
+
+  private void recordRequests(int connectionId, RequestBatch requests) {
+    for (PollRequest poll : requests.getPollsList()) {
+      resourceIdsByPoll.put(
+          new RequestKey(connectionId, poll.getRequestId()), poll.getResourceId());
+    }
+    requests.getOrderReportsList().forEach(report -> recordReport(connectionId, report));
+    if (isAnnounced && outdatedConnectionIds.contains(connectionId)) {
+      LongConsumer forbid = id -> forbiddenRequests.add(new RequestKey(connectionId, id));
+      requests.getBeginsList().forEach(each -> forbid.accept(each.getRequestId()));
+      requests.getAcquiresList().forEach(each -> forbid.accept(each.getRequestId()));
+      requests.getVotesList().forEach(each -> forbid.accept(each.getRequestId()));
+      requests.getDecidesList().forEach(each -> forbid.accept(each.getRequestId()));
+      requests.getPollsList().forEach(each -> forbid.accept(each.getRequestId()));
+      requests.getLeaderChecksList().forEach(each -> forbid.accept(each.getRequestId()));
+    }
+  }
+
+  private void recordReport(int connectionId, OrderReport report) {
+    List<UndoKey> undos =
+        undosByBatch.remove(
+            new BatchKey(connectionId, report.getResourceId(), report.getBatchId()));
+    if (undos != null && report.getFailure().isEmpty() && report.getFencingTerm() == 0) {
+      Set<Long> unappliedIds = new HashSet<>(report.getBlockedTransactionIdsList());
+      report.getConflictsList().forEach(conflict -> unappliedIds.add(conflict.getTransactionId()));
+      undos.stream()
+          .filter(undo -> !unappliedIds.contains(undo.transactionId()))
+          .forEach(appliedUndos::add);
+    }
+  }
+
+  private void checkReplies(int connectionId, ReplyBatch replies) {
+    isAnnounced |= replies.getClusterFormatVersion() >= FormatVersions.V4;
+    replies
+        .getSucceededRequestIdsList()
+        .forEach(id -> checkPermitted(new RequestKey(connectionId, id)));
+    for (Reply reply : replies.getRepliesList()) {
+      RequestKey request = new RequestKey(connectionId, reply.getRequestId());
+      checkPermitted(request);
+      if (resourceIdsByPoll.remove(request) instanceof Long resourceId) {
+        List<UndoKey> undos =
+            reply.getOrders().getUndosList().stream()
+                .map(undo -> new UndoKey(resourceId, undo.getTransactionId()))
+                .toList();
+        undosByBatch.put(
+            new BatchKey(connectionId, resourceId, reply.getOrders().getBatchId()), undos);
+        if (outdatedConnectionIds.contains(connectionId)) {
+          outdatedClientUndos.addAll(undos);
+        }
+      }
+    }
+    if (isAnnounced) {
+      outdatedClientUndos.removeIf(appliedUndos::contains);
+      if (!outdatedClientUndos.isEmpty()) {
+        throw new InvariantViolation(
+            getClass().getSimpleName(),
+            "outdated clients hold the unapplied undos " + outdatedClientUndos);
+      }
+    }
+  }
+
+  private void checkPermitted(RequestKey request) {
+    if (forbiddenRequests.contains(request)) {
+      throw new InvariantViolation(
+          getClass().getSimpleName(),
+          request + " of an outdated client was served after the switch");
+    }
+  }
+}
