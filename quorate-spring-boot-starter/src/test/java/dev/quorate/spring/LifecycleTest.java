@@ -12,17 +12,13 @@ import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.sql.DataSource;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.springframework.beans.factory.InitializingBean;
@@ -234,139 +230,6 @@ class LifecycleTest {
               replica.createStatement().close();
             }
           });
-    }
-  }
-
-  /** With open-in-view, Hibernate keeps the connection after a read-only local transaction. */
-  @Test
-  void replicaIsReadableAfterReadOnlyTransaction() throws Exception {
-    try (var service = Applications.startWithEntryTable(Service.class, directory, "replica")) {
-      var lazySource = new LazyConnectionDataSourceProxy(service.getBean(DataSource.class));
-      lazySource.setReadOnlyDataSource(
-          new DriverManagerDataSource(Applications.formatUrl(directory.resolve("replica.db"))));
-      var bean =
-          (DataSource)
-              service
-                  .getBean(DataSourcePostProcessor.class)
-                  .postProcessAfterInitialization(lazySource, "proxy");
-      Transactions.Work reads =
-          () -> {
-            try (Connection replica = bean.getConnection()) {
-              replica.setReadOnly(true);
-              replica.prepareStatement("SELECT name FROM entry").close();
-              try (Statement statement = replica.createStatement()) {
-                // A batch is verified without reaching SQLite, which lacks this syntax.
-                statement.addBatch("{? = call get_price(?)}");
-                statement.addBatch("EXPLAIN SELECT name FROM entry");
-                statement.addBatch("DECLARE names CURSOR FOR SELECT name FROM entry");
-                statement.addBatch("RESET statement_timeout");
-              }
-              replica.setReadOnly(false);
-              replica.prepareStatement("SELECT name FROM entry").close();
-            }
-          };
-
-      assertThatCode(() -> service.getBean(Transactions.class).runGlobal(reads))
-          .doesNotThrowAnyException();
-    }
-  }
-
-  @Test
-  void unwrappedReplicaRefusesWrites() throws Exception {
-    try (var service = Applications.startWithEntryTable(Service.class, directory, "writable")) {
-      Transactions transactions = service.getBean(Transactions.class);
-      DataSource wrapped = service.getBean(DataSource.class);
-      var lazySource = new LazyConnectionDataSourceProxy(wrapped);
-      lazySource.setReadOnlyDataSource(
-          new DriverManagerDataSource(Applications.formatUrl(directory.resolve("writable.db"))));
-      var bean =
-          (DataSource)
-              service
-                  .getBean(DataSourcePostProcessor.class)
-                  .postProcessAfterInitialization(lazySource, "proxy");
-      String insert = "INSERT INTO entry (name) VALUES ('replica')";
-      List<ThrowingConsumer<Connection>> writes =
-          List.of(
-              replica -> replica.prepareStatement(insert).executeUpdate(),
-              replica -> replica.createStatement().executeQuery(insert + " RETURNING name"),
-              replica -> replica.createStatement().addBatch(insert),
-              replica -> replica.createStatement().execute("/* purge */ DELETE FROM entry"),
-              replica -> replica.createStatement().execute("SELECT 1; SELECT 1 INTO entry_copy"),
-              replica -> replica.createStatement().execute("DROP TABLE entry"),
-              replica -> replica.createStatement().execute("CALL debit_wallet(1)"),
-              replica -> replica.createStatement().execute("COPY entry FROM 'entries.csv'"),
-              replica ->
-                  replica.createStatement().execute("EXPLAIN ANALYZE CREATE TABLE t AS SELECT 1"),
-              replica -> replica.createStatement().execute("SELECT 1; {call debit_wallet(1)}"),
-              replica -> replica.createStatement().execute("DO $$ BEGIN debit_wallet(1); END $$"),
-              replica -> {
-                replica.setReadOnly(false);
-                replica.prepareStatement("SELECT debit_wallet(1)");
-              });
-
-      for (boolean isReadOnly : List.of(true, false)) {
-        for (ThrowingConsumer<Connection> write : writes) {
-          try (Connection replica = bean.getConnection()) {
-            transactions.assertRollback(
-                () -> {
-                  replica.setReadOnly(true);
-                  replica.createStatement().execute("SELECT count(*), 'DELETE FROM x' FROM entry");
-                  replica.setReadOnly(isReadOnly);
-                  assertThatThrownBy(() -> write.accept(replica))
-                      .hasStackTraceContaining("cannot be undone");
-                });
-          }
-        }
-      }
-
-      try (Connection replica = bean.getConnection()) {
-        replica.setReadOnly(true);
-        Statement statement = replica.createStatement();
-        statement.addBatch(insert);
-        PreparedStatement prepared = replica.prepareStatement(insert);
-        PreparedStatement query = replica.prepareStatement("SELECT name FROM entry");
-        transactions.runGlobal(() -> query.executeQuery().close());
-        for (ThrowingCallable write :
-            List.<ThrowingCallable>of(
-                () -> statement.execute(insert), statement::executeBatch, prepared::execute)) {
-          transactions.assertRollback(
-              () -> assertThatThrownBy(write).hasStackTraceContaining("cannot be undone"));
-        }
-      }
-
-      assertThat(Applications.readSettledEntries(wrapped)).isEmpty();
-    }
-  }
-
-  @Test
-  void unwrappedReplicaRefusesSelectInto() throws Exception {
-    try (var service = Applications.startWithEntryTable(Service.class, directory, "into")) {
-      var lazySource = new LazyConnectionDataSourceProxy(service.getBean(DataSource.class));
-      lazySource.setReadOnlyDataSource(
-          new DriverManagerDataSource(Applications.formatUrl(directory.resolve("into.db"))));
-      var bean =
-          (DataSource)
-              service
-                  .getBean(DataSourcePostProcessor.class)
-                  .postProcessAfterInitialization(lazySource, "proxy");
-      AtomicReference<Throwable> failure = new AtomicReference<>();
-
-      try (Connection replica = bean.getConnection()) {
-        replica.setReadOnly(true);
-        Statement statement = replica.createStatement();
-        Transactions.Work write =
-            () -> {
-              try {
-                // A batch is verified without reaching SQLite, which lacks this syntax.
-                statement.addBatch("SELECT name INTO entry_copy FROM entry");
-              } catch (SQLException | RuntimeException refusal) {
-                failure.set(refusal);
-              }
-            };
-        service.getBean(Transactions.class).runAndRollBack(write);
-      }
-
-      assertThat(failure.get()).hasStackTraceContaining("cannot be undone");
     }
   }
 

@@ -4,6 +4,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.ReplicaDataSource;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.QuorateProperties;
 import dev.quorate.spring.internal.observation.ObservedClient;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class DataSourcePostProcessor
   private final ConfigurableListableBeanFactory beanFactory;
   private final Set<String> pendingInitializerNames = ConcurrentHashMap.newKeySet();
   private final Map<String, ManagedDataSource> sourcesByBeanName = new ConcurrentHashMap<>();
+  private final Map<String, ManagedReplica> replicasByBeanName = new ConcurrentHashMap<>();
 
   public DataSourcePostProcessor(ConfigurableListableBeanFactory beanFactory) {
     this.beanFactory = beanFactory;
@@ -66,11 +69,10 @@ public final class DataSourcePostProcessor
     if (source instanceof QuorateDataSource) {
       TransactionAwareProxies.verifyDataSource(source, beanName);
     }
-    return RouterGuards.addGuard(
-        isWrapped(source)
-            ? source
-            : TransactionAwareProxies.insertWrapper(source, pool -> wrapPool(pool, beanName)),
-        beanName);
+    UnaryOperator<DataSource> wrapper =
+        target -> TransactionAwareProxies.insertWrapper(target, pool -> wrapPool(pool, beanName));
+    ReadOnlySources.wrapReplicas(source, wrapper, beanName);
+    return RouterGuards.addGuard(isWrapped(source) ? source : wrapper.apply(source), beanName);
   }
 
   /** Returns whether the writes of the bean {@code source} would escape an undo unintentionally. */
@@ -84,6 +86,7 @@ public final class DataSourcePostProcessor
     pendingInitializerNames.forEach(beanFactory::getBean);
     pendingInitializerNames.clear();
     checkSettingsApply(beanFactory.getBeansOfType(DataSource.class).keySet());
+    replicasByBeanName.values().forEach(ManagedReplica::resolvePrimary);
     MappedVersions.declareVersions(beanFactory, sourcesByBeanName.values());
     for (Map.Entry<String, ManagedDataSource> entry : sourcesByBeanName.entrySet()) {
       ManagedDataSource source = entry.getValue();
@@ -117,7 +120,9 @@ public final class DataSourcePostProcessor
     QuorateProperties properties = beanFactory.getBean(QuorateProperties.class);
     Set<String> configuredNames = properties.dataSources().keySet();
     for (String name : configuredNames) {
-      if (!sourcesByBeanName.containsKey(name) && !isDisabled(properties.dataSources().get(name))) {
+      if (!sourcesByBeanName.containsKey(name)
+          && !replicasByBeanName.containsKey(name)
+          && !isDisabled(properties.dataSources().get(name))) {
         throw new IllegalArgumentException(
             "quorate.data-sources." + name + " names no pool among the beans " + beanNames);
       }
@@ -177,6 +182,17 @@ public final class DataSourcePostProcessor
   private DataSource wrapPool(DataSource pool, String beanName) {
     QuorateProperties properties = beanFactory.getBean(QuorateProperties.class);
     DataSourceProperties settings = findSettings(beanName);
+    String primaryName = settings == null ? null : settings.replicaOf();
+    if (primaryName != null) {
+      ManagedReplica replica =
+          new ManagedReplica(
+              pool,
+              () ->
+                  WrappedDatabases.findTargets(beanFactory.getBean(primaryName, DataSource.class))
+                      .getPrimaryOf(beanName));
+      replicasByBeanName.put(beanName, replica);
+      return replica;
+    }
     String resourceName = settings == null ? null : settings.resourceName();
     if (resourceName == null && isDefaultBean(beanName)) {
       resourceName = properties.resourceName();
@@ -184,9 +200,9 @@ public final class DataSourcePostProcessor
     if (settings == null || resourceName == null) {
       throw new IllegalArgumentException(describeMissingName(beanName));
     }
-    if (pool instanceof AbstractRoutingDataSource) {
+    if (hasRouter(pool)) {
       throw new IllegalArgumentException(
-          "Data source bean '%s' routes to several databases; declare each target as a bean"
+          "Data source bean '%s' routes to several databases; declare each target as a bean, and set replica-of for a read replica"
               .formatted(beanName));
     }
     TransactionAwareProxies.verifyDataSource(pool, beanName);
@@ -226,8 +242,16 @@ public final class DataSourcePostProcessor
         .formatted(beanName, isDefaultBean(beanName) ? "quorate" : prefix, prefix);
   }
 
+  private static boolean hasRouter(@Nullable DataSource source) {
+    return source instanceof AbstractRoutingDataSource
+        || (source instanceof DelegatingDataSource proxy && hasRouter(proxy.getTargetDataSource()));
+  }
+
   static boolean isWrapped(@Nullable DataSource source) {
-    if (source instanceof ManagedDataSource || source instanceof QuorateDataSource) {
+    if (source instanceof ManagedDataSource
+        || source instanceof QuorateDataSource
+        || source instanceof ManagedReplica
+        || source instanceof ReplicaDataSource) {
       return true;
     }
     if (source instanceof AbstractRoutingDataSource router) {

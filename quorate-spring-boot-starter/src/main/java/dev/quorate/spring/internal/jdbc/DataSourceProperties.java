@@ -13,11 +13,13 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * The settings of one data source bean; {@link DataSourceOptions.Builder} describes most of them.
  *
  * @param enabled false leaves the bean unwrapped, so that its writes are never undone
+ * @param replicaOf for a read replica, the bean name of its primary, whose settings apply
  * @param strict whether a write needs a global transaction or a local scope
  */
 public record DataSourceProperties(
     @DefaultValue("true") boolean enabled,
     @Nullable String resourceName,
+    @Nullable String replicaOf,
     @DefaultValue List<ReservableColumn> reservableColumns,
     @DefaultValue List<VersionColumn> versionColumns,
     @DefaultValue List<String> excludedTables,

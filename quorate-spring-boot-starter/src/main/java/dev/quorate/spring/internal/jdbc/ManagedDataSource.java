@@ -231,7 +231,8 @@ public final class ManagedDataSource extends DelegatingDataSource {
     }
   }
 
-  private DataSource selectSource() throws SQLException {
+  /** Returns the pool or the wrapper, whichever the calling thread must use. */
+  DataSource selectSource() throws SQLException {
     return (IS_UNWRAPPED.get() || isMigrationPending.getAsBoolean())
             && TransactionContext.getCurrent() == null
         ? getPool()

@@ -4,27 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.QuorateConnection;
-import dev.quorate.spring.internal.context.HiddenResources;
+import dev.quorate.spring.internal.context.InterfaceProxies;
 import java.lang.reflect.Modifier;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
-import org.aopalliance.intercept.MethodInvocation;
-import org.jspecify.annotations.Nullable;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.jdbc.datasource.ConnectionProxy;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
-import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 
@@ -36,17 +32,15 @@ final class RouterGuards {
   /** Identifies the advice of {@link #createGuard}. */
   private interface DataSourceGuard extends MethodInterceptor {}
 
-  /** Refuses SQL of an unwrapped connection in a global transaction. Null stands for any query. */
-  private interface SqlGuard {
-    void verifySql(@Nullable String sql) throws SQLException;
-  }
+  private static final Set<String> ROW_WRITE_METHODS =
+      Set.of("insertRow", "updateRow", "deleteRow");
 
   private RouterGuards() {}
 
   /** Returns {@code source}, whose targets are wrapped now, or its replacement. */
   static DataSource addGuard(DataSource source, String beanName) {
     if (source instanceof DelegatingDataSource
-        && !(source instanceof ManagedDataSource)
+        && !(source instanceof ManagedDataSource || source instanceof ManagedReplica)
         && !needsOwnGuard(source)) {
       return createGuard(guardRouters(source, beanName), beanName);
     }
@@ -80,7 +74,11 @@ final class RouterGuards {
     factory.addAdvice(
         (DataSourceGuard)
             call -> {
-              if (!call.getMethod().getName().equals("getConnection")) {
+              if (call.getMethod().getName().equals("setReadOnlyDataSource")) {
+                Object result = call.proceed();
+                ReadOnlySources.wrapReplicas(router, UnaryOperator.identity(), beanName);
+                return result;
+              } else if (!call.getMethod().getName().equals("getConnection")) {
                 return call.proceed();
               }
               if (router instanceof TransactionAwareDataSourceProxy proxy
@@ -96,11 +94,11 @@ final class RouterGuards {
               if (context != null && !DataSourcePostProcessor.isWrapped(router)) {
                 throw recordRefusal(context, beanName);
               }
-              Object result = HiddenResources.callWithResources(call::proceed);
+              Object result = call.proceed();
               return result instanceof Connection connection
                       && !(result instanceof QuorateConnection)
                       && !usesGuardedConnections(router)
-                  ? guardConnection(connection, hasLazyProxy(router), beanName)
+                  ? guardConnection(connection, beanName)
                   : result;
             });
     return (DataSource) factory.getProxy(router.getClass().getClassLoader());
@@ -108,59 +106,23 @@ final class RouterGuards {
 
   /**
    * A router may select a target that it has not registered, and a connection may be older than the
-   * global transaction. A lazy connection has no target before its first statement. With {@code
-   * isLazy}, a read-only connection may use the proxy's unwrapped {@code readOnlyDataSource} for
-   * reads. It keeps that target after {@code setReadOnly(false)}.
+   * global transaction. A lazy connection has no target before its first statement.
    */
-  private static Connection guardConnection(
-      Connection connection, boolean isLazy, String beanName) {
-    AtomicBoolean isReadOnly = new AtomicBoolean();
-    AtomicBoolean isReplica = new AtomicBoolean();
-    ReplicaSession session = new ReplicaSession(connection);
+  private static Connection guardConnection(Connection connection, String beanName) {
     ProxyFactory factory = new ProxyFactory(connection);
     factory.setInterfaces(
         connection instanceof ConnectionProxy ? ConnectionProxy.class : Connection.class);
-    // A lazy connection selects its target during a later call.
-    factory.addAdvice((MethodInterceptor) call -> HiddenResources.callWithResources(call::proceed));
     factory.addAdvice(
         (MethodInterceptor)
             call -> {
-              if (isLazy && call.getMethod().getName().equals("setReadOnly")) {
-                isReadOnly.set(Boolean.TRUE.equals(call.getArguments()[0]));
-              } else if (call.getMethod().getName().equals("close")) {
-                session.resetSession();
-              }
-              if (!Statement.class.isAssignableFrom(call.getMethod().getReturnType())) {
+              if (!Statement.class.isAssignableFrom(call.getMethod().getReturnType())
+                  || connection.isWrapperFor(QuorateConnection.class)) {
                 return call.proceed();
               }
-              if (isReadOnly.get()) {
-                isReplica.set(true);
-              }
-              if (connection.isWrapperFor(QuorateConnection.class)) {
-                return call.proceed();
-              }
-              SqlGuard guard =
-                  sql -> {
-                    TransactionContext context = TransactionContext.getCurrent();
-                    if (context != null
-                        && !(isReplica.get()
-                            && (sql == null
-                                || ReplicaStatements.isRead(
-                                    sql,
-                                    connection,
-                                    session,
-                                    session.tryPreventWrites() && isReadOnly.get())))) {
-                      throw recordRefusal(context, beanName);
-                    }
-                  };
-              String preparedSql = findSql(call);
-              guard.verifySql(preparedSql);
+              refuseGlobalTransaction(beanName);
               return guardStatement(
                   requireNonNull(call.proceed()),
                   call.getMethod().getReturnType(),
-                  preparedSql,
-                  guard,
-                  session,
                   ((ProxyMethodInvocation) call).getProxy(),
                   beanName);
             });
@@ -169,14 +131,7 @@ final class RouterGuards {
 
   /** A statement may be older than the global transaction, so each execution is verified. */
   private static Object guardStatement(
-      Object statement,
-      Class<?> type,
-      @Nullable String preparedSql,
-      SqlGuard guard,
-      ReplicaSession session,
-      Object guardedConnection,
-      String beanName) {
-    List<String> batch = new ArrayList<>();
+      Object statement, Class<?> type, Object guardedConnection, String beanName) {
     ProxyFactory factory = new ProxyFactory(statement);
     factory.setInterfaces(type);
     factory.addAdvice(
@@ -185,50 +140,37 @@ final class RouterGuards {
               String name = call.getMethod().getName();
               if (name.equals("getConnection")) {
                 return guardedConnection;
+              } else if (name.startsWith("execute") || name.equals("addBatch")) {
+                refuseGlobalTransaction(beanName);
               }
-              TransactionContext context = TransactionContext.getCurrent();
-              if (context != null
-                  && name.startsWith("execute")
-                  && ((Statement) statement).getResultSetConcurrency()
-                      == ResultSet.CONCUR_UPDATABLE) {
-                throw recordRefusal(context, beanName);
-              }
-              String ownSql = findSql(call);
-              if (name.startsWith("execute") || name.equals("addBatch")) {
-                guard.verifySql(ownSql == null ? preparedSql : ownSql);
-              }
-              String executedSql = ownSql == null ? preparedSql : ownSql;
-              if (executedSql == null) {
-                executedSql = name.startsWith("execute") ? String.join("\n;", batch) : "";
-              }
-              if (name.equals("addBatch") && ownSql != null) {
-                batch.add(ownSql);
-              } else if (name.startsWith("execute") && name.endsWith("Batch")) {
-                for (String sql : batch) {
-                  guard.verifySql(sql);
-                }
-                batch.clear();
-              } else if (name.equals("clearBatch")) {
-                batch.clear();
-              }
-              if (!name.startsWith("execute")) {
-                return call.proceed();
-              }
-              if (context != null && session.canWrite(executedSql)) {
-                throw recordRefusal(context, beanName);
-              }
-              return session.runStatement((Statement) statement, executedSql, call::proceed);
+              Object result = call.proceed();
+              return result instanceof ResultSet rows
+                      && rows.getConcurrency() == ResultSet.CONCUR_UPDATABLE
+                  ? guardUpdatableResult(rows, beanName)
+                  : result;
             });
     return factory.getProxy(RouterGuards.class.getClassLoader());
   }
 
-  private static @Nullable String findSql(MethodInvocation call) {
-    return call.getArguments().length > 0 && call.getArguments()[0] instanceof String sql
-        ? sql
-        : null;
+  private static ResultSet guardUpdatableResult(ResultSet rows, String beanName) {
+    return InterfaceProxies.createProxy(
+        ResultSet.class,
+        rows,
+        (method, target) -> {
+          if (ROW_WRITE_METHODS.contains(method.getName())) {
+            refuseGlobalTransaction(beanName);
+          }
+          return target.proceed();
+        });
   }
 
-  /** Only the target's guard sees a transaction manager's call of {@code setReadOnly}. */
+  private static void refuseGlobalTransaction(String beanName) throws SQLException {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context != null) {
+      throw recordRefusal(context, beanName);
+    }
+  }
+
   private static boolean usesGuardedConnections(DataSource source) {
     return source.getClass() == TransactionAwareDataSourceProxy.class
         && ((DelegatingDataSource) source).getTargetDataSource() instanceof Advised target
@@ -236,16 +178,10 @@ final class RouterGuards {
             .anyMatch(advisor -> advisor.getAdvice() instanceof DataSourceGuard);
   }
 
-  private static boolean hasLazyProxy(@Nullable DataSource source) {
-    return source instanceof LazyConnectionDataSourceProxy
-        || (source instanceof DelegatingDataSource proxy
-            && hasLazyProxy(proxy.getTargetDataSource()));
-  }
-
   private static SQLException recordRefusal(TransactionContext context, String beanName) {
     context.markRollbackOnly("a routing data source has an unwrapped target");
     return new SQLException(
-        "Data source bean '%s' has a target whose writes cannot be undone. Declare each target as a bean, or wrap it with QuorateDataSource.wrap"
+        "Data source bean '%s' has a target whose writes cannot be undone. Declare each target as a bean, with replica-of for a read replica, or wrap it with QuorateDataSource.wrap"
             .formatted(beanName));
   }
 }

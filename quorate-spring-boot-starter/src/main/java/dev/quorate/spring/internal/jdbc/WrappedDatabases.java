@@ -26,7 +26,17 @@ public final class WrappedDatabases {
   }
 
   public static WrappedDatabases findTargets(@Nullable DataSource source) {
-    return new WrappedDatabases(streamTargets(source).toList());
+    return new WrappedDatabases(streamTargets(source).distinct().toList());
+  }
+
+  /** Returns the only target, as the primary of the replica in bean {@code beanName}. */
+  DataSource getPrimaryOf(String beanName) {
+    if (targets.size() != 1) {
+      throw new IllegalArgumentException(
+          "The read replica of data source bean '%s' needs one wrapped primary, but has %s. Declare each replica as a bean, and set its quorate.data-sources.NAME.replica-of to the bean name of its primary"
+              .formatted(beanName, targets.size()));
+    }
+    return targets.get(0);
   }
 
   public boolean isEmpty() {
@@ -72,6 +82,8 @@ public final class WrappedDatabases {
   private static Stream<DataSource> streamTargets(@Nullable DataSource source) {
     if (source == null || source instanceof ManagedDataSource) {
       return Stream.ofNullable(source);
+    } else if (source instanceof ManagedReplica replica) {
+      return Stream.of(replica.resolvePrimary());
     } else if (source instanceof AbstractRoutingDataSource router) {
       return Stream.concat(
               router.getResolvedDataSources().values().stream(),

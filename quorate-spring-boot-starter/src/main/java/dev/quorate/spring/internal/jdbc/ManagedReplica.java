@@ -1,0 +1,55 @@
+package dev.quorate.spring.internal.jdbc;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.jdbc.QuorateDataSource;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.function.Supplier;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.util.function.SingletonSupplier;
+
+/** Replaces a read replica's pool, and wraps it once the wrapper of its primary exists. */
+final class ManagedReplica extends DelegatingDataSource {
+  private final SingletonSupplier<DataSource> primary;
+  private volatile @Nullable DataSource wrapper;
+
+  /** {@code primary} returns a {@link ManagedDataSource} or a {@link QuorateDataSource}. */
+  ManagedReplica(DataSource pool, Supplier<DataSource> primary) {
+    super(pool);
+    this.primary = SingletonSupplier.of(primary);
+  }
+
+  DataSource resolvePrimary() {
+    return primary.obtain();
+  }
+
+  @Override
+  public Connection getConnection() throws SQLException {
+    return selectSource().getConnection();
+  }
+
+  @Override
+  public Connection getConnection(String username, String password) throws SQLException {
+    return selectSource().getConnection(username, password);
+  }
+
+  private DataSource selectSource() throws SQLException {
+    DataSource pool = requireNonNull(getTargetDataSource());
+    DataSource primarySource = resolvePrimary();
+    if (primarySource instanceof ManagedDataSource managed) {
+      primarySource = managed.selectSource();
+    }
+    if (!(primarySource instanceof QuorateDataSource primaryWrapper)) {
+      return pool; // The caller also uses the primary's pool, as during a migration.
+    }
+    DataSource current = wrapper;
+    if (current == null) {
+      current = primaryWrapper.wrapReplica(pool);
+      wrapper = current;
+    }
+    return current;
+  }
+}
