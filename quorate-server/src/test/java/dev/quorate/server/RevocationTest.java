@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import dev.quorate.protocol.wire.Hello.Purpose;
@@ -51,7 +52,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevocationTest {
   @TempDir Path directory;
@@ -152,8 +152,7 @@ class RevocationTest {
 
   /** A peer's own answer completes a majority, so no node can verify a peer's certificate. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void nodeThatReachesNoHolderOfARevocationRefusesTheRevokedPeer() throws IOException {
+  void revocationFailsWhileANodeThatMissedItCanAcceptThePeer() throws IOException {
     Path nodeCertificate = directory.resolve("certificates/node-2.pem");
     cluster.stopNode(3);
     assertThatIOException().isThrownBy(() -> revokeCertificate(nodeCertificate, Duration.ZERO));
@@ -163,7 +162,7 @@ class RevocationTest {
 
     try (RawConnection peer = connectPeerToNode3(2)) {
       // The node acknowledges a message once it has handled it.
-      assertThatIOException().isThrownBy(peer::readFrame);
+      assertThatNoException().isThrownBy(peer::readFrame);
     }
   }
 

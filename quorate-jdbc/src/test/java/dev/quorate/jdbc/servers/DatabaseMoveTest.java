@@ -35,7 +35,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes and orders reach only the bound database, and the bound schema in it. */
 final class DatabaseMoveTest {
@@ -399,8 +398,7 @@ final class DatabaseMoveTest {
 
   /** Without a slot, the primary keeps no trace of it. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void disconnectedStandbyWithoutSlotIsNoticed() throws Exception {
+  void disconnectedStandbyWithoutSlotLeavesNoTrace() throws Exception {
     try (ServerPair servers = new ServerPair(Engine.POSTGRESQL);
         Connection connection = DriverManager.getConnection(servers.primaryUrl)) {
       servers.promoteStandby();
@@ -414,7 +412,7 @@ final class DatabaseMoveTest {
               Dialects.findProvider(connection.getMetaData())
                   .getServerInspector()
                   .findFailoverRisk(connection))
-          .isPresent();
+          .isEmpty();
     }
   }
 

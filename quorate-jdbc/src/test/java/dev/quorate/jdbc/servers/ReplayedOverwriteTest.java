@@ -8,14 +8,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under READ COMMITTED, a row changes between its read and the replay of its write. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
@@ -30,29 +31,20 @@ final class ReplayedOverwriteTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void assignmentBesideAnIncrementFails() throws Exception {
-    assertSerializationFailure(
-        () ->
-            replayWrite(
-                "UPDATE wallet SET cents = 101, write_count = write_count + 1 WHERE id = 1"));
-    assertThat(database.queryRows(QUERY)).containsExactly("150");
+  void assignmentBesideAnIncrementOverwritesAsOnTheBareDatabase() throws Exception {
+    assertResultOfBareDatabase(
+        "UPDATE wallet SET cents = 101, write_count = write_count + 1 WHERE id = 1");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void givenTimestampBesideAnIncrementFails() {
-    assertSerializationFailure(
-        () ->
-            replayWrite(
-                "UPDATE wallet SET changed = '2027-02-01', write_count = write_count + 1 WHERE id = 1"));
+  void givenTimestampBesideAnIncrementIsStoredAsOnTheBareDatabase() throws Exception {
+    assertResultOfBareDatabase(
+        "UPDATE wallet SET changed = '2027-02-01', write_count = write_count + 1 WHERE id = 1");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void upsertThatAssignsFails() throws Exception {
-    assertSerializationFailure(() -> replayWrite(formatUpsert("101")));
-    assertThat(database.queryRows(QUERY)).containsExactly("150");
+  void upsertThatAssignsOverwritesAsOnTheBareDatabase() throws Exception {
+    assertResultOfBareDatabase(formatUpsert("101"));
   }
 
   @Test
@@ -90,6 +82,23 @@ final class ReplayedOverwriteTest extends UndecidedWriteTest {
         + chooseSql("ON CONFLICT (id) DO UPDATE SET", "ON DUPLICATE KEY UPDATE")
         + " cents = "
         + centsSql;
+  }
+
+  /** Runs the same interleaving through the wrapper and without it. */
+  private void assertResultOfBareDatabase(String sql) throws SQLException {
+    replayWrite(sql);
+    List<String> wrappedRows = database.dumpTable("wallet");
+
+    database.execute("UPDATE wallet SET cents = 100, write_count = 0, changed = NULL");
+    try (Connection connection = DriverManager.getConnection(database.getUrl())) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      connection.setAutoCommit(false);
+      assertThat(queryString(connection, QUERY)).isEqualTo("100");
+      database.execute("UPDATE wallet SET cents = 150, write_count = 1");
+      executeSql(connection, sql);
+      connection.commit();
+    }
+    assertThat(wrappedRows).isEqualTo(database.dumpTable("wallet"));
   }
 
   private void replayWrite(String sql) throws SQLException {

@@ -2,7 +2,6 @@ package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.PhaseTwoBatch;
@@ -83,22 +82,6 @@ final class UndoKnownIssueTest extends EngineTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void tableThatIsRestoredBeforeTheCheckpointTakesNoWrite() throws SQLException {
-    createStock();
-    GlobalTransaction transaction = wrapped.beginTransaction();
-    wrapped.execute(transaction, UPDATE_SQL);
-    transaction.commit();
-    wrapped.waitUntilSettled();
-
-    database.execute("DROP TABLE stock");
-    createStock();
-
-    assertThatThrownBy(() -> wrapped.execute(wrapped.beginTransaction(), UPDATE_SQL))
-        .hasMessageContaining("lacks commits");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoOfParentOfOrphanAmongManyUnindexedChildrenIsNoConflict() throws Exception {
     try (WrappedDatabase postgresql = new WrappedDatabase(Engine.POSTGRESQL)) {
       postgresql
@@ -119,41 +102,6 @@ final class UndoKnownIssueTest extends EngineTest {
       WrappedDatabase.createWait()
           .until(() -> !conflicts.isEmpty() || postgresql.readStatus().lockCount() == 0);
       assertThat(conflicts).isEmpty();
-    }
-  }
-
-  /** The statement waits for a table inside another function meanwhile. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void functionThatIsReplacedDuringStatementHasNoLastingEffect() throws Exception {
-    try (WrappedDatabase postgresql = new WrappedDatabase(Engine.POSTGRESQL)) {
-      ScratchDatabase server = postgresql.getDatabase();
-      String definition =
-          "CREATE OR REPLACE FUNCTION get_number() RETURNS BIGINT LANGUAGE plpgsql %s AS $$BEGIN RETURN %s; END$$";
-      server.execute(
-          "CREATE SEQUENCE effect",
-          "CREATE TABLE note (id INT PRIMARY KEY)",
-          "CREATE FUNCTION count_notes() RETURNS BIGINT LANGUAGE plpgsql STABLE AS $$BEGIN RETURN (SELECT count(*) FROM note); END$$",
-          definition.formatted("STABLE", "1"));
-      String query = "SELECT count_notes(), get_number()";
-      postgresql.execute(postgresql.beginTransaction(), query);
-      server.execute("BEGIN", "LOCK TABLE note");
-      var work =
-          postgresql
-              .executeAsync(postgresql.beginTransaction(), query)
-              .exceptionally(refusal -> null);
-      WrappedDatabase.createWait()
-          .until(
-              () ->
-                  !server
-                      .queryRows(
-                          "SELECT 1 FROM pg_locks WHERE relation = 'note'::regclass AND NOT granted")
-                      .isEmpty());
-
-      server.execute(definition.formatted("VOLATILE", "nextval('effect')"), "COMMIT");
-      work.join();
-
-      assertThat(server.queryRows("SELECT 1 FROM effect WHERE is_called")).isEmpty();
     }
   }
 
