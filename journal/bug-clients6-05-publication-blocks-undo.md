@@ -12,3 +12,5 @@ An undo that is pending by then is repeated until the table has a suitable `REPL
 **Rejected.** A trial of the undo, which the account of an append-only service cannot run.
 
 **Test.** `RejectedUndoTest#insertIsRefusedIfAPublicationForbidsItsDelete`.
+
+The open cases are decided in [rejected-undos.md](rejected-undos.md).

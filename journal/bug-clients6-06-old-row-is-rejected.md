@@ -34,3 +34,5 @@ A trial on PostgreSQL now has the input formats of phase two; the session's `xml
   Refusing every such table would stop the many writes whose undo succeeds, as the [first attempt for domains](bug-clients6-03-unvalidated-constraint.md) did.
 
 **Test.** `RejectedUndoTest#deleteOfUnrestorableRowIsRefused`, `#deleteOfExplicitDocumentIdIsRefused`, `#trialCoversOnlyTheTablesOnWhichTheUndoDepends` and the other tests of the trial. Expected to fail: `#undoSucceedsAfterTheInputOfACheckHasChanged`, `#deleteOfRowWhoseDomainWillExpireIsRefused`, `#deleteOfRowWithInvalidVirtualValueIsRefused`, `#deleteOfUnrestorableRowIsRefusedDespiteSafeTrigger`.
+
+The open cases are decided in [rejected-undos.md](rejected-undos.md).

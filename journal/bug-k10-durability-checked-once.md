@@ -25,3 +25,5 @@ older than 20 s, as after an idle time or failed checks, is now replaced before 
 Refusing both would refuse every single server.
 
 **Test.** `DatabaseMoveTest#slotOfDisconnectedStandbyRefusesTheFirstBranchAfterAnIdleTime`. Expected to fail: `#disconnectedStandbyWithoutSlotIsNoticed`.
+
+The fallback of semi-synchronous replication is closed in [semi-synchronous-replication.md](semi-synchronous-replication.md).

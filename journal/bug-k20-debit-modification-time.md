@@ -18,3 +18,5 @@ is too early hides a committed change. So the later time stays.
 ## Test
 
 `UndoKnownIssueTest#undoOfDebitRestoresModificationTime`, expected to fail. For a time that a trigger assigns, see `bug-trigger-modification-time.md`.
+
+**Closed** by [modification-times.md](modification-times.md).

@@ -13,3 +13,5 @@ That costs each debit on SQLite one more query.
 `SAVEPOINT`, and a replay compared it. It no longer does.
 
 **Test.** The last three tests of `SqliteUndoTest`. Expected to fail: `UndoKnownIssueTest#undoRestoresRowIdThatAnotherInsertHasTaken`.
+
+The taken row id is **closed** by [implicit-row-ids.md](implicit-row-ids.md).

@@ -24,3 +24,5 @@ Looking up every assigned parent key, also without an index, raised an insert fr
 machine. The time grows with the table, so at some size every insert would exceed its transaction's timeout. That is worse than a parked undo,
 which loses nothing and needs a load that has violated a validated key, so it was reverted.
 `UndoKnownIssueTest#undoOfParentOfOrphanAmongManyUnindexedChildrenIsNoConflict` is expected to fail.
+
+The open cases are decided in [rejected-undos.md](rejected-undos.md).

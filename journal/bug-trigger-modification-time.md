@@ -20,3 +20,5 @@ PostgreSQL has no such variable. Only `session_replication_role` or `DISABLE TRI
 a lock that stops all writers, so an account with DML privileges cannot store the old value. Neither was built for accounts that have more.
 
 **Tests.** `TriggerTimeTest`. Expected to fail, now on PostgreSQL: `UndoKnownIssueTest#undoRestoresModificationTimeThatTriggerAssigns`.
+
+**Closed** by [modification-times.md](modification-times.md).

@@ -48,12 +48,34 @@ final class CheckCommand extends ReportingSubcommand {
       description = "Functions that are declared safe.")
   private List<String> safeFunctions = new ArrayList<>();
 
+  @Option(
+      names = "--safe-checks",
+      paramLabel = "NAME",
+      split = ",",
+      description = "CHECK constraints that are declared safe.")
+  private List<String> safeChecks = new ArrayList<>();
+
+  @Option(
+      names = "--modification-times",
+      paramLabel = "TABLE.COLUMN",
+      split = ",",
+      description = "Columns that are declared as modification times.")
+  private List<String> modificationTimes = new ArrayList<>();
+
   @Override
   public Integer call() throws SQLException {
     DataSourceOptions.Builder options = DataSourceOptions.builder();
     excludedTables.forEach(options::excludeTable);
     tablesWithSafeTriggers.forEach(options::declareTriggersSafe);
     safeFunctions.forEach(options::declareFunctionSafe);
+    safeChecks.forEach(options::declareCheckSafe);
+    for (String name : modificationTimes) {
+      int dotIndex = name.lastIndexOf('.');
+      if (dotIndex < 1) {
+        throw new IllegalArgumentException("--modification-times needs TABLE.COLUMN, not " + name);
+      }
+      options.addModificationTime(name.substring(0, dotIndex), name.substring(dotIndex + 1));
+    }
     try (Connection database = account.openConnection(jdbcUrl)) {
       List<Problem> problems = QuorateSchema.findProblems(database, options.build());
       printResult(Map.of("problems", problems), () -> printProblems(problems));

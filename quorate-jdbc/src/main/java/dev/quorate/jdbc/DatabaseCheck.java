@@ -128,6 +128,7 @@ final class DatabaseCheck implements CatalogReader {
       if (table.getMetadata().refusalReason() == null) {
         addProblem(name, table.getMetadata().missingPrivilege());
         addProblem(name, table.getMetadata().undoLimits().deleteProblem());
+        addProblem(name, schema.findMutableCheck(table));
       }
     }
     if (!policy.isExcluded() || OWN_OBJECT.matcher(name).matches()) {

@@ -38,7 +38,10 @@ final class PostgresqlImplicitCallTest extends EngineTest {
 
   @Override
   DataSourceOptions.Builder createOptions() {
-    return DataSourceOptions.builder().declareFunctionSafe("log_safely");
+    return DataSourceOptions.builder()
+        .declareCheckSafe("stock_check")
+        .declareCheckSafe("stock_id_check")
+        .declareFunctionSafe("log_safely");
   }
 
   @BeforeEach

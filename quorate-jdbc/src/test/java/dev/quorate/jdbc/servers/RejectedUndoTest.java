@@ -9,13 +9,15 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write is refused if the server would reject its undo. */
 final class RejectedUndoTest {
@@ -42,7 +44,14 @@ final class RejectedUndoTest {
           """)
   void deleteOfUnrestorableRowIsRefused(
       Engine engine, String definitionSql, String rowsSql, String laterSql) throws Exception {
-    try (WrappedDatabase wrapped = new WrappedDatabase(engine);
+    // Without the declarations, a check that is not immutable would refuse both rows.
+    try (WrappedDatabase wrapped =
+            new WrappedDatabase(
+                new ScratchDatabase(engine),
+                pool -> {},
+                DataSourceOptions.builder()
+                    .declareCheckSafe("expiry_check")
+                    .declareCheckSafe("item_v_check"));
         Connection local = wrapped.getInstance().getDataSource().getConnection()) {
       ScratchDatabase database = wrapped.getDatabase();
       assumeTrue(
@@ -118,7 +127,11 @@ final class RejectedUndoTest {
 
   @Test
   void trialRestoresTheRowsThatACheckReads() throws Exception {
-    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
+    try (WrappedDatabase wrapped =
+        new WrappedDatabase(
+            new ScratchDatabase(Engine.POSTGRESQL),
+            pool -> {},
+            DataSourceOptions.builder().declareCheckSafe("loan_id_check"))) {
       wrapped
           .getDatabase()
           .execute(
@@ -162,24 +175,43 @@ final class RejectedUndoTest {
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"PRIMARY KEY", ""})
   @DisabledIfSystemProperty(named = "quorate.test.mysql", matches = "false")
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void deleteOfRowWithInvalidVirtualValueIsRefused() throws Exception {
+  void rowWithInvalidVirtualValueIsRestored(String key) throws Exception {
     try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MYSQL)) {
       wrapped
           .getDatabase()
           .execute(
-              "CREATE TABLE item (id INT PRIMARY KEY, v TEXT)",
-              "INSERT INTO item VALUES (1, 'abcdef')",
-              "ALTER TABLE item ADD short VARCHAR(3) AS (v) VIRTUAL");
-
-      wrapped.assertRefused("item", "DELETE FROM item WHERE id = 1", "undo");
+              "CREATE TABLE item (id INT " + key + ", v TEXT)",
+              "INSERT INTO item VALUES (1, 'abcdef'), (2, '999'), (3, '1'), (4, 'x'), (5, '0')",
+              "ALTER TABLE item ADD short VARCHAR(3) AS (v) VIRTUAL, ADD tiny TINYINT AS (v) VIRTUAL");
+      wrapped.assertUndone("item", "DELETE FROM item WHERE id = 1");
+      wrapped.assertUndone("item", "DELETE FROM item");
+      wrapped.assertUndone("item", "UPDATE IGNORE item SET v = '2'");
     }
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @DisabledIfSystemProperty(named = "quorate.test.mysql", matches = "false")
+  void virtualColumnPermitsNoTruncationOfAStoredValue() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MYSQL)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute(
+          "CREATE TABLE item (v VARCHAR(9), size INT AS (length(v)) VIRTUAL)",
+          "INSERT INTO item (v) VALUES ('abcdef')");
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "DELETE FROM item");
+      database.execute("ALTER TABLE item MODIFY v VARCHAR(3)");
+
+      transaction.rollback();
+
+      assertThat(wrapped.waitForConflict()).contains("1406");
+      assertThat(database.dumpTable("item")).isEmpty();
+    }
+  }
+
+  @Test
   void deleteOfUnrestorableRowIsRefusedDespiteSafeTrigger() throws Exception {
     ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
     database.execute(
@@ -201,7 +233,7 @@ final class RejectedUndoTest {
   void trialIgnoresTheInputFormatsOfItsSession() throws Exception {
     ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
     database.execute(
-        "CREATE FUNCTION is_positive(n INT) RETURNS BOOLEAN STABLE RETURN n > 0",
+        "CREATE FUNCTION is_positive(n INT) RETURNS BOOLEAN IMMUTABLE RETURN n > 0",
         "CREATE TABLE item (id INT PRIMARY KEY CHECK (is_positive(id)), body XML)",
         "INSERT INTO item VALUES (1, 'no document')");
     try (WrappedDatabase wrapped =
@@ -217,7 +249,7 @@ final class RejectedUndoTest {
   void trialFiresNoDeferredTriggerOfAnotherTable() throws Exception {
     ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
     database.execute(
-        "CREATE FUNCTION is_positive(n INT) RETURNS BOOLEAN STABLE RETURN n > 0",
+        "CREATE FUNCTION is_positive(n INT) RETURNS BOOLEAN IMMUTABLE RETURN n > 0",
         "CREATE TABLE item (id INT PRIMARY KEY CHECK (is_positive(id)))",
         "INSERT INTO item VALUES (1)",
         "CREATE TABLE note (id INT PRIMARY KEY)",
@@ -241,7 +273,6 @@ final class RejectedUndoTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void deleteOfRowWhoseDomainWillExpireIsRefused() throws Exception {
     try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
       wrapped
@@ -256,28 +287,35 @@ final class RejectedUndoTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void undoSucceedsAfterTheInputOfACheckHasChanged() throws Exception {
+  void batchNoticesAChangedReplicaIdentityAtOnce() throws Exception {
     try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
-      wrapped
-          .getDatabase()
-          .execute(
-              "CREATE TABLE ban (id INT)",
-              "CREATE FUNCTION is_allowed(n INT) RETURNS BOOLEAN STABLE RETURN n NOT IN (TABLE ban)",
-              "CREATE TABLE item (id INT PRIMARY KEY CHECK (is_allowed(id)))",
-              "INSERT INTO item VALUES (1)");
-      GlobalTransaction deletion = wrapped.beginTransaction();
-      wrapped.execute(deletion, "DELETE FROM item");
-      GlobalTransaction insertion = wrapped.beginTransaction();
-      wrapped.execute(insertion, "INSERT INTO ban VALUES (1)");
-      insertion.commit();
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute(
+          "CREATE TABLE item (id INT PRIMARY KEY)",
+          "CREATE PUBLICATION " + database.getName() + " FOR TABLE item");
+      try {
+        wrapped.assertUndone(List.of("item"), RejectedUndoTest::insertBatch);
+        database.execute("ALTER TABLE item REPLICA IDENTITY NOTHING");
 
-      deletion.rollback();
+        assertThatThrownBy(
+                () ->
+                    wrapped.runInTransaction(
+                        wrapped.beginTransaction(), RejectedUndoTest::insertBatch))
+            .hasMessageContaining("REPLICA IDENTITY");
+        assertThat(database.dumpTable("item")).isEmpty();
+      } finally {
+        database.execute("DROP PUBLICATION " + database.getName());
+      }
+    }
+  }
 
-      List<String> conflicts = wrapped.getInstance().getConflicts();
-      WrappedDatabase.createWait()
-          .until(() -> !conflicts.isEmpty() || wrapped.readStatus().lockCount() == 0);
-      assertThat(conflicts).isEmpty();
+  private static void insertBatch(Connection connection) throws SQLException {
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO item VALUES (?)")) {
+      for (int id = 1; id <= 4; id++) {
+        insert.setInt(1, id);
+        insert.addBatch();
+      }
+      insert.executeBatch();
     }
   }
 
@@ -336,6 +374,7 @@ final class RejectedUndoTest {
     try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
       ScratchDatabase database = wrapped.getDatabase();
       database.execute(("CREATE TABLE item " + definitionSql).split(";", -1));
+      wrapped.assertUndone("item", "INSERT INTO item VALUES (1, 1)"); // Caches the definition.
       database.execute("CREATE PUBLICATION " + database.getName() + " FOR TABLE " + publicationSql);
       try {
         if (isRefused) {

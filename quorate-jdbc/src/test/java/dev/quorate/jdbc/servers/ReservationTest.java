@@ -50,7 +50,8 @@ final class ReservationTest extends EngineTest {
     return DataSourceOptions.builder()
         .addReservableColumn("wallet", "cents", 0)
         .addReservableColumn("quota", "used", 0)
-        .addReservableColumn("quota", "held", 0);
+        .addReservableColumn("quota", "held", 0)
+        .addModificationTime("quota", "updated_at");
   }
 
   @BeforeEach

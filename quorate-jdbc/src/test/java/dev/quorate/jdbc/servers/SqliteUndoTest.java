@@ -70,7 +70,7 @@ final class SqliteUndoTest extends EngineTest {
         "CREATE TABLE product (sku TEXT PRIMARY KEY)",
         "INSERT INTO product VALUES ('a'), ('b'), ('c')");
     String query = "SELECT rowid, sku FROM product ORDER BY sku";
-    wrapped.assertUndone("product", "DELETE FROM product WHERE rowid > 1");
+    wrapped.assertUndone("product", "DELETE FROM product WHERE sku > 'a'");
     wrapped.assertUndone("product", "REPLACE INTO product VALUES ('a'), ('e')");
     assertThat(database.queryRows(query)).containsExactly("1,a", "2,b", "3,c");
     wrapped.assertRefused(
@@ -92,10 +92,10 @@ final class SqliteUndoTest extends EngineTest {
         "INSERT INTO coupon VALUES (3), (1), (2)");
     List<String> writes =
         List.of(
-            "DELETE FROM note WHERE rowid = %d",
+            "DELETE FROM note WHERE rowid IN (SELECT rowid FROM note LIMIT 1 OFFSET %d - 1)",
             "DELETE FROM note WHERE n <> %d",
             "UPDATE note SET n = %d - n",
-            "UPDATE note SET n = 1 WHERE rowid > %d",
+            "UPDATE note SET n = 1 WHERE rowid IN (SELECT rowid FROM note LIMIT -1 OFFSET %d)",
             "INSERT INTO note (n) VALUES (%d), (1)",
             "UPDATE note SET body = 'x' FROM coupon WHERE coupon.n = note.n AND note.n < %d",
             "DELETE FROM coupon WHERE n = %d");

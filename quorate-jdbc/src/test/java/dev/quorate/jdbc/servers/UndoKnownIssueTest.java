@@ -33,76 +33,7 @@ final class UndoKnownIssueTest extends EngineTest {
         new WrappedDatabase(
             database,
             pool -> pool.setConnectionInitSql("PRAGMA busy_timeout = 2000"),
-            createOptions().addReservableColumn("wallet", "cents", 0));
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void undoOfDebitRestoresModificationTime() throws SQLException {
-    database.execute(
-        "CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents INT, updated_at TIMESTAMP)",
-        "INSERT INTO wallet VALUES (1, 10, '2020-01-01')");
-
-    wrapped.assertUndone(
-        "wallet", "UPDATE wallet SET cents = cents - 1, updated_at = '2021-01-01' WHERE id = 1");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void undoRestoresModificationTimeThatTriggerAssigns() throws Exception {
-    try (WrappedDatabase postgresql = new WrappedDatabase(Engine.POSTGRESQL)) {
-      postgresql
-          .getDatabase()
-          .execute(
-              "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, updated_at TIMESTAMP)",
-              "INSERT INTO stock VALUES (1, 10, '2020-01-01')",
-              "CREATE FUNCTION set_time() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.updated_at = now(); RETURN NEW; END$$",
-              "CREATE TRIGGER set_time BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION set_time()");
-
-      postgresql.assertUndone("stock", UPDATE_SQL);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void undoRestoresRowIdThatAnotherInsertHasTaken() throws SQLException {
-    database.execute(
-        "CREATE TABLE product (sku TEXT PRIMARY KEY)", "INSERT INTO product VALUES ('a')");
-    GlobalTransaction deletion = wrapped.beginTransaction();
-    wrapped.execute(deletion, "DELETE FROM product WHERE sku = 'a'");
-    GlobalTransaction insertion = wrapped.beginTransaction();
-    wrapped.execute(insertion, "INSERT INTO product VALUES ('b')");
-    insertion.commit();
-
-    wrapped.rollBack(deletion);
-
-    assertThat(database.queryRows("SELECT rowid FROM product WHERE sku = 'a'"))
-        .containsExactly("1");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void undoOfParentOfOrphanAmongManyUnindexedChildrenIsNoConflict() throws Exception {
-    try (WrappedDatabase postgresql = new WrappedDatabase(Engine.POSTGRESQL)) {
-      postgresql
-          .getDatabase()
-          .execute(
-              "CREATE TABLE customer (id INT PRIMARY KEY)",
-              "CREATE TABLE purchase (id INT PRIMARY KEY, customer_id INT REFERENCES customer)",
-              "INSERT INTO customer VALUES (900)",
-              "INSERT INTO purchase SELECT generate_series(1, 300), 900",
-              "SET session_replication_role = replica",
-              "INSERT INTO purchase VALUES (0, 7)");
-      GlobalTransaction transaction = postgresql.beginTransaction();
-      postgresql.execute(transaction, "INSERT INTO customer VALUES (7)");
-
-      transaction.rollback();
-
-      List<String> conflicts = postgresql.getInstance().getConflicts();
-      WrappedDatabase.createWait()
-          .until(() -> !conflicts.isEmpty() || postgresql.readStatus().lockCount() == 0);
-      assertThat(conflicts).isEmpty();
-    }
+            createOptions());
   }
 
   /** A dead instance cannot be told from a paused one, whose branch the barrier must refuse. */

@@ -53,8 +53,12 @@ final class DriverBatches {
   }
 
   static BatchResult sendBatch(
-      Capture capture, List<SqlBuilder> writes, @Nullable List<String> keyColumns)
+      Capture capture, Table table, List<SqlBuilder> writes, @Nullable List<String> keyColumns)
       throws SQLException {
+    String deleteCondition = WriteExecutor.findDeleteCondition(capture, table, writes.get(0));
+    if (deleteCondition != null) {
+      capture.getSession().getDefinitionLocks().addAssertion(table.getMetadata(), deleteCondition);
+    }
     writes.get(0).markApplicationWrite();
     capture.markWritten(); // A driver may continue after an entry that fails.
     return capture.getSession().executeBatch(writes, keyColumns);

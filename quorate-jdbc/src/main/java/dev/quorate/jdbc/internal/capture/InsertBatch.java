@@ -73,7 +73,7 @@ record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect diale
       plan.predictLocks(capture, parameters, false); // A skipped row must not be yet to be undone.
     }
     List<String> keyColumns = listKeyColumns(keyRequest, generatedIndex);
-    BatchResult result = DriverBatches.sendBatch(capture, writes, keyColumns);
+    BatchResult result = DriverBatches.sendBatch(capture, table, writes, keyColumns);
     List<Parameters> inserted = selectInserted(entries, result);
     BufferedRows keys = result.generatedKeys();
     capture.countWrittenRows(inserted.size());

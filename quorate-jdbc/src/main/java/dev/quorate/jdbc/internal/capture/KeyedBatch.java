@@ -167,7 +167,7 @@ record KeyedBatch(KeyedWrite plan, Table table, ColumnList key, Map<Integer, Ope
       return;
     }
     List<Integer> counts =
-        DriverBatches.sendBatch(capture, entries.stream().map(Entry::sql).toList(), null)
+        DriverBatches.sendBatch(capture, table, entries.stream().map(Entry::sql).toList(), null)
             .updateCounts();
     Map<@Nullable Tuple, Tuple> afterImages = findAfterImages(capture, entries, counts);
     for (int index = 0; index < entries.size(); index++) {

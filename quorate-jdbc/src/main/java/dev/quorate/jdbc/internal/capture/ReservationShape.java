@@ -259,7 +259,8 @@ final class ReservationShape {
     Column column = table.getColumn(columnIndex);
     BigDecimal lowerBound = table.getPolicy().lowerBounds().get(columnIndex);
     if (columnIndex == Versions.findOwnColumn(table)
-        || (column.isModificationTime() && !TablePolicy.isInKey(table.getMetadata(), column))) {
+        || (table.getPolicy().isModificationTime(column)
+            && !TablePolicy.isInKey(table.getMetadata(), column))) {
       return;
     }
     if (value instanceof Delta delta) {
@@ -276,6 +277,9 @@ final class ReservationShape {
       } else {
         exclusionReason = "it adds to " + column.name() + ", and " + problem;
       }
+    } else if (column.hasTrait(Trait.TIMESTAMP) && !table.getPolicy().isModificationTime(column)) {
+      exclusionReason =
+          "it assigns " + column.name() + ", which is not declared with addModificationTime";
     } else {
       exclusionReason =
           "it assigns %1$s other than as %1$s = %1$s + ? or %1$s - ?".formatted(column.name());

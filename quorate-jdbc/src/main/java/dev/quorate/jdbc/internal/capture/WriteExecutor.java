@@ -22,9 +22,12 @@ import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a write, with one RETURNING clause for both the after images and the application. */
 final class WriteExecutor {
+  private static final Pattern UPDATE_OR_DELETE = Pattern.compile("(?i)\\s*(UPDATE|DELETE)\\b");
+
   /** A write's result for the application, and the after images if they were asked for. */
   record Outcome(WriteResult result, List<Tuple> images) {}
 
@@ -117,8 +120,10 @@ final class WriteExecutor {
             }
             if (hasSeparator) {
               String separator = condition == null ? "1" : condition.formatRowCondition(qualifier);
+              String deleteCondition = findDeleteCondition(capture, table, sql);
               selections.add(
                   (check == null ? "" : check + " AND ")
+                      + (deleteCondition == null ? "" : deleteCondition + " AND ")
                       + separator
                       + " AS "
                       + ImageFormat.SEPARATOR_LABEL);
@@ -229,5 +234,15 @@ final class WriteExecutor {
    */
   static boolean returnsFinalRows(Table table) {
     return !table.hasTriggers() || table.getPolicy().triggers().onlyAssignColumns();
+  }
+
+  /** Returns the condition that {@code write} must verify if its undo may delete rows, or null. */
+  static @Nullable String findDeleteCondition(Capture capture, Table table, SqlBuilder write) {
+    String condition = table.getMetadata().undoLimits().deleteCondition();
+    return condition == null
+            || capture.getBranch() == null
+            || (table.hasKey() && UPDATE_OR_DELETE.matcher(write.getText()).lookingAt())
+        ? null
+        : condition;
   }
 }

@@ -49,12 +49,14 @@ public final class Schema {
   private final Lock loadLock = new ReentrantLock();
 
   private final CallInspector callInspector;
+  private final RoutineVersions routineVersions;
   private volatile @Nullable List<StoredCode.ImplicitUse> implicitUses;
 
   Schema(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
     this.declarations = declarations;
     callInspector = new CallInspector(dialect, declarations);
+    routineVersions = new RoutineVersions(dialect.getStoredCode());
   }
 
   /**
@@ -109,7 +111,11 @@ public final class Schema {
               : sessions
                   .getSession()
                   .readDefinitions(
-                      connection -> storedCode.findFunctions(connection, List.of(name)));
+                      connection -> {
+                        routineVersions.prepareLoad(connection);
+                        return storedCode.findFunctions(connection, List.of(name));
+                      });
+      routineVersions.recordRoutines(name, found);
       routines.put(name, found);
     }
     return found;
@@ -122,7 +128,10 @@ public final class Schema {
     if (uses == null) {
       Connection connection = sessions.getSession().getConnection();
       uses = new ArrayList<>();
-      for (StoredCode.ImplicitUse use : storedCode.findImplicitUses(connection)) {
+      routineVersions.prepareLoad(connection);
+      List<StoredCode.ImplicitUse> allUses = storedCode.findImplicitUses(connection);
+      routineVersions.recordImplicitUses(allUses);
+      for (StoredCode.ImplicitUse use : allUses) {
         if (!isOtherResource(connection, use.function().schema())) {
           uses.add(use);
         }
@@ -144,6 +153,28 @@ public final class Schema {
 
   public boolean isSafeFunction(String name) {
     return declarations.isSafeFunction(name);
+  }
+
+  public boolean isSafeCheck(String constraintName) {
+    return declarations.isSafeCheck(constraintName);
+  }
+
+  /**
+   * Returns why a check could reject the undo of an update or a delete in {@code table}, or null.
+   */
+  public @Nullable String findMutableCheck(Table table) {
+    for (Map.Entry<String, String> check :
+        table.getMetadata().undoLimits().mutableChecks().entrySet()) {
+      if (!isSafeCheck(check.getKey())) {
+        return "its check %s uses %s, which is not immutable, and could reject the undo of an update or a delete; make it immutable, or pass the check's name to declareCheckSafe"
+            .formatted(check.getKey(), check.getValue());
+      }
+    }
+    return null;
+  }
+
+  public RoutineVersions getRoutineVersions() {
+    return routineVersions;
   }
 
   public CallInspector getCallInspector() {
@@ -224,7 +255,7 @@ public final class Schema {
         TablePolicy.create(
             metadata,
             loadVersionOwner(connection, metadata),
-            TriggerEffects.inspectTriggers(connection, dialect, metadata),
+            TriggerEffects.inspectTriggers(connection, dialect, metadata, declarations),
             isOtherResource(connection, name.schema()) || isOtherResourceForPhaseTwo(name.schema()),
             declarations);
     Table table =

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -75,7 +76,11 @@ public record TablePolicy(
         && !table.triggerNames().isEmpty()
         && !canFireDuringUndo(table, triggers, declarations)
         && !areTriggersSafe) {
-      refusalReason = "its triggers " + table.triggerNames() + " are not declared safe";
+      refusalReason =
+          "its triggers "
+              + table.triggerNames()
+              + " are not declared safe"
+              + describeTimeRemedy(table, triggers);
     } else if (refusalReason == null) {
       String call = CallInspector.describeUnsafeCall(table.listImplicitCalls(), declarations);
       refusalReason = call == null ? null : "of " + call;
@@ -138,6 +143,27 @@ public record TablePolicy(
   /** Returns the indexes of the columns that a trigger may assign, also during an undo. */
   public Set<Integer> triggerColumns() {
     return triggers.assignedColumns();
+  }
+
+  /** Returns whether an undo may leave a later time in {@code column}. */
+  public boolean isModificationTime(Column column) {
+    return triggers.timeColumns().contains(column.name().toLowerCase(Locale.ROOT));
+  }
+
+  /** Names the declaration that may suffice for triggers that assign a timestamp. */
+  private static String describeTimeRemedy(TableMetadata table, TriggerEffects triggers) {
+    List<String> names =
+        triggers.assignedColumns().stream()
+            .filter(index -> !triggers.modificationTimes().contains(index))
+            .map(table.columns()::get)
+            .filter(column -> column.hasTrait(Trait.TIMESTAMP))
+            .map(Column::name)
+            .toList();
+    return names.isEmpty() || !triggers.onlyAssignColumns()
+        ? ""
+        : "; if an undo may leave a later time in "
+            + names
+            + ", declare that with addModificationTime";
   }
 
   private static List<String> listUndeclaredVersions(

@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.sql.ClockAssignments;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.SqlEffects;
 import dev.quorate.jdbc.internal.sql.TriggerBody;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -28,6 +30,7 @@ import java.util.Set;
  * @param modificationTimes the assigned columns that hold the time of the row's last write
  * @param assignVaryingDataOnInsert whether an insert's other values may depend on the time or the
  *     session
+ * @param timeColumns all modification times of the table, in lower case
  */
 public record TriggerEffects(
     Set<Integer> assignedColumns,
@@ -36,9 +39,11 @@ public record TriggerEffects(
     boolean assignDataOnUpdate,
     boolean areDeterministic,
     Set<Integer> modificationTimes,
-    boolean assignVaryingDataOnInsert) {
+    boolean assignVaryingDataOnInsert,
+    Set<String> timeColumns) {
 
-  static TriggerEffects inspectTriggers(Connection connection, Dialect dialect, TableMetadata table)
+  static TriggerEffects inspectTriggers(
+      Connection connection, Dialect dialect, TableMetadata table, Declarations declarations)
       throws SQLException {
     Set<Integer> assignedColumns = new HashSet<>();
     boolean mayAssignOtherColumns = false;
@@ -47,7 +52,7 @@ public record TriggerEffects(
     Set<Integer> modificationTimes = new HashSet<>();
     Set<String> varyingColumns = new HashSet<>();
     List<SqlBody> dataUpdateBodies = new ArrayList<>();
-    Set<String> timeColumns = findModificationTimes(table, dialect.getSyntax());
+    Set<String> timeColumns = findModificationTimes(table, dialect.getSyntax(), declarations);
     for (SqlBody text : table.readDefinition().triggers()) {
       TriggerBody body = TriggerBody.parseBody(text, dialect.getSyntax());
       mayAssignOtherColumns |= body == null;
@@ -86,28 +91,24 @@ public record TriggerEffects(
         !dataUpdateBodies.isEmpty(),
         areDeterministic,
         modificationTimes,
-        !varyingColumns.isEmpty());
+        !varyingColumns.isEmpty(),
+        timeColumns);
   }
 
-  /**
-   * Returns the timestamps that are named like one, or that every update sets and that are not
-   * named like a creation time, in lower case.
-   */
-  private static Set<String> findModificationTimes(TableMetadata table, SqlSyntax syntax)
-      throws SQLException {
-    Set<String> currentTimeColumns = new HashSet<>();
-    for (SqlBody text : table.readDefinition().unconditionalUpdateTriggers()) {
-      if (TriggerBody.parseBody(text, syntax) != null) {
-        currentTimeColumns.addAll(TriggerBody.findCurrentTimeColumns(text, syntax));
-      }
+  /** Returns the modification times that are declared or that the schema defines, in lower case. */
+  private static Set<String> findModificationTimes(
+      TableMetadata table, SqlSyntax syntax, Declarations declarations) {
+    Set<String> clockColumns = new HashSet<>();
+    for (SqlBody body : table.readDefinition().guardedUpdateTriggers()) {
+      clockColumns.addAll(
+          ClockAssignments.findColumns(Objects.requireNonNullElse(body.text(), ""), syntax));
     }
     Set<String> names = new HashSet<>();
     for (Column column : table.columns()) {
       String name = column.name().toLowerCase(Locale.ROOT);
-      if (column.isModificationTime()
-          || (column.hasTrait(Column.Trait.TIMESTAMP)
-              && currentTimeColumns.contains(name)
-              && !name.contains("creat"))) {
+      if (column.hasTrait(Column.Trait.AUTO_UPDATED)
+          || declarations.isModificationTime(table.name(), name)
+          || (column.hasTrait(Column.Trait.TIMESTAMP) && clockColumns.contains(name))) {
         names.add(name);
       }
     }

@@ -1,7 +1,6 @@
 package dev.quorate.jdbc.internal.dialect;
 
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +27,10 @@ public record Column(
     UUID_DEFAULT,
     /** Computed from other columns, so undo never writes it. */
     GENERATED,
+    /**
+     * On MariaDB and MySQL: generated and not stored, so an existing row may have an invalid value.
+     */
+    VIRTUAL,
     /** Changed by the database on an update, as by {@code ON UPDATE CURRENT_TIMESTAMP}. */
     AUTO_UPDATED,
     /** Absent from {@code SELECT *} and from an insert without a column list. */
@@ -49,10 +52,6 @@ public record Column(
     /** In a unique key, NULL equals NULL ({@code NULLS NOT DISTINCT}). */
     NULLS_NOT_DISTINCT
   }
-
-  private static final Pattern MODIFICATION_NAME =
-      Pattern.compile(
-          "(?i)(last_?|gmt_?|date_?|time_?)?(upd|updated?|modified|modify|modification|changed?|edit(ed)?|write|touched)_?(at|on|time|date|dt|datetime|timestamp|ts)?|mtime");
 
   public Column {
     traits = Set.copyOf(traits);
@@ -77,12 +76,6 @@ public record Column(
         Set.of(Trait.GENERATED, Trait.HIDDEN, Trait.VIOLATION),
         expression,
         SqlTemplate.IDENTITY);
-  }
-
-  /** Returns whether the column holds the time of its row's last write, like {@code updated_at}. */
-  public boolean isModificationTime() {
-    return hasTrait(Trait.AUTO_UPDATED)
-        || (hasTrait(Trait.TIMESTAMP) && MODIFICATION_NAME.matcher(name).matches());
   }
 
   public boolean hasTrait(Trait trait) {

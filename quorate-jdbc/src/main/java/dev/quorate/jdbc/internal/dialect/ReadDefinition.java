@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param sources name the other relations whose rows a read returns or depends on, as for a view, a
  *     partition or a row-security policy
  * @param updateTriggers those {@code triggers} that an update may fire
- * @param unconditionalUpdateTriggers those that every update of a row fires
+ * @param guardedUpdateTriggers the same, each inside an IF statement for its WHEN condition
  * @param otherWriteBodies what a write may run beside triggers, such as a function in a default
  */
 public record ReadDefinition(
@@ -21,7 +21,7 @@ public record ReadDefinition(
     List<SqlBody> sources,
     List<SqlBody> triggers,
     List<SqlBody> updateTriggers,
-    List<SqlBody> unconditionalUpdateTriggers,
+    List<SqlBody> guardedUpdateTriggers,
     List<SqlBody> otherWriteBodies) {
   public List<SqlBody> listWriteBodies() {
     return Stream.concat(triggers.stream(), otherWriteBodies.stream()).toList();

@@ -71,10 +71,15 @@ public interface StoredCode {
   }
 
   /**
-   * Returns a text that changes with any DDL that can make a statement call another function, and
-   * refreshes the implicit calls. Called unless the database {@link #locksAllNames}.
+   * Returns an SQL condition that is false after any DDL that can make a statement call another
+   * function, and refreshes the implicit calls. Called unless the database {@link #locksAllNames}.
    */
   default String readCodeVersion(Connection connection) throws SQLException {
+    throw new UnsupportedOperationException("The dialect has no version of its stored code");
+  }
+
+  /** Returns the last result of {@link #readCodeVersion}, without a round trip. */
+  default String getCodeVersion() {
     throw new UnsupportedOperationException("The dialect has no version of its stored code");
   }
 

@@ -1,13 +1,26 @@
 package dev.quorate.jdbc.internal.dialect;
 
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Why the server may reject the undo of a write to a table that it has accepted.
  *
- * @param mayRejectOldRow whether only a trial shows that an existing row can be written again
- * @param deleteProblem why it rejects every DELETE, or null
+ * @param uncertainConstraints the constraints or columns for which only a trial shows that an
+ *     existing row can be written again
+ * @param mutableChecks the checks whose result for one row can change, each with its cause
+ * @param deleteProblem why the server rejects every DELETE, or null
+ * @param deleteCondition SQL that is false once {@code deleteProblem} may be outdated, or null
  */
-public record UndoLimits(boolean mayRejectOldRow, @Nullable String deleteProblem) {
-  public static final UndoLimits NONE = new UndoLimits(false, null);
+public record UndoLimits(
+    List<String> uncertainConstraints,
+    Map<String, String> mutableChecks,
+    @Nullable String deleteProblem,
+    @Nullable String deleteCondition) {
+  public static final UndoLimits NONE = new UndoLimits(List.of());
+
+  public UndoLimits(List<String> uncertainConstraints) {
+    this(uncertainConstraints, Map.of(), null, null);
+  }
 }

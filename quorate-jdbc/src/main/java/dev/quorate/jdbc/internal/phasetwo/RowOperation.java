@@ -49,7 +49,13 @@ sealed interface RowOperation {
 
     /** Returns whether the statement has counted a row. */
     default boolean executeWrite(Session session) throws SQLException {
-      long rowCount = session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect()));
+      long rowCount;
+      try {
+        rowCount = session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect()));
+      } catch (SQLException failure) {
+        InvalidVirtualValues.repeatWrite(session, this, failure);
+        return true;
+      }
       if (rowCount > 1 || (rowCount == 0 && this instanceof Insert)) {
         throw new UndoConflictException(
             "The undo of one row of " + table() + " would write " + rowCount + " rows");

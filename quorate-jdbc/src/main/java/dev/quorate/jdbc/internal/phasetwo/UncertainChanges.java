@@ -8,10 +8,12 @@ import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
@@ -28,7 +30,43 @@ import org.jspecify.annotations.Nullable;
 final class UncertainChanges {
   private UncertainChanges() {}
 
-  /** Returns that part of {@code record}, or null if it is empty or permits no trial. */
+  /** Refuses {@code record} if its undo writes a row under a check whose result can change. */
+  static void refuseMutableChecks(Session session, Schema schema, UndoRecord record)
+      throws SQLException {
+    for (List<Change> statement : record.statements()) {
+      for (Change change : statement) {
+        Table table =
+            isUndoneByWrite(change)
+                ? schema.findTable(() -> session, change.layout().table()).orElse(null)
+                : null;
+        String problem = table == null ? null : schema.findMutableCheck(table);
+        if (problem != null && !isVersionOfRecordedRow(record, change)) {
+          throw SqlErrors.createRefusal("a write to " + table + ", because " + problem);
+        }
+      }
+    }
+  }
+
+  /** Returns whether the undo of {@code change} inserts or updates a row. */
+  private static boolean isUndoneByWrite(Change change) {
+    return change instanceof RowChange row
+        ? row.before() != null
+        : (change instanceof Change.CounterChange || change instanceof Change.VersionChange);
+  }
+
+  /** Any other version is that of a secondary row, and its undo updates the row that holds it. */
+  private static boolean isVersionOfRecordedRow(UndoRecord record, Change change) {
+    return change instanceof Change.VersionChange
+        && record.listChanges(RowChange.class).stream()
+            .map(UndoTrial::getRowIdentity)
+            .anyMatch(List.of(change.layout().table(), change.getKey())::equals);
+  }
+
+  /**
+   * Returns that part of {@code record}, or null if it is empty.
+   *
+   * @throws SQLFeatureNotSupportedException if it needs a trial that cannot run
+   */
   static @Nullable UndoRecord selectChanges(Session session, Schema schema, UndoRecord record)
       throws SQLException {
     List<RowChange> changes = record.listChanges(RowChange.class);
@@ -44,7 +82,9 @@ final class UncertainChanges {
             .findTable(() -> session, change.layout().table())
             .filter(
                 table ->
-                    table.getMetadata().undoLimits().mayRejectOldRow()
+                    !table.getMetadata().undoLimits().uncertainConstraints().isEmpty()
+                        && (permitsTrial(schema, table)
+                            || !listUndeclaredChecks(schema, table).isEmpty())
                         && mayHaveInvalidValue(session, change)
                         && names.add(table.getName()))
             .ifPresent(pendingTables::add);
@@ -54,10 +94,19 @@ final class UncertainChanges {
       return null;
     }
     List<TableName> writtenNames = FormerSchemas.listTables(List.of(record));
+    List<String> undeclaredChecks =
+        pendingTables.stream()
+            .flatMap(table -> listUndeclaredChecks(schema, table).stream())
+            .toList();
     while (!pendingTables.isEmpty()) {
       Table table = pendingTables.remove();
-      if (!permitsTrial(schema, table)) {
+      String problem = findTrialProblem(schema, table);
+      if (problem != null && undeclaredChecks.isEmpty()) {
         return null;
+      } else if (problem != null) {
+        throw SqlErrors.createRefusal(
+            "a write whose undo the constraints %s may reject. It cannot try that undo, because %s. If every row satisfies them, pass their names to declareCheckSafe"
+                .formatted(undeclaredChecks, problem));
       }
       for (ForeignKey key : table.getMetadata().foreignKeys()) {
         for (TableName name : List.of(key.parentTable(), key.childTable())) {
@@ -113,13 +162,23 @@ final class UncertainChanges {
                 key.parentColumns()));
   }
 
-  /**
-   * Returns false if a trial could fail for a privilege that only phase two has, or would run code
-   * that is declared safe, whose effects can outlast the savepoint.
-   */
+  private static List<String> listUndeclaredChecks(Schema schema, Table table) {
+    return table.getMetadata().undoLimits().uncertainConstraints().stream()
+        .filter(name -> !schema.isSafeCheck(name))
+        .toList();
+  }
+
   private static boolean permitsTrial(Schema schema, Table table) {
-    return !table.getPolicy().hasSafeTriggers()
-        && table.getMetadata().listImplicitCalls().isEmpty()
-        && (!schema.hasPhaseTwoAccount() || table.getMetadata().deniedPrivileges().isEmpty());
+    return findTrialProblem(schema, table) == null;
+  }
+
+  /** The effects of code that is declared safe can outlast the savepoint of a trial. */
+  private static @Nullable String findTrialProblem(Schema schema, Table table) {
+    if (table.getPolicy().hasSafeTriggers() || !table.getMetadata().listImplicitCalls().isEmpty()) {
+      return table + " runs code that is declared safe";
+    }
+    return schema.hasPhaseTwoAccount() && !table.getMetadata().deniedPrivileges().isEmpty()
+        ? "the account lacks " + table.getMetadata().deniedPrivileges() + " for " + table
+        : null;
   }
 }

@@ -21,6 +21,7 @@ import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -76,6 +77,12 @@ final class UndoPlanner {
   private final Map<Table, Map<Tuple, Tuple>> rows = new HashMap<>();
 
   private final Map<Table, Map<Tuple, Tuple>> storedRows = new HashMap<>();
+
+  /**
+   * The rows of the reservations reverted so far. Their instance may have assigned a modification
+   * time that this one does not know, as release 0.3 does by a column's name.
+   */
+  private final Set<RowId> reservedRows = new HashSet<>();
 
   private UndoPlanner(
       Session session, Schema schema, List<Change> changes, boolean skipsMissingCounters)
@@ -266,6 +273,7 @@ final class UndoPlanner {
     if (columnIndex == versions.findColumnIndex(new RowId(table, change.key()))) {
       return Optional.empty(); // The record predates the declaration, and a version only advances.
     }
+    reservedRows.add(new RowId(table, change.key()));
     BigDecimal amount = change.amount().negate();
     Tuple current = getRows(table).get(change.key());
     if (current != null) {
@@ -305,6 +313,8 @@ final class UndoPlanner {
         Column column = table.getColumn(value.getKey());
         if (!column.codec().matchesRecordedValue(current.getValue(value.getKey()), value.getValue())
             && !mayChangeUnrecorded(table, value.getKey(), versionIndex)
+            && !(column.hasTrait(Trait.TIMESTAMP)
+                && reservedRows.contains(new RowId(table, change.getKey())))
             && !isUnreadTime(change, column)
             && !(column.hasTrait(Trait.AUTO_UPDATED)
                 && Parameters.UNKNOWN_VALUE.equals(current.getValue(value.getKey())))) {
@@ -359,7 +369,7 @@ final class UndoPlanner {
     if (columnIndex == versionIndex) {
       return true;
     } else if (!table.getPolicy().lowerBounds().isEmpty()) {
-      return isSetByTrigger || column.isModificationTime();
+      return isSetByTrigger || table.getPolicy().isModificationTime(column);
     }
     return versionIndex >= 0
         && isSetByTrigger

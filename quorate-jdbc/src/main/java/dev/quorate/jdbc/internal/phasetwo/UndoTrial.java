@@ -43,6 +43,7 @@ public final class UndoTrial {
   public static void verifyUndo(
       Session session, Schema schema, UndoRecord record, boolean mayHideOrphans)
       throws SQLException {
+    UncertainChanges.refuseMutableChecks(session, schema, record);
     if (mayHideOrphans || needsTrial(session, schema, record)) {
       runTrial(
           session, schema, record, /* fullRecord= */ null, /* checksDeferredConstraints= */ true);

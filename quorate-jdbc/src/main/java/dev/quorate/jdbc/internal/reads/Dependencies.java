@@ -1,11 +1,15 @@
 package dev.quorate.jdbc.internal.reads;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.RoutineVersions;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.protocol.LockKey;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -20,6 +24,7 @@ final class Dependencies {
   private @Nullable String unknownCause;
   private SessionEffects sessionEffects = SessionEffects.NONE;
   private boolean hasIndirectRead;
+  private @Nullable RoutineVersions routineVersions;
   private final Set<LockKey> additionKeys = new HashSet<>();
   private final Set<ReadKey> legacyDebitKeys = new HashSet<>();
   private final Set<TableName> counterTables = new HashSet<>();
@@ -59,9 +64,18 @@ final class Dependencies {
     hasIndirectRead = true;
   }
 
-  /** Returns the SQL conditions under which the reads of views and routines are as planned. */
-  Set<String> getValidityConditions() {
-    return validityConditions;
+  void setRoutineVersions(RoutineVersions routineVersions) {
+    this.routineVersions = routineVersions;
+  }
+
+  /** Returns whether only {@link #verifyDefinitions} shows that the reads are as planned. */
+  boolean needsVerification() {
+    return !validityConditions.isEmpty()
+        || (routineVersions != null && routineVersions.needsVerification());
+  }
+
+  boolean verifyDefinitions(Connection connection) throws SQLException {
+    return requireNonNull(routineVersions).verifyRoutines(connection, validityConditions);
   }
 
   void addDefinition(SqlBody body) {

@@ -41,6 +41,7 @@ final class IndirectAccess {
     this.resolver = resolver;
     this.reads = reads;
     this.writes = writes;
+    reads.setRoutineVersions(resolver.schema().getRoutineVersions());
   }
 
   void addRead(RelationName name, List<String> schemas) throws SQLException {

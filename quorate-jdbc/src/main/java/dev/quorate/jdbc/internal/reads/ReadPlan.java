@@ -4,7 +4,6 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.reads.ValueSource.ResultColumn;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Parameters;
@@ -98,14 +97,12 @@ public final class ReadPlan {
 
   /** Returns whether an execution must be followed by {@link #computeRedefinitionKeys}. */
   public boolean usesStoredCode() {
-    return !reads.others.getValidityConditions().isEmpty();
+    return reads.others.needsVerification();
   }
 
   /** Returns the key of every writer if DDL may have replaced a view or a routine of the plan. */
   public ReadKeys computeRedefinitionKeys(SessionSupplier sessions) throws SQLException {
-    String sql = "SELECT " + String.join(" AND ", reads.others.getValidityConditions());
-    CatalogReader.CatalogQuery<Boolean> query =
-        connection -> Queries.queryRows(connection, sql, row -> row.getBoolean(1)).get(0);
+    CatalogReader.CatalogQuery<Boolean> query = reads.others::verifyDefinitions;
     ReadKeys keys = new ReadKeys();
     try {
       CatalogReader outsideReader = sessions.findOutsideReader();

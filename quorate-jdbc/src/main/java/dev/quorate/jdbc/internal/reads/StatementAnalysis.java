@@ -74,6 +74,12 @@ final class StatementAnalysis {
   }
 
   Reads findReads() throws SQLException {
+    Reads reads = collectReads();
+    RowIdCheck.checkStatement(resolver, sql, reads);
+    return reads;
+  }
+
+  private Reads collectReads() throws SQLException {
     SqlSyntax syntax = resolver.dialect().getSyntax();
     boolean mayWrite = true;
     try {

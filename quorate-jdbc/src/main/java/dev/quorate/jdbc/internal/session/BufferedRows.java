@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.session;
 
+import java.sql.Blob;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -7,6 +8,7 @@ import java.sql.Timestamp;
 import java.sql.Types;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +96,11 @@ public record BufferedRows(List<ColumnDescription> columns, List<List<Cell>> row
       }
       String text = source.getString(index);
       String typeName = columns.get(index - firstIndex).typeName();
+      if (value instanceof Blob) { // Its text omits bytes, and the application can change it.
+        cells.add(
+            new Cell(value, text, Base64.getEncoder().encodeToString(source.getBytes(index))));
+        continue;
+      }
       // MariaDB's driver moves a time out of a gap of the JVM's time zone, in the text too.
       boolean mayBeShifted = value instanceof Timestamp && typeName.matches("DATETIME|TIMESTAMP");
       cells.add(
@@ -117,7 +124,7 @@ public record BufferedRows(List<ColumnDescription> columns, List<List<Cell>> row
         boolean isEqual =
             left.value instanceof byte[]
                 ? Objects.deepEquals(left.value, right.value)
-                : Objects.equals(left.text, right.text);
+                : Objects.equals(left.exactText, right.exactText);
         if (!isEqual) {
           return false;
         }

@@ -252,6 +252,19 @@ public final class DefinitionLocks {
     }
   }
 
+  /**
+   * Makes the next round trip fail as for a changed {@code table} unless {@code condition} holds.
+   */
+  public void addAssertion(TableMetadata table, String condition) throws SQLException {
+    Assertion assertion =
+        session.getDialect().getAssertion().replaceFailureText(ValidityCondition.FAILURE_TEXT);
+    session.addLeadingStatement(
+        new LeadingStatements.Entry(
+            new SqlBuilder("SELECT " + assertion.template().formatSql(condition)),
+            null,
+            failure -> translateFailure(table, failure)));
+  }
+
   private void addConditionCheck(ScheduledCheck check) throws SQLException {
     TableMetadata table = check.table;
     ValidityCondition condition = requireNonNull(table.validityCondition());

@@ -34,10 +34,6 @@ public record TriggerBody(
       Pattern.compile(
           "@|(current|utc)_\\w+|localtime(stamp)?|(session_|system_)?user|next|previous|now|today|tomorrow|yesterday");
 
-  private static final Pattern CURRENT_TIME =
-      Pattern.compile(
-          "(?i)now|sysdate|localtimestamp|(current|utc|clock|statement|transaction)_timestamp");
-
   /** Returns null if it may assign any column. */
   public static @Nullable TriggerBody parseBody(SqlBody body, SqlSyntax syntax) {
     try {
@@ -79,37 +75,6 @@ public record TriggerBody(
     return true;
   }
 
-  /**
-   * Returns the columns that {@code body} sets to the current time on every path, in lower case.
-   */
-  public static Set<String> findCurrentTimeColumns(SqlBody body, SqlSyntax syntax)
-      throws SQLException {
-    Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
-    Set<String> names = new HashSet<>();
-    int conditionDepth = 0;
-    int endIndex =
-        tokens.findKeyword(
-            0, "RETURN", "LEAVE", "EXIT", "CASE", "LOOP", "WHILE", "FOR", "EXCEPTION");
-    for (int index = 0; index < endIndex; index = tokens.skipToken(index)) {
-      if (tokens.isKeyword(index, "IF")) {
-        conditionDepth += tokens.isKeyword(index - 1, "END") ? -1 : 1;
-      } else if (conditionDepth == 0
-          && isNewRow(tokens, index)
-          && tokens.isSymbol(index + 1, ".")
-          && isTarget(tokens, index, index + 3)) {
-        int valueIndex = tokens.findIndex(index + 3, next -> !tokens.isSymbol(next, ":="));
-        if (tokens.isIdentifier(valueIndex)
-            && CURRENT_TIME.matcher(tokens.getToken(valueIndex).text()).matches()) {
-          int valueEndIndex = tokens.findIndex(valueIndex + 1, next -> !tokens.isSymbol(next, "("));
-          if (valueEndIndex == tokens.findSymbol(valueIndex, ",;")) {
-            names.add(tokens.getToken(index + 2).text().toLowerCase(Locale.ROOT));
-          }
-        }
-      }
-    }
-    return names;
-  }
-
   /** Returns whether {@code body} may read one of the lower-case {@code columns} of OLD. */
   public static boolean readsOldValue(SqlBody body, SqlSyntax syntax, Set<String> columns)
       throws SQLException {
@@ -134,13 +99,18 @@ public record TriggerBody(
     for (int index = 0; index < tokens.size(); index = tokens.skipToken(index)) {
       if (skipsInsertBranches && startsInsertBranch(tokens, index)) {
         index = findInsertBranchEnd(tokens, index);
-      } else if (isNewRow(tokens, index)
-          && tokens.isSymbol(index + 1, ".")
-          && isTarget(tokens, index, index + 3)) {
+      } else if (isAssignment(tokens, index)) {
         names.add(tokens.getToken(index + 2).text().toLowerCase(Locale.ROOT));
       }
     }
     return names;
+  }
+
+  /** Returns whether an assignment to a column of NEW may start at {@code index}. */
+  static boolean isAssignment(Tokens tokens, int index) {
+    return isNewRow(tokens, index)
+        && tokens.isSymbol(index + 1, ".")
+        && isTarget(tokens, index, index + 3);
   }
 
   /** A nested block ends it early, which only attributes more statements to an update. */
@@ -172,11 +142,21 @@ public record TriggerBody(
 
   private static boolean mayReplaceRow(Tokens tokens, int index) {
     if (tokens.isKeyword(index, "RETURN")) {
-      return !tokens.isKeyword(index + 1, "NEW", "NULL") || !tokens.isSymbol(index + 2, ";");
+      return !(tokens.isKeyword(index + 1, "NEW", "NULL") || returnsEqualRow(tokens, index))
+          || !tokens.isSymbol(index + 2, ";");
     }
     return isNewRow(tokens, index)
         && !tokens.isSymbol(index + 1, ".")
         && isTarget(tokens, index, index + 1);
+  }
+
+  /** Matches the RETURN of {@code BEGIN IF NEW IS DISTINCT FROM OLD THEN ... ELSE RETURN OLD}. */
+  private static boolean returnsEqualRow(Tokens tokens, int returnIndex) {
+    int thenIndex = tokens.findKeyword(0, "THEN");
+    return tokens.isKeyword(returnIndex + 1, "OLD")
+        && tokens.findKeyword(thenIndex, "IF", "ELSIF", "ELSEIF", "CASE", "ELSE") == returnIndex - 1
+        && ClockAssignments.normalizeCondition(tokens.slice(0, thenIndex))
+            .matches("begin if (new is distinct from old|old is distinct from new)");
   }
 
   private static boolean rejectsRow(Tokens tokens, int index) {

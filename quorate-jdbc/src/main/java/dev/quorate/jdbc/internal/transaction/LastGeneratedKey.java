@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.dialect.postgresql.PostgresqlErrors;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
@@ -64,10 +65,7 @@ public final class LastGeneratedKey {
 
   /** Replaces PostgreSQL's error for the erased value of a sequence. */
   public SQLException translateFailure(SQLException failure) {
-    String message = String.valueOf(failure.getMessage());
-    return wasLost
-            && "55000".equals(failure.getSQLState())
-            && (message.contains("currval") || message.contains("lastval"))
+    return wasLost && PostgresqlErrors.isUndefinedSequenceValue(failure)
         ? createFailure(failure)
         : failure;
   }

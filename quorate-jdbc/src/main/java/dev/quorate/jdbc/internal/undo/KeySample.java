@@ -14,7 +14,8 @@ import java.sql.SQLException;
  * each. An ascending key can only meet the orphans with the highest values, so the sample has
  * those.
  *
- * @param allowsLookup whether a query for one value's child rows reads few other rows
+ * @param allowsLookup whether a query for one value's child rows is cheap, or the key is not
+ *     validated
  */
 record KeySample(boolean allowsLookup, boolean hasOrphans) {
   static final KeySample NONE = new KeySample(false, false);
@@ -24,12 +25,16 @@ record KeySample(boolean allowsLookup, boolean hasOrphans) {
   static KeySample readSample(Session session, ForeignKey key, Table parent, Table child)
       throws SQLException {
     ColumnList columns = child.createColumnList(key.childColumns());
-    boolean isIndexed = session.getDialect().getConstraintControl().hasChildIndex(session, key);
+    // A validated key has no orphans, so it justifies no scan of an unindexed table.
+    boolean coversAllRows =
+        !key.isValidated()
+            || session.getDialect().getConstraintControl().hasChildIndex(session, key);
     if (columns.size() > 1 || !columns.getColumn(0).hasTrait(Trait.EXACT_NUMERIC)) {
       SqlBuilder sizeQuery =
           new SqlBuilder(
               "SELECT 1 FROM " + child.getSqlName() + " LIMIT 1 OFFSET " + MAX_ROW_COUNT);
-      return new KeySample(isIndexed || !session.executeSelect(sizeQuery, ResultSet::next), false);
+      return new KeySample(
+          coversAllRows || !session.executeSelect(sizeQuery, ResultSet::next), false);
     }
     String query =
         """
@@ -41,14 +46,14 @@ record KeySample(boolean allowsLookup, boolean hasOrphans) {
                 parent.createColumnList(key.parentColumns()).getColumnSql(0),
                 child.getSqlName(),
                 columns.getColumnSql(0),
-                isIndexed ? "ORDER BY 1 DESC" : "",
+                coversAllRows ? "ORDER BY 1 DESC" : "",
                 MAX_ROW_COUNT);
     return session.executeSelect(
         new SqlBuilder(query),
         row -> {
           row.next();
           return new KeySample(
-              isIndexed || row.getInt(1) < MAX_ROW_COUNT, row.getInt(2) < row.getInt(1));
+              coversAllRows || row.getInt(1) < MAX_ROW_COUNT, row.getInt(2) < row.getInt(1));
         });
   }
 }

@@ -223,7 +223,11 @@ final class MysqlCatalog {
                 updateTriggerBodies,
                 updateTriggerBodies,
                 List.of()),
-            new UndoLimits(columnRows.stream().anyMatch(this::mayRejectOldValue), null)));
+            new UndoLimits(
+                columnRows.stream()
+                    .filter(this::mayRejectOldValue)
+                    .map(ColumnRow::name)
+                    .toList())));
   }
 
   /** MariaDB fills a new spatial column with an invalid empty value. */
@@ -393,27 +397,22 @@ final class MysqlCatalog {
         row.name(),
         codec,
         row.type().getConversion(),
-        Map.of(
-            Trait.NOT_NULL,
-            !row.isNullable(),
-            Trait.HAS_DEFAULT,
-            hasDefault,
-            Trait.UUID_DEFAULT,
-            row.hasUuidDefault(),
-            Trait.AUTO_INCREMENT,
-            isAutoIncrement,
-            Trait.GENERATED,
-            isGenerated,
-            Trait.AUTO_UPDATED,
-            extra.contains("on update"),
-            Trait.HIDDEN,
-            extra.contains("invisible"),
-            Trait.TIMESTAMP,
-            row.type().name().matches("datetime|timestamp"),
-            Trait.EXTERNAL_BUFFER,
-            row.type().name().matches(".*(text|blob|point|linestring|polygon)|json|vector|geom.*"),
-            Trait.EXACT_NUMERIC,
-            row.type().isExactNumeric()));
+        Map.ofEntries(
+            Map.entry(Trait.NOT_NULL, !row.isNullable()),
+            Map.entry(Trait.HAS_DEFAULT, hasDefault),
+            Map.entry(Trait.UUID_DEFAULT, row.hasUuidDefault()),
+            Map.entry(Trait.AUTO_INCREMENT, isAutoIncrement),
+            Map.entry(Trait.GENERATED, isGenerated),
+            Map.entry(Trait.AUTO_UPDATED, extra.contains("on update")),
+            Map.entry(Trait.HIDDEN, extra.contains("invisible")),
+            Map.entry(Trait.TIMESTAMP, row.type().name().matches("datetime|timestamp")),
+            Map.entry(
+                Trait.EXTERNAL_BUFFER,
+                row.type()
+                    .name()
+                    .matches(".*(text|blob|point|linestring|polygon)|json|vector|geom.*")),
+            Map.entry(Trait.EXACT_NUMERIC, row.type().isExactNumeric()),
+            Map.entry(Trait.VIRTUAL, extra.contains("virtual generated"))));
   }
 
   private Optional<Table> findTable(Connection connection, TableName name) throws SQLException {

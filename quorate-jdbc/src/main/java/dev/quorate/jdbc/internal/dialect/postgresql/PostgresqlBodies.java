@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Reads the SQL that runs for a routine, and for a read or a write of a relation. */
 final class PostgresqlBodies {
@@ -71,6 +72,15 @@ final class PostgresqlBodies {
       """
           .formatted(WRITTEN_SQL);
 
+  /** Each update trigger with its WHEN condition, which {@code pg_get_expr} cannot print. */
+  private static final String UPDATE_CONDITIONS_SQL =
+      """
+      SELECT oid, CASE WHEN tgqual IS NULL THEN ''
+        ELSE coalesce(substring(pg_get_triggerdef(oid) FROM ' WHEN (.*) EXECUTE FUNCTION '), 'false') END
+      FROM pg_trigger WHERE NOT tgisinternal AND tgparentid = 0 AND tgtype & 16 <> 0 AND tgrelid = %s
+      """
+          .formatted(WRITTEN_SQL);
+
   /** The functions of defaults and constraints. */
   private static final String EXPRESSIONS_SQL =
       """
@@ -100,7 +110,9 @@ final class PostgresqlBodies {
       """
       SELECT CASE WHEN body = ''
             AND proname IN ('moddatetime', 'tsvector_update_trigger', 'tsvector_update_trigger_column')
-          THEN 'BEGIN NEW.' || quote_ident(?) || ' := NULL; END' ELSE body END AS body, schemas,
+          THEN 'BEGIN NEW.' || quote_ident(?)
+            || CASE proname WHEN 'moddatetime' THEN ' := now(); END' ELSE ' := NULL; END' END
+          ELSE body END AS body, schemas,
         NULL AS validity
       FROM (SELECT proname, %s FROM pg_proc routine WHERE oid = CAST(? AS oid)) AS called
       """
@@ -127,12 +139,27 @@ final class PostgresqlBodies {
         connection, TRIGGERS_SQL + " AND tgtype & 16 <> 0", oid); // TRIGGER_TYPE_UPDATE
   }
 
-  static List<SqlBody> readUnconditionalUpdateTriggers(Connection connection, String oid)
+  static List<SqlBody> readGuardedUpdateTriggers(Connection connection, String oid)
       throws SQLException {
-    return readFunctions(
-        connection,
-        TRIGGERS_SQL + " AND tgtype & 16 <> 0 AND tgqual IS NULL AND tgattr[0] IS NULL",
-        oid);
+    List<SqlBody> bodies = new ArrayList<>();
+    for (Map.Entry<String, String> trigger :
+        Queries.queryRows(
+            connection,
+            UPDATE_CONDITIONS_SQL,
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            oid,
+            oid)) {
+      String condition = trigger.getValue();
+      for (SqlBody body :
+          readFunctions(connection, TRIGGERS_SQL + " AND t.oid = " + trigger.getKey(), oid)) {
+        bodies.add(
+            condition.isEmpty() || body.text() == null
+                ? body
+                : new SqlBody(
+                    "IF " + condition + " THEN " + body.text() + "\n; END IF", body.schemas()));
+      }
+    }
+    return bodies;
   }
 
   static List<SqlBody> readOtherWriteBodies(Connection connection, String oid) throws SQLException {

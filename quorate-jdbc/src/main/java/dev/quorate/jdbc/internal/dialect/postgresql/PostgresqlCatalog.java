@@ -168,12 +168,6 @@ final class PostgresqlCatalog {
       SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint
       WHERE conrelid = CAST(? AS oid) AND contype = 'c' AND NOT convalidated
       UNION ALL
-      SELECT replace(regexp_replace(expression, clock_regex, '(\\& + interval ''100 years'')', 'g'),
-        'CURRENT_DATE + interval ''100 years''', 'CURRENT_DATE + 36500')
-      FROM pg_constraint, pg_get_expr(conbin, conrelid) AS expression,
-        CAST('\\m((now|(clock|statement|transaction)_timestamp)\\(\\)|CURRENT_(TIMESTAMP|DATE)|LOCALTIMESTAMP)(\\(\\d\\))*' AS text) AS clock_regex
-      WHERE conrelid = CAST(? AS oid) AND contype = 'c' AND expression ~ clock_regex
-      UNION ALL
       SELECT format('CAST(CAST(%1$I AS text) AS %2$s) = %1$I', attname, CAST(atttypid AS regtype))
       FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
       WHERE attrelid = CAST(? AS oid) AND ARRAY[t.oid, typbasetype] && CAST('{tsquery, _tsquery}'::regtype[] AS oid[])
@@ -322,7 +316,14 @@ final class PostgresqlCatalog {
         comparisons.put(attribute.column.name(), attribute.comparison);
       }
     }
-    for (String check : Queries.queryStrings(connection, RESTORE_CONDITIONS_SQL, oid, oid, oid)) {
+    List<String> checks = Queries.queryStrings(connection, CHECKS_SQL, oid);
+    List<String> restoreConditions =
+        new ArrayList<>(Queries.queryStrings(connection, RESTORE_CONDITIONS_SQL, oid, oid));
+    checks.stream()
+        .filter(PostgresqlUndoLimits::readsClock)
+        .map(PostgresqlUndoLimits::advanceClock)
+        .forEach(restoreConditions::add);
+    for (String check : restoreConditions) {
       Column violation = Column.createViolation(escapeQuestionMarks(check), PREDICATE_CODEC);
       columns.put(violation.name(), violation);
     }
@@ -351,7 +352,7 @@ final class PostgresqlCatalog {
             primaryKey,
             uniqueKeys,
             Queries.queryRows(connection, FOREIGN_KEYS_SQL, PostgresqlCatalog::mapForeignKey, oid),
-            Queries.queryStrings(connection, CHECKS_SQL, oid),
+            checks,
             Queries.queryStrings(connection, TRIGGERS_SQL, oid, oid),
             relations.get(0).refusalReason(),
             null,
@@ -372,9 +373,9 @@ final class PostgresqlCatalog {
                 PostgresqlBodies.readSources(connection, oid, implicitCalls.recognizesParseTrees()),
                 PostgresqlBodies.readTriggers(connection, oid),
                 PostgresqlBodies.readUpdateTriggers(connection, oid),
-                PostgresqlBodies.readUnconditionalUpdateTriggers(connection, oid),
+                PostgresqlBodies.readGuardedUpdateTriggers(connection, oid),
                 PostgresqlBodies.readOtherWriteBodies(connection, oid)),
-            PostgresqlUndoLimits.readLimits(connection, oid)));
+            PostgresqlUndoLimits.readLimits(connection, validity.tableOids())));
   }
 
   /** Returns the column names of one index, and adds its expressions to {@code columns}. */

@@ -345,7 +345,7 @@ final class PostgresqlDialect implements Dialect {
       case "27000" -> FailureKind.SCHEMA;
       // A prepared statement's result type changed; other unsupported features share the state.
       case "0A000" ->
-          String.valueOf(failure.getMessage()).contains("cached plan")
+          PostgresqlErrors.isChangedResultType(failure)
               ? FailureKind.SCHEMA
               : FailureKind.STATEMENT;
       default -> SqlStates.classifyFailure(failure);

@@ -199,6 +199,11 @@ final class PostgresqlStoredCode implements StoredCode {
   }
 
   @Override
+  public String getCodeVersion() {
+    return getCachedCalls().conditionSql();
+  }
+
+  @Override
   public @Nullable String lockAndConfirmCodeVersion(SqlExecutor executor, List<Name> relations)
       throws SQLException {
     List<String> parameters = new ArrayList<>();

@@ -5,6 +5,11 @@ import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /** Reads the constraints and publications under which the server can reject a table's undo. */
 final class PostgresqlUndoLimits {
@@ -22,23 +27,85 @@ final class PostgresqlUndoLimits {
         WHERE child_id >= 16384)
       """;
 
+  /** The constraints {@code k} of a table, its partitions and its domains. */
+  private static final String CONSTRAINT_SCOPE_SQL =
+      """
+      WHERE (contypid = ANY (ARRAY(TABLE part))
+          OR conrelid = ANY (id || ARRAY(SELECT CAST(relid AS oid) FROM pg_partition_tree(id))))
+        AND contype IN ('c', 'n') AND (conrelid = id OR coninhcount = 0)
+      """;
+
   /**
    * The constraints that an existing row may violate. A stored function may have been replaced, or
    * read rows that have changed. Row images cover the other cases of the table's own checks.
    */
   private static final String UNCERTAIN_CONSTRAINTS_SQL =
       TYPES_SQL
+          + "SELECT conname FROM target, pg_constraint k "
+          + CONSTRAINT_SCOPE_SQL
           + """
-          SELECT conname FROM target, pg_constraint k
-          WHERE (contypid = ANY (ARRAY(TABLE part))
-              OR conrelid = ANY (id || ARRAY(SELECT CAST(relid AS oid) FROM pg_partition_tree(id))))
-            AND contype IN ('c', 'n') AND (conrelid = id OR coninhcount = 0)
-            AND ((conrelid <> id OR contype = 'n') AND (NOT convalidated
-                OR pg_get_expr(conbin, conrelid) ~ '(now|_timestamp)\\(\\)|CURRENT_(TIMESTAMP|DATE)|LOCALTIMESTAMP')
-              OR EXISTS (SELECT FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
-                WHERE classid = k.tableoid AND objid = k.oid AND refclassid = p.tableoid
-                  AND (provolatile <> 'i' OR probin IS NULL) OFFSET 0))
+          AND ((conrelid <> id OR contype = 'n') AND NOT convalidated
+            OR EXISTS (SELECT FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
+              WHERE classid = k.tableoid AND objid = k.oid AND refclassid = p.tableoid
+                AND (provolatile <> 'i' OR probin IS NULL) OFFSET 0))
           """;
+
+  /**
+   * Each function or keyword of a check that is not immutable. {@code pg_depend} omits built-in
+   * functions, so they come from the parse tree, in which the keywords are numbered.
+   */
+  private static final String MUTABLE_INPUTS_SQL =
+      TYPES_SQL
+          + """
+          SELECT conname, is_own, expression, name, is_built_in
+          FROM (SELECT conname, conrelid = id AS is_own, pg_get_expr(conbin, conrelid) AS expression,
+              CAST(conbin AS text) AS tree
+            FROM target, pg_constraint k %s OFFSET 0) AS k,
+          LATERAL (
+            SELECT CAST(proname AS text), oid < 16384 FROM pg_proc WHERE provolatile <> 'i' AND oid = ANY (ARRAY(
+              SELECT CAST(found[1] AS oid) FROM regexp_matches(tree, 'funcid (\\d+)', 'g') AS found))
+            UNION ALL
+            SELECT unnest(ARRAY(
+              SELECT CASE WHEN found[1] IN ('0', '3', '4', '7', '8') THEN 'now'
+                WHEN found[1] IN ('1', '2', '5', '6') THEN 'the time of day' ELSE 'a name of the session' END
+              FROM regexp_matches(tree, 'SQLVALUEFUNCTION :op (\\d+)', 'g') AS found)), true
+          ) AS input (name, is_built_in)
+          ORDER BY conname, name
+          """
+              .formatted(CONSTRAINT_SCOPE_SQL);
+
+  /** These are not immutable only because they accept every type. */
+  private static final Pattern CONCATENATION =
+      Pattern.compile("concat(_ws)?|textanycat|anytextcat|array_to_string");
+
+  /** Matches quoted text as group 1, or else the clock. */
+  private static final Pattern CLOCK =
+      Pattern.compile(
+          "('[^']*'|\"[^\"]*\")|\\b(?:(?:now|(?:clock|statement|transaction)_timestamp)\\(\\)|CURRENT_(?:TIMESTAMP|DATE)|LOCALTIMESTAMP)(?:\\(\\d\\))?");
+
+  /** The clock, and the casts, comparisons and sums of times. */
+  private static final Pattern TIME_FUNCTION =
+      Pattern.compile(
+          "now|(clock|statement|transaction)_timestamp|extract|(date|timestamp|timestamptz|interval)(_\\w+)?");
+
+  /** Selects a part of a time that repeats, so two instants do not bound those in between. */
+  private static final Pattern PERIODIC_PART =
+      Pattern.compile(
+          "(?i)(extract|date_part)\\((?!'?(year|epoch))|to_char|\\)::(time|text)\\b|\\bmod\\(| % ");
+
+  /** A function or a keyword in a check. {@code isOwn} is false for a domain or a partition. */
+  private record MutableInput(
+      String checkName, boolean isOwn, String expression, String name, boolean isBuiltIn) {
+    /** Row images show whether a table's own comparison with the clock will reject the row. */
+    boolean isPermitted() {
+      return isBuiltIn
+          && (CONCATENATION.matcher(name).matches()
+              || (isOwn
+                  && TIME_FUNCTION.matcher(name).matches()
+                  && readsClock(expression)
+                  && !PERIODIC_PART.matcher(expression).find()));
+    }
+  }
 
   /**
    * The publications of deletes for which the table or a partition has no replica identity, or one
@@ -93,13 +160,82 @@ final class PostgresqlUndoLimits {
     return " AND " + sql + " = " + Queries.queryString(connection, "SELECT " + sql);
   }
 
-  static UndoLimits readLimits(Connection connection, String oid) throws SQLException {
+  static UndoLimits readLimits(Connection connection, List<String> tableOids) throws SQLException {
+    // Read first, so that DDL before the next query makes the condition false.
+    String deleteCondition = readPublicationCondition(connection, tableOids);
+    String oid = tableOids.get(0);
     List<String> publications = Queries.queryStrings(connection, PUBLICATIONS_SQL, oid);
+    Map<String, String> mutableChecks = readMutableChecks(connection, oid);
+    Set<String> uncertainNames =
+        new TreeSet<>(Queries.queryStrings(connection, UNCERTAIN_CONSTRAINTS_SQL, oid));
+    uncertainNames.addAll(mutableChecks.keySet());
     return new UndoLimits(
-        !Queries.queryStrings(connection, UNCERTAIN_CONSTRAINTS_SQL, oid).isEmpty(),
+        List.copyOf(uncertainNames),
+        mutableChecks,
         publications.isEmpty()
             ? null
             : "an undo deletes rows, which publication %s forbids with the table's REPLICA IDENTITY"
-                .formatted(publications.get(0)));
+                .formatted(publications.get(0)),
+        deleteCondition);
+  }
+
+  static boolean readsClock(String check) {
+    return CLOCK.matcher(check).results().anyMatch(match -> match.group(1) == null);
+  }
+
+  /** Returns {@code check} as an undo in 100 years would evaluate it. */
+  static String advanceClock(String check) {
+    return CLOCK
+        .matcher(check)
+        .replaceAll(
+            match ->
+                match.group(1) != null
+                    ? "$0"
+                    : match.group().equals("CURRENT_DATE")
+                        ? "($0 + 36500)"
+                        : "($0 + interval '100 years')");
+  }
+
+  private static Map<String, String> readMutableChecks(Connection connection, String oid)
+      throws SQLException {
+    Map<String, String> causes = new TreeMap<>();
+    for (MutableInput input :
+        CatalogQueries.queryRows(
+            connection,
+            MUTABLE_INPUTS_SQL,
+            row ->
+                new MutableInput(
+                    row.getString(1),
+                    row.getBoolean(2),
+                    row.getString(3),
+                    row.getString(4),
+                    row.getBoolean(5)),
+            oid)) {
+      if (!input.isPermitted()) {
+        causes.putIfAbsent(input.checkName, input.name);
+      }
+    }
+    return causes;
+  }
+
+  /** No lock of a write blocks the DDL of a publication, so each insert evaluates this. */
+  private static String readPublicationCondition(Connection connection, List<String> tableOids)
+      throws SQLException {
+    if (Queries.queryStrings(connection, "SELECT oid FROM pg_catalog.pg_publication").isEmpty()) {
+      return "NOT EXISTS (SELECT FROM pg_catalog.pg_publication)";
+    }
+    String sql =
+        """
+      pg_catalog.hashtext(pg_catalog.concat(ARRAY(SELECT xmin FROM pg_catalog.pg_publication ORDER BY oid),
+        ARRAY(SELECT oid FROM pg_catalog.pg_publication_rel WHERE prrelid = ANY ('%1$s') ORDER BY 1),
+        ARRAY(SELECT (relreplident, CAST(pg_catalog.pg_get_replica_identity_index(oid) AS oid))
+          FROM pg_catalog.pg_class WHERE oid = ANY ('%1$s') ORDER BY oid)%2$s))\
+      """
+            .formatted(
+                "{" + String.join(",", tableOids) + "}",
+                connection.getMetaData().getDatabaseMajorVersion() < 15
+                    ? ""
+                    : ", ARRAY(SELECT oid FROM pg_catalog.pg_publication_namespace ORDER BY 1)");
+    return sql + " = " + Queries.queryString(connection, "SELECT " + sql);
   }
 }

@@ -1,0 +1,120 @@
+package dev.quorate.jdbc.internal.catalog;
+
+import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routines from which the read plans of one {@link Schema} were derived. On PostgreSQL, a new
+ * overload, operator or cast changes what a statement reads although no routine of its plan has
+ * changed. They are compared again whenever the fingerprint of all stored code changes, so that
+ * unrelated DDL invalidates no plan. Thread-safe. See journal/new-overloads.md.
+ */
+public final class RoutineVersions {
+  /** The key of the functions of operators and casts. No routine has this name. */
+  private static final String IMPLICIT_USES = "";
+
+  private static final String CONSTANT_VERSION = "true";
+
+  private final @Nullable StoredCode storedCode;
+  private final Map<String, Set<String>> versionsByName = new ConcurrentHashMap<>();
+  private volatile String verifiedCodeVersion = CONSTANT_VERSION;
+  private volatile boolean isOutdated;
+
+  RoutineVersions(@Nullable StoredCode storedCode) {
+    this.storedCode = storedCode == null || storedCode.locksAllNames() ? null : storedCode;
+  }
+
+  /** Precedes each query whose result is recorded, so that the fingerprint is the older one. */
+  void prepareLoad(Connection connection) throws SQLException {
+    if (storedCode != null && verifiedCodeVersion.equals(CONSTANT_VERSION)) {
+      String codeVersion = storedCode.readCodeVersion(connection);
+      synchronized (this) {
+        if (verifiedCodeVersion.equals(CONSTANT_VERSION)) {
+          verifiedCodeVersion = codeVersion;
+        }
+      }
+    }
+  }
+
+  void recordRoutines(String name, List<StoredCode.Function> routines) {
+    Set<String> versions = collectVersions(routines.stream());
+    if (!versionsByName.computeIfAbsent(name, absent -> versions).equals(versions)
+        && storedCode != null) {
+      isOutdated = true;
+    }
+  }
+
+  void recordImplicitUses(List<StoredCode.ImplicitUse> uses) {
+    recordRoutines(IMPLICIT_USES, uses.stream().map(StoredCode.ImplicitUse::function).toList());
+  }
+
+  /** Returns whether this instance has seen DDL since the last comparison. It sends no query. */
+  public boolean needsVerification() {
+    return isOutdated
+        || (storedCode != null
+            && !versionsByName.isEmpty()
+            && !verifiedCodeVersion.equals(storedCode.getCodeVersion()));
+  }
+
+  /**
+   * Returns whether {@code conditions} hold and the recorded routines are current. It takes one
+   * query unless the stored code has changed.
+   */
+  public boolean verifyRoutines(Connection connection, Collection<String> conditions)
+      throws SQLException {
+    String sql =
+        "SELECT %s, %s"
+            .formatted(
+                conditions.isEmpty() ? "true" : String.join(" AND ", conditions),
+                verifiedCodeVersion);
+    List<Boolean> results =
+        Queries.queryRows(connection, sql, row -> List.of(row.getBoolean(1), row.getBoolean(2)))
+            .get(0);
+    if (results.get(0) && !results.get(1) && !isOutdated && storedCode != null) {
+      String codeVersion = storedCode.readCodeVersion(connection);
+      if (hasSameRoutines(connection, storedCode)) {
+        verifiedCodeVersion = codeVersion;
+      } else {
+        isOutdated = true;
+      }
+    }
+    return results.get(0) && !isOutdated;
+  }
+
+  private boolean hasSameRoutines(Connection connection, StoredCode storedCode)
+      throws SQLException {
+    Map<String, Set<String>> recorded = Map.copyOf(versionsByName);
+    List<StoredCode.Function> routines =
+        recorded.isEmpty()
+            ? List.of()
+            : storedCode.findFunctions(connection, List.copyOf(recorded.keySet()));
+    for (Map.Entry<String, Set<String>> entry : recorded.entrySet()) {
+      Stream<StoredCode.Function> current =
+          entry.getKey().equals(IMPLICIT_USES)
+              ? storedCode.findImplicitUses(connection).stream()
+                  .map(StoredCode.ImplicitUse::function)
+              : routines.stream().filter(routine -> routine.name().equals(entry.getKey()));
+      if (!collectVersions(current).equals(entry.getValue())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The validity condition of a body names its catalog row and that row's version. */
+  private static Set<String> collectVersions(Stream<StoredCode.Function> routines) {
+    return routines
+        .map(routine -> String.valueOf(routine.body().validitySql()))
+        .collect(Collectors.toSet());
+  }
+}
