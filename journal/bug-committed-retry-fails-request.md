@@ -1,4 +1,4 @@
-# A committed retry gets the status 500 (open)
+# A committed retry gets the status 500
 
 **Found by** a model, as a cost of the fix in bug-fixes13-01-04-wrong-completer.md.
 
@@ -12,3 +12,5 @@
 gives the starter the same events, and must get 500 (`valueOfEarlierTransactionFollowsItsRollback`).
 
 **Test.** `SharedResultTest.committedRetryIgnoresFutureOfEarlierAttempt`, expected to fail.
+
+**Closed** in release 0.4 by `transactional-results.md`, which deletes the classes named here.

@@ -1,4 +1,4 @@
-# A slow stage gives 500 for a committed retry (open)
+# A slow stage gives 500 for a committed retry
 
 **Found by** a model, testing 8179dae0 on the real system (fixes18/01).
 
@@ -16,3 +16,5 @@ A model that tested it on the real system got 200 with an undone value from such
 
 **A race in the first test.** As an expected failure it passed once, which fails the build. The waking thread and the completing one take stages from one stack, and the waking one could take the only slow stage, which did nothing there.
 A standalone loop showed that in 14 of 5,000 runs. The test now adds the stage twice, and the waking thread blocks in its copy until the other has started one: 0 of 5,000.
+
+**Closed** in release 0.4 by `transactional-results.md`, which deletes the classes named here.

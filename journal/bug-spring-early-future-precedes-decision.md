@@ -14,3 +14,5 @@ For the same reason, a retry that commits after a failed attempt has set the res
 **Cost.** A future that is only an input of a transaction, and completes while that one runs and rolls back, gives 500 to each handler that returns that same object.
 
 **Test.** `EarlyResponseTest.resultOfJobFollowsTheOutcome` and `errorResultIsSentAfterAnyOutcome`; `stageOfEarlyFutureFollowsTheOutcome` and `earlyResultFromSharedStateFollowsTheOutcome` are expected to fail.
+
+**Closed** in release 0.4 by `transactional-results.md`, which deletes the classes named here.

@@ -26,3 +26,5 @@ transaction has completed gives 500 until it is replaced. A request that recover
 | Instrument `CompletableFuture.complete` | It needs a Java agent, which a library cannot rely on loading |
 
 **Test.** `SharedResultTest`, three of whose tests are expected to fail; `EarlyResponseTest.stageOfEarlyFutureFollowsTheOutcome` and `earlyResultFromSharedStateFollowsTheOutcome` now pass.
+
+**Closed** in release 0.4 by `transactional-results.md`, which deletes the classes named here.

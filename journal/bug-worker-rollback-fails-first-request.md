@@ -1,4 +1,4 @@
-# A rollback on a worker fails the request that started the worker (open)
+# A rollback on a worker fails the request that started the worker
 
 **Found by** a model, testing 0941f0fa (fixes17/03). It is a regression of that commit.
 
@@ -11,3 +11,5 @@
 There, the second transaction of the thread passes on the value of the first, which gives the starter the same events. The inherited binding prevents a 200 after a rollback on a thread that a handler starts, which is the worse bug.
 
 **Test.** `SharedResultTest.requestThatStartsWorkerIgnoresRollbackOfAnotherJob`, expected to fail. Its control is `requestIgnoresRollbackOfAnotherJobOnIndependentWorker`.
+
+**Closed** in release 0.4 by `transactional-results.md`, which deletes the classes named here.

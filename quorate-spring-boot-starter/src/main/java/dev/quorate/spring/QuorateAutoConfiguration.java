@@ -6,7 +6,6 @@ import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.client.tcc.TccStore;
 import dev.quorate.spring.executor.ExecutorPostProcessor;
 import dev.quorate.spring.internal.context.DeferredPhaseTwo;
-import dev.quorate.spring.internal.context.ResultBeans;
 import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import dev.quorate.spring.internal.jdbc.ManagedDataSource;
 import dev.quorate.spring.internal.local.GlobalEventListenerFactory;
@@ -93,15 +92,9 @@ public final class QuorateAutoConfiguration {
       QuorateClient client,
       OutcomeCallbacks callbacks,
       Observations observations,
-      QuorateProperties properties,
-      ConfigurableListableBeanFactory beanFactory) {
+      QuorateProperties properties) {
     return new Initiator(
-        client,
-        callbacks,
-        observations,
-        properties.createListedHosts(),
-        new ResultBeans(beanFactory),
-        properties.timeout());
+        client, callbacks, observations, properties.createListedHosts(), properties.timeout());
   }
 
   @Bean

@@ -26,6 +26,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param joinIncomingRequests false ignores the transaction header of incoming requests
  * @param participantHosts patterns of the hosts that get the transaction header
  * @param externalHosts patterns of the hosts whose calls are outside global transactions
+ * @param independentResultBeans names of the beans that count as {@code @IndependentResult}
  * @param requiresNew what {@code @Transactional(propagation = REQUIRES_NEW)} means
  */
 @ConfigurationProperties(prefix = "quorate", ignoreUnknownFields = false)
@@ -42,6 +43,7 @@ public record QuorateProperties(
     @DefaultValue("true") boolean joinIncomingRequests,
     @Nullable List<String> participantHosts,
     @DefaultValue List<String> externalHosts,
+    @DefaultValue List<String> independentResultBeans,
     @Nullable RequiresNew requiresNew,
     @DefaultValue Tcc tcc) {
 

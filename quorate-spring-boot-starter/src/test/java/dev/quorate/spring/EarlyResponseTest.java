@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.StringValue;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.async.IndependentResult;
+import dev.quorate.spring.async.TransactionalDeferredResult;
+import dev.quorate.spring.async.TransactionalFuture;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -31,16 +34,15 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,7 +69,6 @@ import org.springframework.web.ErrorResponse;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.bind.annotation.RestController;
-import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.server.ResponseStatusException;
 import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
@@ -84,7 +85,9 @@ class EarlyResponseTest {
           .setFullMethodName("Entries/CloseAtFirstMessage")
           .build();
 
-  private static final Queue<DeferredResult<String>> QUEUED_RESULTS = new ConcurrentLinkedQueue<>();
+  private static final Queue<TransactionalDeferredResult<String>> QUEUED_RESULTS =
+      new ConcurrentLinkedQueue<>();
+  private static final Semaphore RESULT_ASSIGNMENTS = new Semaphore(0);
   private static final AtomicInteger ASYNC_REQUEST_COUNT = new AtomicInteger();
 
   private static ConfigurableApplicationContext application;
@@ -96,22 +99,18 @@ class EarlyResponseTest {
 
   static class ResultSetter {
     @GlobalTransactional(propagation = GlobalTransactional.Propagation.REQUIRES_NEW)
-    public void setResultAndRollBack(DeferredResult<String> result) {
+    public void setResultAndRollBack(TransactionalDeferredResult<String> result) {
       result.setResult(BODY);
       TransactionContext.getCurrent().markRollbackOnly();
     }
 
-    /** {@code argument} is what the search for results gets; it cannot see into {@code steps}. */
     @GlobalTransactional
-    public void runSteps(Object argument, AtomicReference<Runnable> steps) {
-      steps.get().run();
-    }
-
-    @GlobalTransactional
-    public void setResult(DeferredResult<String> result, String timing, boolean fails) {
+    public void setResult(
+        TransactionalDeferredResult<String> result, String timing, boolean fails) {
       if (!timing.equals("after-decision")) {
         result.setResult(BODY);
       }
+      RESULT_ASSIGNMENTS.release();
       if (timing.equals("undecided")) {
         Applications.waitUntilAsserted(() -> assertThat(ASYNC_REQUEST_COUNT).hasPositiveValue());
       }
@@ -123,9 +122,9 @@ class EarlyResponseTest {
 
   /** An ordinary class, as a worker takes it from a queue. */
   static final class Job {
-    final DeferredResult<String> result = new DeferredResult<>();
-    final CompletableFuture<String> future = new CompletableFuture<>();
-    final CompletionStage<String> input = CompletableFuture.completedStage(BODY);
+    final TransactionalDeferredResult<String> result = new TransactionalDeferredResult<>();
+    final TransactionalFuture<String> future = new TransactionalFuture<>();
+    final Semaphore completion = new Semaphore(0);
   }
 
   @EnableAutoConfiguration
@@ -237,6 +236,7 @@ class EarlyResponseTest {
     void completeAsInitiator(HttpServletRequest request, HttpServletResponse response) {
       AsyncContext context = request.startAsync();
       startInitiator(
+          failure -> {},
           () -> {
             response.getWriter().write(BODY);
             context.complete();
@@ -244,9 +244,10 @@ class EarlyResponseTest {
     }
 
     @RequestMapping("/initiator/deferred-result")
-    DeferredResult<String> setResultAsInitiator() {
-      DeferredResult<String> result = new DeferredResult<>();
+    TransactionalDeferredResult<String> setResultAsInitiator() {
+      TransactionalDeferredResult<String> result = new TransactionalDeferredResult<>();
       startInitiator(
+          result::setErrorResult,
           () -> {
             Applications.waitUntilAsserted(
                 () -> assertThat(result).extracting("resultHandler").isNotNull());
@@ -256,33 +257,38 @@ class EarlyResponseTest {
     }
 
     @RequestMapping("/initiator/early-result")
-    DeferredResult<String> setResultBeforeReturning() {
-      DeferredResult<String> result = new DeferredResult<>();
-      startInitiator(() -> result.setResult(BODY));
+    TransactionalDeferredResult<String> setResultBeforeReturning() {
+      TransactionalDeferredResult<String> result = new TransactionalDeferredResult<>();
+      startInitiator(result::setErrorResult, () -> result.setResult(BODY));
       Applications.waitUntilAsserted(() -> assertThat(result.hasResult()).isTrue());
       return result;
     }
 
     /** The transaction gets the result as an argument, and rolls back if {@code fails}. */
     @RequestMapping("/early-argument/{timing}/{fails}")
-    DeferredResult<String> passResult(@PathVariable String timing, @PathVariable boolean fails) {
-      DeferredResult<String> result = new DeferredResult<>();
+    TransactionalDeferredResult<String> passResult(
+        @PathVariable String timing, @PathVariable boolean fails) {
+      TransactionalDeferredResult<String> result = new TransactionalDeferredResult<>();
       if (timing.equals("before-begin")) {
-        result.setResult(BODY);
+        TransactionContext.runLocal(() -> result.setResult(BODY));
       }
       CompletableFuture<Void> task =
           CompletableFuture.runAsync(
               () -> {
-                var unused =
+                Throwable failure =
                     catchThrowable(
                         () ->
                             application
                                 .getBean(ResultSetter.class)
                                 .setResult(result, timing, fails));
-                result.setResult(BODY);
+                if (timing.equals("after-decision")) {
+                  TransactionContext.runLocal(() -> result.setResult(BODY));
+                } else if (failure != null) {
+                  result.setErrorResult(ResponseEntity.internalServerError().build());
+                }
               },
               work -> new Thread(work).start());
-      Applications.waitUntilAsserted(() -> assertThat(result.hasResult()).isTrue());
+      RESULT_ASSIGNMENTS.acquireUninterruptibly();
       if (!timing.equals("undecided")) {
         task.join();
       }
@@ -295,12 +301,6 @@ class EarlyResponseTest {
         @PathVariable String kind, @PathVariable String timing, @PathVariable boolean fails) {
       Job job = new Job();
       Object result = kind.contains("future") ? job.future : job.result;
-      Object argument =
-          switch (kind) {
-            case "job", "job-future" -> job;
-            case "batch" -> new ArrayList<>(List.of(job));
-            default -> result;
-          };
       Runnable steps =
           () -> {
             Runnable waitForHandler =
@@ -321,6 +321,7 @@ class EarlyResponseTest {
             }
             job.result.setResult(BODY);
             job.future.complete(BODY);
+            job.completion.release();
             if (timing.equals("undecided")) {
               waitForHandler.run();
             }
@@ -328,24 +329,27 @@ class EarlyResponseTest {
               TransactionContext.getCurrent().markRollbackOnly();
             }
           };
-      CompletableFuture<Throwable> task =
-          CompletableFuture.supplyAsync(
-              () ->
-                  catchThrowable(
-                      () ->
-                          application
-                              .getBean(ResultSetter.class)
-                              .runSteps(argument, new AtomicReference<>(steps))),
+      CompletableFuture<Void> task =
+          CompletableFuture.runAsync(
+              () -> {
+                try {
+                  transactions.runGlobal(steps::run);
+                } catch (Exception failure) {
+                  job.result.setErrorResult(failure);
+                  job.future.completeExceptionally(failure);
+                }
+              },
               work -> new Thread(work).start());
       if (timing.equals("decided")) {
         task.join();
       } else if (timing.equals("undecided")) {
-        job.future.handle((value, failure) -> true).join();
+        job.completion.acquireUninterruptibly();
       }
       return kind.equals("derived-future") ? job.future.thenApply(String::trim) : result;
     }
 
     /** The usual asynchronous handler, whose future completes after the decision. */
+    @IndependentResult
     @RequestMapping("/fallback")
     CompletableFuture<String> returnFallback() {
       CompletableFuture<String> future = new CompletableFuture<>();
@@ -355,22 +359,23 @@ class EarlyResponseTest {
     }
 
     @RequestMapping("/initiator/inner-result")
-    DeferredResult<String> setResultInInnerTransaction() {
-      DeferredResult<String> result = new DeferredResult<>();
+    TransactionalDeferredResult<String> setResultInInnerTransaction() {
+      TransactionalDeferredResult<String> result = new TransactionalDeferredResult<>();
       startInitiator(
-          () -> {
-            var unused =
-                catchThrowable(
-                    () -> application.getBean(ResultSetter.class).setResultAndRollBack(result));
-          });
+          result::setErrorResult,
+          () ->
+              result.setErrorResult(
+                  catchThrowable(
+                      () -> application.getBean(ResultSetter.class).setResultAndRollBack(result))));
       Applications.waitUntilAsserted(() -> assertThat(result.hasResult()).isTrue());
       return result;
     }
 
     @RequestMapping("/initiator/late-inner-result")
-    DeferredResult<String> setLateResultInInnerTransaction() {
-      DeferredResult<String> result = new DeferredResult<>();
+    TransactionalDeferredResult<String> setLateResultInInnerTransaction() {
+      TransactionalDeferredResult<String> result = new TransactionalDeferredResult<>();
       startInitiator(
+          result::setErrorResult,
           () -> {
             Applications.waitUntilAsserted(
                 () -> assertThat(result).extracting("resultHandler").isNotNull());
@@ -382,26 +387,28 @@ class EarlyResponseTest {
     }
 
     @RequestMapping("/initiator/queued-result")
-    DeferredResult<String> queueResult() {
-      DeferredResult<String> result = new DeferredResult<>();
+    TransactionalDeferredResult<String> queueResult() {
+      TransactionalDeferredResult<String> result = new TransactionalDeferredResult<>();
       QUEUED_RESULTS.add(result);
-      startInitiator(() -> QUEUED_RESULTS.remove().setResult(BODY));
+      startInitiator(result::setErrorResult, () -> QUEUED_RESULTS.remove().setResult(BODY));
       Applications.waitUntilAsserted(() -> assertThat(result.hasResult()).isTrue());
       return result;
     }
 
-    private static void startInitiator(Transactions.Work response) {
+    private static void startInitiator(
+        Consumer<Exception> failureHandler, Transactions.Work response) {
       Runnable lastStep = afterResponse;
       executor.execute(
           () -> {
-            var unused =
-                catchThrowable(
-                    () ->
-                        transactions.runGlobal(
-                            () -> {
-                              response.run();
-                              lastStep.run();
-                            }));
+            try {
+              transactions.runGlobal(
+                  () -> {
+                    response.run();
+                    lastStep.run();
+                  });
+            } catch (Exception failure) {
+              failureHandler.accept(failure);
+            }
           });
     }
 
@@ -612,7 +619,7 @@ class EarlyResponseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"future", "job", "job-future", "batch"})
+  @ValueSource(strings = {"future", "result"})
   void resultOfJobFollowsTheOutcome(String kind) throws Exception {
     for (String timing : List.of("undecided", "decided", "late")) {
       assertThat(fetchJobResponse(kind, timing, false).body()).as(timing).isEqualTo(BODY);

@@ -3,9 +3,16 @@ package dev.quorate.spring;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.spring.async.IndependentResult;
+import dev.quorate.spring.async.TransactionalDeferredResult;
+import dev.quorate.spring.async.TransactionalFuture;
 import jakarta.servlet.Filter;
 import jakarta.servlet.http.HttpServletResponse;
 import java.net.URI;
@@ -23,6 +30,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -38,15 +46,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.core.Ordered;
+import org.springframework.http.ResponseEntity;
 import org.springframework.stereotype.Component;
 import org.springframework.util.function.ThrowingConsumer;
+import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.context.request.async.DeferredResult;
@@ -71,20 +80,24 @@ class SharedResultTest {
   }
 
   static final class Job {
-    final DeferredResult<String> result = new DeferredResult<>();
-    final CompletableFuture<String> future = new CompletableFuture<>();
+    final DeferredResult<String> result = new TransactionalDeferredResult<>();
+    final CompletableFuture<String> future = new TransactionalFuture<>();
+    final CountDownLatch completion = new CountDownLatch(1);
+
+    /** Reports a failure of {@code transaction}, as a worker does. An earlier value would win. */
+    void runTransaction(Transactions.Work transaction) {
+      try {
+        transaction.run();
+      } catch (Exception failure) {
+        result.setErrorResult(failure);
+        future.completeExceptionally(failure);
+      }
+    }
 
     void completeResults() {
       result.setResult(BODY);
       future.complete(BODY);
-    }
-  }
-
-  static final class Envelope<T> {
-    final T reply;
-
-    Envelope(T reply) {
-      this.reply = reply;
+      completion.countDown();
     }
   }
 
@@ -132,6 +145,17 @@ class SharedResultTest {
       return handler.handleRequest(response);
     }
 
+    @IndependentResult
+    @RequestMapping("/independent")
+    Object returnIndependentResult(HttpServletResponse response) throws Exception {
+      return handler.handleRequest(response);
+    }
+
+    @ExceptionHandler({Transactions.IntendedFailure.class, TransactionRolledBackException.class})
+    ResponseEntity<Void> reportRollback() {
+      return ResponseEntity.internalServerError().build();
+    }
+
     @RequestMapping("/output")
     void writeOutput(HttpServletResponse response) throws Exception {
       handler.handleRequest(response);
@@ -171,7 +195,9 @@ class SharedResultTest {
     "stage, handler, decided",
     "stage, task, decided",
     "stage, task, undecided",
+    "stage, worker, undecided",
     "stage, worker, late",
+    "async-stage, common-pool, late",
     "async-stage, task, late",
     "async-stage, thread, late",
   })
@@ -197,15 +223,149 @@ class SharedResultTest {
         () -> fetchResponse("result", createHandler(kind, "worker", timing, "rollback")));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"result", "future", "stage"})
+  void participantDoesNotWaitForItsOwnTransaction(String kind) throws Exception {
+    Handler completingHandler =
+        unused -> {
+          Job job = new Job();
+          application
+              .getBean("applicationTaskExecutor", Executor.class)
+              .execute(job::completeResults);
+          return selectResult(job, kind);
+        };
+
+    transactions.runGlobal(
+        () -> assertThat(fetchResponse("result", completingHandler).body()).isEqualTo(BODY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"result", "future", "stage"})
+  void participantRefusesSharedResultThatWaitsForItsOwnTransaction(String kind) {
+    Job job = new Job();
+
+    transactions.assertRollback(
+        () -> {
+          job.completeResults();
+          assertThat(fetchResponse("result", unused -> selectResult(job, kind)).statusCode())
+              .isEqualTo(500);
+          assertThat(TransactionContext.getCurrent().getRemainingTime()).isPositive();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"result", "future", "stage"})
+  void resultOfUndecidedCallIsRefusedForAnotherRequest(String kind) throws Exception {
+    AtomicReference<Job> job = new AtomicReference<>();
+    Handler sharingHandler =
+        unused -> {
+          registry.addJob("job");
+          job.set(registry.completeJob("job"));
+          return BODY;
+        };
+    transactions.runAndRollBack(() -> fetchResponse("result", sharingHandler));
+
+    assertThat(
+            fetchResponse("result", unused -> selectResult(requireNonNull(job.get()), kind))
+                .statusCode())
+        .isEqualTo(500);
+  }
+
   @Test
-  void participantDoesNotWaitForItsOwnTransaction() throws Exception {
-    Job job = registry.addJob("job");
+  void resultThatParticipantSetsForAnotherRequestFollowsTheCallersOutcome() throws Exception {
+    Job job = new Job();
+    Future<HttpResponse<String>> response = startRequest(job.future);
+
+    transactions.runAndRollBack(
+        () -> fetchResponse("result", unused -> job.future.complete("undone")));
+    transactions.runGlobal(
+        () -> {
+          fetchResponse("result", unused -> job.future.complete(BODY));
+          assertThat(job.future.isDone()).isFalse();
+        });
+
+    assertThat(response.get().body()).isEqualTo(BODY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"result", "future", "async-stage"})
+  void committedRetryCompletesTheResultOfItsEarlierAttempt(String kind) throws Exception {
+    Job job = new Job();
+    Future<HttpResponse<String>> response = startRequest(selectResult(job, kind));
+    Transactions.Work otherCompletion =
+        () -> {
+          job.result.setResult("other");
+          job.future.complete("other");
+        };
+
+    transactions.runAndRollBack(otherCompletion);
+    transactions.runGlobal(
+        () -> {
+          job.completeResults();
+          otherCompletion.run();
+        });
+
+    assertThat(response.get().body()).isEqualTo(BODY);
+  }
+
+  @Test
+  void unreportedRollbackEndsWithTheTimeoutCallback() throws Exception {
+    DeferredResult<String> result = new TransactionalDeferredResult<>(1L);
+    result.onTimeout(() -> result.setResult("timeout"));
+    transactions.runAndRollBack(() -> result.setResult(BODY));
+
+    assertThat(fetchResponse("result", unused -> result).body()).isEqualTo("timeout");
+  }
+
+  @Test
+  void transactionCannotWaitForFutureThatItCompletes() throws Exception {
+    Job job = new Job();
 
     transactions.runGlobal(
         () -> {
-          registry.completeJob("job");
-          assertThat(fetchResponse("result", unused -> job.future).body()).isEqualTo(BODY);
+          Thread waiter = Thread.currentThread();
+          application
+              .getBean("applicationTaskExecutor", Executor.class)
+              .execute(
+                  () -> {
+                    Applications.waitUntilAsserted(
+                        () ->
+                            assertThat(String.valueOf(LockSupport.getBlocker(waiter)))
+                                .contains("Signaller"));
+                    job.completeResults();
+                  });
+          assertThatThrownBy(job.future.thenApply(String::trim)::join)
+              .hasMessageContaining("cannot wait");
+          assertThatThrownBy(job.future::get).hasMessageContaining("cannot wait");
+          assertThatThrownBy(() -> job.future.get(1, TimeUnit.HOURS))
+              .hasMessageContaining("cannot wait");
         });
+
+    assertThat(job.future.join()).isEqualTo(BODY);
+  }
+
+  @Test
+  void asynchronousCompletionBelongsToTheCallersTransaction() throws Exception {
+    TransactionalFuture<String> future = new TransactionalFuture<>();
+    Executor otherThread = task -> CompletableFuture.runAsync(task, workers).join();
+
+    transactions.runAndRollBack(() -> future.completeAsync(() -> "undone", otherThread));
+    future.completeAsync(() -> BODY, otherThread);
+
+    assertThat(future.get()).isEqualTo(BODY);
+  }
+
+  @Test
+  void completionInProgrammaticTransactionIsRefused() {
+    Job job = new Job();
+
+    try (GlobalTransaction transaction =
+        application.getBean(QuorateClient.class).begin(Applications.TIMEOUT)) {
+      assertThatThrownBy(() -> job.future.complete(BODY))
+          .hasMessageContaining("Use @GlobalTransactional");
+      assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    }
+    assertThat(job.future).isCompletedExceptionally();
   }
 
   @ParameterizedTest
@@ -220,7 +380,11 @@ class SharedResultTest {
           Callable<HttpResponse<String>> request =
               () ->
                   fetchResponse(
-                      "result", unused -> selectResult(registry.completeJob("unrelated"), kind));
+                      "result",
+                      unused ->
+                          selectResult(
+                              TransactionContext.callLocal(() -> registry.completeJob("unrelated")),
+                              kind));
           assertThat(workers.submit(request).get().body()).isEqualTo(BODY);
         });
   }
@@ -235,9 +399,8 @@ class SharedResultTest {
           Transactions.Work steps =
               () -> {
                 waitForLatch(handlerReturn);
-                var ignored =
-                    catchThrowable(
-                        () -> runTransaction(() -> registry.completeJob("first"), firstOutcome));
+                first.runTransaction(
+                    () -> runTransaction(() -> registry.completeJob("first"), firstOutcome));
                 transactions.runGlobal(() -> registry.completeJob("second"));
               };
           application
@@ -252,7 +415,7 @@ class SharedResultTest {
 
   @Test
   void equalResultsFollowTheirOwnTransactions() throws Exception {
-    final class EqualResult extends DeferredResult<String> {
+    final class EqualResult extends TransactionalDeferredResult<String> {
       @Override
       public boolean equals(@Nullable Object other) {
         return other instanceof EqualResult;
@@ -267,7 +430,8 @@ class SharedResultTest {
     EqualResult undone = new EqualResult();
 
     transactions.runGlobal(() -> committed.setResult(BODY));
-    transactions.runAndRollBack(() -> undone.setResult(BODY));
+    undone.setErrorResult(
+        catchThrowable(() -> transactions.runAndFail(() -> undone.setResult(BODY))));
 
     assertThat(fetchResponse("result", unused -> undone).statusCode()).isEqualTo(500);
     assertThat(fetchResponse("result", unused -> committed).statusCode()).isEqualTo(200);
@@ -285,7 +449,6 @@ class SharedResultTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void transactionThatWaitsBehindSlowStageDoesNotDecideTheResult() throws Exception {
     assertWaiterDoesNotDecideResult(
         (waiter, waitEnd) ->
@@ -319,7 +482,7 @@ class SharedResultTest {
           return input.thenApply(String::trim);
         };
 
-    assertThat(fetchResponse("result", waitingHandler).body()).isEqualTo(BODY);
+    assertThat(fetchResponse("independent", waitingHandler).body()).isEqualTo(BODY);
   }
 
   /**
@@ -344,73 +507,46 @@ class SharedResultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void futureThatOwnTaskCompletesBehindSlowStageFollowsTheOutcome(boolean isStage)
-      throws Exception {
-    Handler waitingHandler =
+  @ValueSource(strings = {"future", "stage"})
+  void futureThatOwnTaskCompletesFollowsTheOutcome(String kind) throws Exception {
+    Handler completingHandler =
         unused -> {
-          registry.addJob("job");
-          List<CompletableFuture<String>> futures = new ArrayList<>();
-          Thread waiter = Thread.currentThread();
-          CountDownLatch waitEnd = new CountDownLatch(1);
-          transactions.runAndRollBack(
-              () -> {
-                CompletableFuture<String> future =
-                    requireNonNull(registry.jobsByName.get("job")).get(0).future;
-                futures.add(future);
-                addCompleterStage(
-                    future,
-                    () -> assertThatCode(() -> waitForLatch(waitEnd)).doesNotThrowAnyException());
-                application
-                    .getBean("applicationTaskExecutor", Executor.class)
-                    .execute(
-                        () -> {
-                          Applications.waitUntilAsserted(
-                              () ->
-                                  assertThat(String.valueOf(LockSupport.getBlocker(waiter)))
-                                      .contains("Signaller"));
-                          registry.completeJob("job");
-                        });
-                future.join();
-                waitEnd.countDown();
-              });
-          return isStage ? futures.get(0).thenApply(String::trim) : futures.get(0);
+          Job job = new Job();
+          Executor executor = application.getBean("applicationTaskExecutor", Executor.class);
+          job.runTransaction(
+              () -> transactions.runAndFail(() -> executor.execute(job::completeResults)));
+          waitForLatch(job.completion);
+          return selectResult(job, kind);
         };
 
-    assertThat(fetchResponse("result", waitingHandler).statusCode()).isEqualTo(500);
+    assertThat(fetchResponse("result", completingHandler).statusCode()).isEqualTo(500);
   }
 
   @Test
-  void stageThatWaitingTransactionRunsFollowsTheOutcome() throws Exception {
-    Handler waitingHandler =
-        unused -> {
-          CompletableFuture<String> input = new CompletableFuture<>();
-          CompletableFuture<String> source =
-              input.thenApply(value -> String.valueOf(TransactionContext.getCurrent()));
-          CountDownLatch waitEnd = new CountDownLatch(1);
-          Thread waiter = Thread.currentThread();
-          transactions.runAndRollBack(
-              () -> {
-                addCompleterStage(
-                    input,
-                    () -> assertThatCode(() -> waitForLatch(waitEnd)).doesNotThrowAnyException());
-                workers.submit(
-                    () -> {
-                      Applications.waitUntilAsserted(
-                          () ->
-                              assertThat(String.valueOf(LockSupport.getBlocker(waiter)))
-                                  .contains("Signaller"));
-                      return input.complete(BODY);
-                    });
-                input.join();
-                waitEnd.countDown();
-                assertThat(source.join())
-                    .isEqualTo(String.valueOf(TransactionContext.getCurrent()));
-              });
-          return source.thenApply(String::trim);
-        };
+  void waitingTransactionRunsNoStage() throws Exception {
+    TransactionalFuture<String> input = new TransactionalFuture<>();
+    CompletableFuture<Boolean> hasStageTransaction =
+        input.thenApply(value -> TransactionContext.getCurrent() != null);
+    CountDownLatch waitEnd = new CountDownLatch(1);
+    Thread waiter = Thread.currentThread();
+    addCompleterStage(
+        input, () -> assertThatCode(() -> waitForLatch(waitEnd)).doesNotThrowAnyException());
 
-    assertThat(fetchResponse("result", waitingHandler).statusCode()).isEqualTo(500);
+    transactions.runAndRollBack(
+        () -> {
+          workers.submit(
+              () -> {
+                Applications.waitUntilAsserted(
+                    () ->
+                        assertThat(String.valueOf(LockSupport.getBlocker(waiter)))
+                            .contains("Signaller"));
+                return TransactionContext.callLocal(() -> input.complete(BODY));
+              });
+          input.join();
+          waitEnd.countDown();
+        });
+
+    assertThat(hasStageTransaction.get()).isFalse();
   }
 
   @Test
@@ -429,8 +565,9 @@ class SharedResultTest {
   @ParameterizedTest
   @ValueSource(strings = {"result", "future"})
   void timeoutResultIsSentWhileTransactionIsUndecided(String kind) {
-    CompletableFuture<String> future = new CompletableFuture<>();
-    Object result = kind.equals("result") ? new DeferredResult<String>(1L, BODY) : future;
+    CompletableFuture<String> future = new TransactionalFuture<>();
+    Object result =
+        kind.equals("result") ? new TransactionalDeferredResult<String>(1L, BODY) : future;
 
     transactions.runAndRollBack(
         () -> {
@@ -442,21 +579,21 @@ class SharedResultTest {
 
   @ParameterizedTest
   @CsvSource({"result, true", "result, false", "future, true", "future, false"})
-  void argumentFollowsTheOutcomeIfThreadWithoutContextCompletesIt(String kind, boolean isLate)
-      throws Exception {
+  void completionOnThreadWithoutScopeIsRefused(String kind, boolean isLate) throws Exception {
     Job job = new Job();
-    AtomicReference<Job> hiddenJob = new AtomicReference<>(job);
-    Envelope<Object> envelope = new Envelope<>(selectResult(job, kind));
+    Callable<Boolean> completion =
+        () -> kind.equals("result") ? job.result.setResult(BODY) : job.future.complete(BODY);
     List<Future<HttpResponse<String>>> responses = new ArrayList<>();
 
     transactions.runAndRollBack(
         () -> {
           if (isLate) {
-            responses.add(startRequest(envelope.reply));
+            responses.add(startRequest(selectResult(job, kind)));
           }
-          workers.submit(() -> requireNonNull(hiddenJob.get()).completeResults()).get();
+          assertThatThrownBy(workers.submit(completion)::get)
+              .hasMessageContaining("TransactionContext.runLocal");
           if (!isLate) {
-            responses.add(startRequest(envelope.reply));
+            responses.add(startRequest(selectResult(job, kind)));
           }
         });
 
@@ -488,15 +625,14 @@ class SharedResultTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void resultThatIsSharedAfterTheBeginFollowsTheOutcome() {
     CountDownLatch jobCreation = new CountDownLatch(1);
-    CountDownLatch jobCompletion = new CountDownLatch(1);
+    AtomicReference<Job> completedJob = new AtomicReference<>();
     Handler queueingHandler =
         unused -> {
           Job job = registry.addJob("job");
           jobCreation.countDown();
-          waitForLatch(jobCompletion);
+          waitForLatch(job.completion);
           return job.future;
         };
     CompletableFuture<Integer> status = new CompletableFuture<>();
@@ -507,15 +643,17 @@ class SharedResultTest {
               workers.submit(
                   () -> status.complete(fetchResponse("result", queueingHandler).statusCode()));
           waitForLatch(jobCreation);
-          registry.completeJob("job");
-          jobCompletion.countDown();
+          completedJob.set(registry.completeJob("job"));
+          waitForLatch(handlerReturn);
         });
+    requireNonNull(completedJob.get())
+        .future
+        .completeExceptionally(new Transactions.IntendedFailure());
 
     assertThat(status.join()).isEqualTo(500);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void stageOfFutureThatWorkerCompletesEarlyFollowsTheOutcome() throws Exception {
     assertThat(
             fetchResponse("result", createHandler("stage", "worker", "decided", "rollback"))
@@ -524,7 +662,6 @@ class SharedResultTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void asynchronousStageOfFutureThatWorkerCompletesFollowsTheOutcome() throws Exception {
     assertThat(
             fetchResponse("result", createHandler("async-stage", "worker", "late", "rollback"))
@@ -533,7 +670,6 @@ class SharedResultTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void requestThatStartsWorkerIgnoresRollbackOfAnotherJob() throws Exception {
     assertThat(fetchStatusAfterRollbackOnWorker(task -> new Thread(task).start())).isEqualTo(200);
   }
@@ -563,7 +699,6 @@ class SharedResultTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void committedRetryIgnoresFutureOfEarlierAttempt() throws Exception {
     Handler retryingHandler =
         unused -> {
@@ -577,43 +712,20 @@ class SharedResultTest {
     assertThat(fetchResponse("result", retryingHandler).statusCode()).isEqualTo(200);
   }
 
-  /** The starter gets the same events as in the two tests that expect 200 after a rollback. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void valueOfEarlierTransactionFollowsItsRollback(boolean isOnWorker) throws Exception {
-    Job earlier = registry.addJob("other");
-    Transactions.Work rollback =
-        () -> transactions.runAndRollBack(() -> registry.completeJob("other"));
+  @Test
+  void valueOfEarlierTransactionFollowsItsRollback() throws Exception {
+    Job earlier = new Job();
     Handler copyingHandler =
         unused -> {
-          Job job = registry.addJob("job");
-          if (!isOnWorker) {
-            rollback.run();
-            transactions.runGlobal(() -> registry.completeJob("job"));
-            return selectResult(earlier, "stage");
-          }
-          CountDownLatch requestEnd = handlerReturn;
-          Transactions.Work jobs =
-              () -> {
-                waitForLatch(requestEnd);
-                rollback.run();
-                String value = earlier.future.join();
-                transactions.runGlobal(
-                    () ->
-                        requireNonNull(registry.jobsByName.remove("job"))
-                            .get(0)
-                            .future
-                            .complete(value));
-              };
-          new Thread(() -> assertThatCode(jobs::run).doesNotThrowAnyException()).start();
-          return job.future;
+          transactions.runAndRollBack(earlier::completeResults);
+          transactions.runGlobal(new Job()::completeResults);
+          return earlier.future.getNow("discarded");
         };
 
-    assertThat(fetchResponse("result", copyingHandler).statusCode()).isEqualTo(500);
+    assertThat(fetchResponse("result", copyingHandler).body()).isEqualTo("discarded");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void transactionBesideSlowStageDoesNotDecideTheResult() throws Exception {
     Semaphore stageEnd = new Semaphore(0);
     Handler readingHandler =
@@ -634,7 +746,7 @@ class SharedResultTest {
         };
 
     try {
-      assertThat(fetchResponse("result", readingHandler).statusCode()).isEqualTo(200);
+      assertThat(fetchResponse("independent", readingHandler).statusCode()).isEqualTo(200);
     } finally {
       stageEnd.release();
     }
@@ -659,6 +771,7 @@ class SharedResultTest {
             case "handler" -> Runnable::run;
             case "task" -> application.getBean("applicationTaskExecutor", Executor.class);
             case "thread" -> task -> new Thread(task).start();
+            case "common-pool" -> ForkJoinPool.commonPool();
             default -> workers;
           };
       Transactions.Work transaction =
@@ -669,11 +782,11 @@ class SharedResultTest {
             runTransaction(completion, outcome);
           };
       Future<?> decision =
-          CompletableFuture.supplyAsync(() -> catchThrowable(transaction::run), executor);
+          CompletableFuture.runAsync(() -> job.runTransaction(transaction), executor);
       if (timing.equals("decided")) {
         decision.get();
       } else if (timing.equals("undecided")) {
-        job.future.join();
+        waitForLatch(job.completion);
       }
       return selectResult(job, kind);
     };
@@ -688,16 +801,22 @@ class SharedResultTest {
     };
   }
 
+  /** Throws the failure of the transaction that has run {@code work}. */
   private static void runTransaction(Transactions.Work work, String outcome) throws Exception {
     switch (outcome) {
       case "commit" -> transactions.runGlobal(work);
-      case "rollback" -> transactions.runAndRollBack(work);
-      default -> transactions.runGlobal(() -> runInner(work, outcome.equals("inner-rollback")));
+      case "rollback" -> transactions.runAndFail(work);
+      default -> {
+        if (transactions.callGlobal(() -> runInner(work, outcome.equals("inner-rollback")))) {
+          throw new Transactions.IntendedFailure();
+        }
+      }
     }
   }
 
-  private static void runInner(Transactions.Work work, boolean rollsBack) {
-    var unused =
+  /** Returns whether the inner transaction has failed. */
+  private static boolean runInner(Transactions.Work work, boolean rollsBack) {
+    Throwable failure =
         catchThrowable(
             () ->
                 transactions.runIndependent(
@@ -707,6 +826,7 @@ class SharedResultTest {
                         TransactionContext.getCurrent().markRollbackOnly();
                       }
                     }));
+    return failure != null;
   }
 
   /** Returns after the handler has returned {@code result}. */

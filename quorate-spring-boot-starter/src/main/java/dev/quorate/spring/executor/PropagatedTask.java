@@ -3,7 +3,6 @@ package dev.quorate.spring.executor;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.CallbackTasks;
 import dev.quorate.spring.internal.context.PendingWork;
-import dev.quorate.spring.internal.context.RequestTransactions;
 import dev.quorate.spring.internal.context.TransactionScope;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,7 +16,6 @@ final class PropagatedTask implements Runnable {
       context == null ? null : PendingWork.beginWork(context);
   private final Supplier<TransactionContext.Scope> binding = TransactionContext.captureBinding();
   private final CompletableFuture<Boolean> completion = CallbackTasks.registerTask();
-  private final RequestTransactions.@Nullable Binding request = RequestTransactions.getBinding();
   private final Runnable delegate;
 
   PropagatedTask(Runnable delegate) {
@@ -48,11 +46,9 @@ final class PropagatedTask implements Runnable {
 
   @Override
   public void run() {
-    RequestTransactions.Binding outerRequest = RequestTransactions.replaceBinding(request);
     try (TransactionScope ignored = TransactionScope.restoreBinding(binding)) {
       delegate.run();
     } finally {
-      RequestTransactions.replaceBinding(outerRequest);
       endTask();
     }
   }

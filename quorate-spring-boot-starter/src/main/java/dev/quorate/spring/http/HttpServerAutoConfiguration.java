@@ -3,14 +3,18 @@ package dev.quorate.spring.http;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.internal.transaction.RequestReads;
 import dev.quorate.spring.QuorateProperties;
+import dev.quorate.spring.async.AsyncHandlerValidator;
+import dev.quorate.spring.async.ReturnValueCheck;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Filter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -18,8 +22,9 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplicat
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Lazy;
 import org.springframework.core.Ordered;
-import org.springframework.web.method.support.HandlerMethodReturnValueHandler;
+import org.springframework.util.function.SingletonSupplier;
 import org.springframework.web.servlet.HandlerExceptionResolver;
 import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
@@ -78,19 +83,14 @@ public final class HttpServerAutoConfiguration {
   @ConditionalOnClass(HandlerExceptionResolver.class)
   static class ExceptionObserver implements HandlerExceptionResolver, Ordered, WebMvcConfigurer {
     @Bean
-    static BeanPostProcessor quorateRouteExceptionObserver() {
-      return new RouteExceptionObserver();
+    static BeanPostProcessor quorateRouteObserver(ObjectProvider<AsyncHandlerValidator> validator) {
+      return new RouteObserver(SingletonSupplier.of(validator::getObject));
     }
 
     /** A filter can pass its exception to the {@code handlerExceptionResolver} bean. */
     @Override
     public void extendHandlerExceptionResolvers(List<HandlerExceptionResolver> resolvers) {
       resolvers.add(0, this);
-    }
-
-    @Override
-    public void addReturnValueHandlers(List<HandlerMethodReturnValueHandler> handlers) {
-      handlers.add(0, new ReturnedFutureObserver());
     }
 
     @Override
@@ -106,6 +106,23 @@ public final class HttpServerAutoConfiguration {
         Exception exception) {
       TransactionFilter.recordException(request, exception);
       return null;
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
+  @ConditionalOnClass(WebMvcConfigurer.class)
+  static class AsyncHandlers {
+    @Bean
+    @Lazy(false)
+    AsyncHandlerValidator quorateAsyncHandlerValidator(
+        ConfigurableListableBeanFactory beanFactory, QuorateProperties properties) {
+      return new AsyncHandlerValidator(beanFactory, properties.independentResultBeans());
+    }
+
+    @Bean
+    ReturnValueCheck quorateReturnValueCheck(AsyncHandlerValidator validator) {
+      return new ReturnValueCheck(validator);
     }
   }
 

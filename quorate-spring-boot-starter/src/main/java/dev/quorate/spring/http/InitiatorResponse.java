@@ -14,8 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -30,14 +28,9 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("MissingOverride") // Servlet 6.1 added overloads of sendRedirect.
 final class InitiatorResponse extends HttpServletResponseWrapper {
   private static final Logger LOGGER = LoggerFactory.getLogger(InitiatorResponse.class);
-  private static final CompletableFuture<Boolean> VALID_RESULT =
-      CompletableFuture.completedFuture(true);
 
   private final Lock lock = new ReentrantLock();
   private final DeferredBody body = new DeferredBody();
-  private final AtomicReference<CompletableFuture<Boolean>> resultValidity =
-      new AtomicReference<>(VALID_RESULT);
-  private final AtomicBoolean hasErrorResult = new AtomicBoolean();
 
   private final Map<DecisionListeners, OutputSize> sizeBeforeInnerTransaction = new HashMap<>();
 
@@ -116,19 +109,11 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
         });
   }
 
-  /** Makes the next {@link #endAfterDecision} wait for {@code transactions}. */
-  void setResultTransactions(
-      CompletableFuture<List<DecisionListeners>> transactions, boolean isError) {
-    resultValidity.set(transactions.thenCompose(DecisionListeners::combineDecisions));
-    hasErrorResult.set(isError);
-  }
-
   /** Runs {@code end} now or after the commit. Any other outcome completes with the status 500. */
   void endAfterDecision(AsyncContext context, Runnable end) {
-    boolean isError = hasErrorResult.getAndSet(false);
     Consumer<Boolean> decisionListener =
         isTransactionCommitted -> {
-          if (isTransactionCommitted || isError) {
+          if (isTransactionCommitted) {
             end.run();
           } else {
             super.resetBuffer();
@@ -137,8 +122,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
           }
         };
     CompletableFuture<Boolean> validity =
-        DecisionListeners.combineDecisions(DecisionListeners.listUndecided())
-            .thenCombine(resultValidity.getAndSet(VALID_RESULT), Boolean::logicalAnd);
+        DecisionListeners.combineDecisions(DecisionListeners.listUndecided());
     lock.lock();
     try {
       if (findDeferredOutputs() != null) {

@@ -87,11 +87,7 @@ final class TransactionFilter extends HttpFilter {
         dispatchCall(request, response, deferred, chain);
       } else if (request.getDispatcherType() == DispatcherType.REQUEST) {
         InitiatorResponse initiatorResponse = new InitiatorResponse(response);
-        try (EarlyResultInterceptor unused =
-            EarlyResultInterceptor.registerInterceptor(
-                request, initiatorResponse::setResultTransactions)) {
-          chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
-        }
+        chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
       } else {
         chain.doFilter(request, response);
       }
@@ -114,11 +110,7 @@ final class TransactionFilter extends HttpFilter {
     deferred.setAsynchronous(false);
     try {
       if (request.getDispatcherType() == DispatcherType.REQUEST) {
-        try (EarlyResultInterceptor unused =
-            EarlyResultInterceptor.registerInterceptor(
-                request, deferred.getCall()::setResultTransactions)) {
-          chain.doFilter(new ParticipantRequest(request, deferred), deferred);
-        }
+        chain.doFilter(new ParticipantRequest(request, deferred), deferred);
       } else {
         // An asynchronous dispatch has the wrappers of the first one.
         chain.doFilter(request, response);

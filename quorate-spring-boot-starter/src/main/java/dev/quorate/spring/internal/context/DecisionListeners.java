@@ -10,20 +10,17 @@ import java.util.function.Consumer;
 /** The responses that wait for the decision of a transaction that this service has begun. */
 public final class DecisionListeners {
   private static final DecisionListeners NONE =
-      new DecisionListeners(0, CompletableFuture.completedFuture(false));
+      new DecisionListeners(CompletableFuture.completedFuture(false));
 
-  private final long transactionId;
   private final CompletableFuture<Boolean> decision;
 
-  private DecisionListeners(long transactionId, CompletableFuture<Boolean> decision) {
-    this.transactionId = transactionId;
+  private DecisionListeners(CompletableFuture<Boolean> decision) {
     this.decision = decision;
   }
 
   public static DecisionListeners attachToInitiator(TransactionContext context) {
     return context.getAttachment(
-        DecisionListeners.class,
-        () -> new DecisionListeners(context.getTransactionId(), new CompletableFuture<>()));
+        DecisionListeners.class, () -> new DecisionListeners(new CompletableFuture<>()));
   }
 
   /** Returns the calling thread's undecided initiators, from the innermost to the outermost. */
@@ -65,10 +62,6 @@ public final class DecisionListeners {
       areAllCommitted = areAllCommitted.thenCombine(initiator.decision, Boolean::logicalAnd);
     }
     return areAllCommitted;
-  }
-
-  public long getTransactionId() {
-    return transactionId;
   }
 
   /** {@code listener} gets true only for a confirmed commit of this transaction. */

@@ -17,7 +17,7 @@ import org.springframework.scheduling.concurrent.CustomizableThreadFactory;
  */
 public final class PendingWork {
   private static final Logger LOGGER = LoggerFactory.getLogger(PendingWork.class);
-  private static final Executor WAIT_EXECUTOR = createWaitExecutor();
+  static final Executor WAIT_EXECUTOR = createWaitExecutor();
 
   private final CountDownLatch completion = new CountDownLatch(1);
 

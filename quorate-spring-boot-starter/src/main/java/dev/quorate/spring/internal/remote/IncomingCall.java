@@ -4,14 +4,12 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
-import dev.quorate.spring.internal.context.DecisionListeners;
 import dev.quorate.spring.internal.context.ParticipantFailures;
 import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.spring.internal.context.TransactionOutcome;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import java.net.HttpURLConnection;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +38,7 @@ public final class IncomingCall {
     context = TransactionContext.fromHeader(headerValue);
     client.verifyContext(context);
     context.setReadValidationDeferred(true);
+    TransactionOutcome.attachToParticipant(client, context);
     receipts = CallReceipts.forContext(context);
   }
 
@@ -77,33 +76,6 @@ public final class IncomingCall {
 
   public PendingWork beginWork() {
     return PendingWork.beginWork(context);
-  }
-
-  /**
-   * Makes the response wait for the other transactions that have set its result, and fails this
-   * call if one has no confirmed commit. With {@code isError} it does nothing.
-   */
-  public void setResultTransactions(
-      CompletableFuture<List<DecisionListeners>> transactions, boolean isError) {
-    if (isError) {
-      return;
-    }
-    PendingWork work = beginWork();
-    var unused =
-        transactions
-            .thenCompose(
-                initiators ->
-                    DecisionListeners.combineDecisions(
-                        initiators.stream()
-                            .filter(other -> other.getTransactionId() != context.getTransactionId())
-                            .toList()))
-            .thenAccept(
-                areAllCommitted -> {
-                  if (!areAllCommitted) {
-                    markRollbackOnly("a result that was set in a transaction without a commit");
-                  }
-                  work.endWork();
-                });
   }
 
   public void runAfterPendingWork(Runnable action) {

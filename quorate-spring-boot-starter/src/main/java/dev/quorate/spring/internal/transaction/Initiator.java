@@ -6,13 +6,13 @@ import static org.springframework.transaction.support.TransactionSynchronization
 import static org.springframework.transaction.support.TransactionSynchronization.STATUS_UNKNOWN;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.Outcome;
 import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.spring.internal.context.DecisionListeners;
-import dev.quorate.spring.internal.context.EarlyResults;
 import dev.quorate.spring.internal.context.PendingWork;
-import dev.quorate.spring.internal.context.ResultBeans;
+import dev.quorate.spring.internal.context.TransactionOutcome;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import dev.quorate.spring.internal.local.OutcomeCallbacks;
@@ -41,7 +41,6 @@ public final class Initiator {
   private final OutcomeCallbacks callbacks;
   private final Observations observations;
   private final ParticipantHosts hosts;
-  private final ResultBeans resultBeans;
   private final Duration defaultTimeout;
 
   public Initiator(
@@ -49,13 +48,11 @@ public final class Initiator {
       OutcomeCallbacks callbacks,
       Observations observations,
       ParticipantHosts hosts,
-      ResultBeans resultBeans,
       Duration defaultTimeout) {
     this.client = client;
     this.callbacks = callbacks;
     this.observations = observations;
     this.hosts = hosts;
-    this.resultBeans = resultBeans;
     this.defaultTimeout = defaultTimeout;
   }
 
@@ -94,13 +91,14 @@ public final class Initiator {
     callbacks.registerInitiator(attempt.transaction.getId());
     DecisionListeners responses =
         DecisionListeners.attachToInitiator(attempt.transaction.getContext());
-    EarlyResults earlyResults = new EarlyResults(responses);
+    TransactionOutcome outcome =
+        TransactionOutcome.attachToInitiator(client, attempt.transaction.getContext());
     try {
-      attempt.runMethod(call, earlyResults);
+      attempt.runMethod(call);
       return attempt;
     } finally {
-      earlyResults.recordDecision(attempt.status == STATUS_COMMITTED);
       responses.notifyListeners(attempt.status == STATUS_COMMITTED);
+      outcome.reportOutcome(attempt.getKnownOutcome());
       observation.lowCardinalityKeyValue(Observations.OUTCOME_KEY, attempt.getOutcomeName());
       if (attempt.status != STATUS_COMMITTED) {
         PersistenceContexts.clearEntityManagers();
@@ -123,10 +121,9 @@ public final class Initiator {
       this.transaction = transaction;
     }
 
-    void runMethod(ProxyMethodInvocation call, EarlyResults earlyResults) throws Throwable {
+    void runMethod(ProxyMethodInvocation call) throws Throwable {
       try (transaction;
           TransactionScope ignored = TransactionScope.bindContext(transaction.getContext())) {
-        earlyResults.observeResults(call, resultBeans);
         PersistenceContexts.addEntityReads(transaction.getContext(), failureActions);
         result = invokeMethod(call);
         if (!MethodResults.isFailedResult(call, result)) {
@@ -143,6 +140,14 @@ public final class Initiator {
             failure.getClass().getName());
         throw failure;
       }
+    }
+
+    Outcome getKnownOutcome() {
+      return switch (status) {
+        case STATUS_COMMITTED -> Outcome.COMMITTED;
+        case STATUS_ROLLED_BACK -> Outcome.ROLLED_BACK;
+        default -> Outcome.UNDECIDED;
+      };
     }
 
     String getOutcomeName() {

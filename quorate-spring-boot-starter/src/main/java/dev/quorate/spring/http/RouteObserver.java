@@ -1,8 +1,10 @@
 package dev.quorate.spring.http;
 
+import dev.quorate.spring.async.AsyncHandlerValidator;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.util.ReflectionUtils;
@@ -13,16 +15,26 @@ import org.springframework.web.servlet.function.ServerResponse;
 
 /**
  * Sees the exception of a functional endpoint before {@code onError} or another filter of its route
- * maps it. Spring can add a filter only outside those, so this replaces the handlers in the routes'
- * fields.
+ * maps it, and has its asynchronous response validated. Spring can add a filter only outside those,
+ * so this replaces the handlers in the routes' fields.
  */
-final class RouteExceptionObserver implements BeanPostProcessor {
-  private record ObservedHandler(HandlerFunction<?> delegate)
+final class RouteObserver implements BeanPostProcessor {
+  private final Supplier<AsyncHandlerValidator> validator;
+
+  RouteObserver(Supplier<AsyncHandlerValidator> validator) {
+    this.validator = validator;
+  }
+
+  private record ObservedHandler(
+      HandlerFunction<?> delegate, String beanName, Supplier<AsyncHandlerValidator> validator)
       implements HandlerFunction<ServerResponse> {
     @Override
     public ServerResponse handle(ServerRequest request) throws Exception {
       try {
-        return delegate.handle(request);
+        validator.get().verifyHandler(delegate);
+        ServerResponse response = delegate.handle(request);
+        validator.get().verifyRouteResponse(beanName, delegate, response);
+        return response;
       } catch (Throwable failure) {
         TransactionFilter.recordException(request.servletRequest(), failure);
         throw failure;
@@ -37,31 +49,32 @@ final class RouteExceptionObserver implements BeanPostProcessor {
 
   @Override
   public Object postProcessBeforeInitialization(Object bean, String beanName) {
-    observeRoutes(bean);
+    observeRoutes(bean, beanName);
     return bean;
   }
 
-  private static void observeRoutes(@Nullable Object routes) {
+  private void observeRoutes(@Nullable Object routes, String beanName) {
     if (routes instanceof RouterFunction<?>
         && routes.getClass().getPackageName().equals(RouterFunction.class.getPackageName())) {
       ReflectionUtils.doWithFields(
           routes.getClass(),
-          field -> observeField(routes, field),
+          field -> observeField(routes, field, beanName),
           field -> !Modifier.isStatic(field.getModifiers()));
     }
   }
 
-  private static void observeField(Object routes, Field field) throws IllegalAccessException {
+  private void observeField(Object routes, Field field, String beanName)
+      throws IllegalAccessException {
     field.setAccessible(true);
     Object value = field.get(routes);
     if (field.getType() == HandlerFunction.class) {
       if (!(value instanceof ObservedHandler)) {
-        field.set(routes, new ObservedHandler((HandlerFunction<?>) value));
+        field.set(routes, new ObservedHandler((HandlerFunction<?>) value, beanName, validator));
       }
     } else if (value instanceof Collection<?> elements) {
-      elements.forEach(RouteExceptionObserver::observeRoutes);
+      elements.forEach(element -> observeRoutes(element, beanName));
     } else {
-      observeRoutes(value);
+      observeRoutes(value, beanName);
     }
   }
 }

@@ -1,0 +1,182 @@
+package dev.quorate.spring.async;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.client.Outcome;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.TransactionOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds the completions of one result until their transactions are decided, and then applies them
+ * in their original order. A completion depends on every transaction of its thread, including the
+ * suspended ones, whose values it may contain.
+ */
+final class CompletionQueue {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompletionQueue.class);
+
+  /**
+   * The incoming call that created the result. The decision of its transaction waits for the
+   * response, so no completion depends on it.
+   */
+  private final @Nullable TransactionContext ownerCall;
+
+  private final AtomicReference<CompletableFuture<Boolean>> lastCompletion =
+      new AtomicReference<>(CompletableFuture.completedFuture(true));
+
+  /** A value completes when a completion first depends on its transaction. */
+  private final Map<Long, CompletableFuture<Boolean>> dependencyByTransactionId =
+      new ConcurrentHashMap<>();
+
+  CompletionQueue() {
+    ownerCall =
+        listBoundContexts().stream().filter(CompletionQueue::isCall).findFirst().orElse(null);
+  }
+
+  /** Creates the queue of a dependent stage. */
+  CompletionQueue(CompletionQueue source) {
+    ownerCall = source.ownerCall;
+  }
+
+  /**
+   * Runs {@code setValue} after the commit, or now in a local scope. A rollback discards it.
+   *
+   * @param setFailure ends the result if the outcome cannot be learned
+   * @return the result of {@code setValue} if it runs now, and otherwise true
+   */
+  boolean submitValue(BooleanSupplier setValue, Consumer<RuntimeException> setFailure) {
+    List<TransactionContext> contexts = listDependencies();
+    if (contexts.isEmpty()) {
+      if (TransactionContext.getCurrent() == null && !TransactionContext.isInLocalScope()) {
+        throw refuseValue(
+            "The thread that completes this result has neither a global transaction nor a local scope, so it may have lost its transaction. Inside a transaction, use an executor that propagates it. After the decision, or without a transaction, complete the result inside TransactionContext.runLocal",
+            setFailure);
+      }
+      return setValue.getAsBoolean();
+    }
+    for (TransactionContext context : contexts) {
+      if (TransactionOutcome.findForContext(context) == null) {
+        context.markRollbackOnly("a result that cannot follow the decision");
+        throw refuseValue(
+            "Transaction %s comes from QuorateClient.begin or TransactionContext.join, so this result cannot follow its decision. Use @GlobalTransactional, or complete the result after the commit, inside TransactionContext.runLocal"
+                .formatted(context),
+            setFailure);
+      }
+    }
+    enqueueCompletion(
+        contexts,
+        outcome -> {
+          switch (outcome) {
+            case COMMITTED -> {
+              var unused = setValue.getAsBoolean();
+            }
+            case ROLLED_BACK ->
+                LOGGER.info(
+                    "A rollback of transactions {} discards the value of a result. It stays incomplete until a retry, an error or its timeout completes it",
+                    contexts);
+            default ->
+                setFailure.accept(
+                    new IllegalStateException(
+                        "The outcome of transactions %s, which completed this result, is unknown"
+                            .formatted(contexts)));
+          }
+        });
+    return true;
+  }
+
+  /** An error confirms nothing, so it needs no scope, and takes effect after any outcome. */
+  boolean submitError(BooleanSupplier setError) {
+    List<TransactionContext> contexts = listDependencies();
+    contexts.removeIf(context -> TransactionOutcome.findForContext(context) == null);
+    if (contexts.isEmpty()) {
+      return setError.getAsBoolean();
+    }
+    enqueueCompletion(
+        contexts,
+        outcome -> {
+          var unused = setError.getAsBoolean();
+        });
+    return true;
+  }
+
+  /**
+   * Returns one future for each transaction of the calling thread. It completes once the result
+   * waits for that transaction, which then must not wait for the result.
+   */
+  List<CompletableFuture<Boolean>> listDeadlockSignals() {
+    return listDependencies().stream().map(this::getDependencySignal).toList();
+  }
+
+  /** Refuses a response or a wait that would get the undecided value of another request's call. */
+  void verifyConsumer() {
+    if (ownerCall != null && listBoundContexts().stream().noneMatch(this::isOwnerTransaction)) {
+      throw new IllegalStateException(
+          "This result was created in a call of transaction %s, and completes before that is decided, so other requests cannot use it. Create a shared result outside that call"
+              .formatted(ownerCall));
+    }
+  }
+
+  /** The result fails too, because an executor may drop the exception. */
+  private static IllegalStateException refuseValue(
+      String message, Consumer<RuntimeException> setFailure) {
+    IllegalStateException refusal = new IllegalStateException(message);
+    setFailure.accept(refusal);
+    return refusal;
+  }
+
+  private void enqueueCompletion(List<TransactionContext> contexts, Consumer<Outcome> completion) {
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    CompletableFuture<Outcome> combined =
+        lastCompletion.getAndSet(end).thenApply(unused -> Outcome.COMMITTED);
+    for (TransactionContext context : contexts) {
+      TransactionOutcome outcome = requireNonNull(TransactionOutcome.findForContext(context));
+      combined = combined.thenCombine(outcome.fetchOutcome(), CompletionQueue::combineOutcomes);
+    }
+    var unused =
+        combined.thenAccept(completion).whenComplete((ignored, failure) -> end.complete(true));
+    contexts.forEach(context -> getDependencySignal(context).complete(true));
+  }
+
+  private static Outcome combineOutcomes(Outcome first, Outcome second) {
+    return first == Outcome.COMMITTED || second == Outcome.ROLLED_BACK ? second : first;
+  }
+
+  private CompletableFuture<Boolean> getDependencySignal(TransactionContext context) {
+    return dependencyByTransactionId.computeIfAbsent(
+        context.getTransactionId(), unused -> new CompletableFuture<>());
+  }
+
+  private List<TransactionContext> listDependencies() {
+    List<TransactionContext> contexts = listBoundContexts();
+    contexts.removeIf(this::isOwnerTransaction);
+    return contexts;
+  }
+
+  private boolean isOwnerTransaction(TransactionContext context) {
+    return ownerCall != null && ownerCall.getTransactionId() == context.getTransactionId();
+  }
+
+  private static boolean isCall(TransactionContext context) {
+    TransactionOutcome outcome = TransactionOutcome.findForContext(context);
+    return outcome != null && outcome.isParticipant();
+  }
+
+  private static List<TransactionContext> listBoundContexts() {
+    List<TransactionContext> contexts = new ArrayList<>(TransactionContext.listSuspended());
+    TransactionContext current = TransactionContext.getCurrent();
+    if (current != null) {
+      contexts.add(0, current);
+    }
+    return contexts;
+  }
+}
