@@ -128,12 +128,8 @@ final class AuditCheck {
   /** Call it after the last entry. */
   void checkBranches() {
     for (BranchTrace lastBranch : lastBranches.values()) {
-      boolean hasCredit = false;
       for (BranchTrace branch = lastBranch; branch != null; branch = branch.previousOfTransaction) {
-        hasCredit |= settings.defersWrite(branch.evidence.write());
-      }
-      for (BranchTrace branch = lastBranch; branch != null; branch = branch.previousOfTransaction) {
-        checkBranch(branch, hasCredit);
+        checkBranch(branch);
       }
     }
   }
@@ -213,12 +209,10 @@ final class AuditCheck {
     }
   }
 
-  /** A credit is written in phase two, or by a later branch that takes the row's write lock. */
-  private void checkBranch(BranchTrace branch, boolean transactionHasCredit) {
+  private void checkBranch(BranchTrace branch) {
     BranchEvidence evidence = branch.evidence;
-    int rowCount = settings.defersWrite(evidence.write()) ? 0 : evidence.write().rows().size();
-    boolean isApplied =
-        branch.writeCount == rowCount || (transactionHasCredit && branch.writeCount > rowCount);
+    int rowCount = evidence.write().rows().size();
+    boolean isApplied = branch.writeCount == rowCount;
     boolean isPlausible =
         switch (evidence.result()) {
           case SUCCEEDED -> isApplied;

@@ -9,13 +9,8 @@ import dev.quorate.testkit.history.BranchWrite;
  * @param audited whether databases record every write and every order that they obey
  */
 public record ParticipantSettings(boolean reservable, boolean audited) {
-  /** Returns whether {@code write} takes reservations instead of write locks. */
+  /** Returns whether {@code write} takes reservations. A credit takes write locks. */
   public boolean takesReservations(BranchWrite write) {
-    return reservable && write.isDelta();
-  }
-
-  /** Returns whether {@code write} is a credit, which phase two applies. */
-  public boolean defersWrite(BranchWrite write) {
-    return takesReservations(write) && write.operand() > 0;
+    return reservable && write.isDelta() && write.operand() <= 0;
   }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checks of the audit trail. In most of these histories the final rows are correct. */
@@ -50,6 +51,28 @@ class AuditCheckTest {
     assertViolations(EXCLUSIVE, SafetyCheck.ISOLATION);
     assertViolations(RESERVABLE);
     assertThat(history.checkHistory(RESERVABLE).overlappingDeltaCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, -1", "-1, 1"})
+  void creditThatOverlapsAnotherDeltaViolatesIsolation(long firstDelta, long secondDelta) {
+    history.addCommit(1, 0, 30, createDelta(firstDelta));
+    history.addCommit(2, 0, 40, createDelta(secondDelta));
+    history.auditWrite(1, 10, 2, 2 + firstDelta);
+    history.auditWrite(2, 20, 2 + firstDelta, 2 + firstDelta + secondDelta);
+    history.setStock(2 + firstDelta + secondDelta);
+
+    assertViolations(RESERVABLE, SafetyCheck.ISOLATION);
+  }
+
+  @Test
+  void creditThatIsWrittenTwiceViolatesAtomicity() {
+    history.addRollback(1, 0, 10, createDelta(1));
+    history.auditWrite(1, 5, 2, 3);
+    history.auditWrite(1, 6, 3, 4);
+    history.auditUndo(1, 4, 2);
+
+    assertViolations(RESERVABLE, SafetyCheck.ATOMICITY);
   }
 
   @Test
@@ -121,6 +144,11 @@ class AuditCheckTest {
 
     history.stockDatabase.add(new DatabaseEntry.AuditedOrder(3, 2));
     assertViolations(EXCLUSIVE, SafetyCheck.FENCING);
+  }
+
+  private static BranchRecord createDelta(long delta) {
+    return HistoryFixture.createBranch(
+        HistoryFixture.STOCK, Statement.COUNTER_DELTA, 0, delta, BranchResult.SUCCEEDED);
   }
 
   private void assertViolations(ParticipantSettings settings, SafetyCheck... checks) {

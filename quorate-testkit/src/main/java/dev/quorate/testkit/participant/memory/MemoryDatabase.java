@@ -1,11 +1,10 @@
 package dev.quorate.testkit.participant.memory;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.internal.participant.BatchExecution;
 import dev.quorate.client.internal.participant.BranchStoreException;
+import dev.quorate.protocol.TransactionIds;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Catalog;
@@ -19,7 +18,6 @@ import dev.quorate.testkit.participant.ParticipantSettings;
 import dev.quorate.testkit.workload.Table;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -65,16 +63,8 @@ final class MemoryDatabase implements InMemoryBranchStore.Rows<MemoryUndoRecord>
     }
     MemoryUndoRecord record = new MemoryUndoRecord(branchId, write);
     store.addRecord(call.transactionId(), record);
-    if (settings.defersWrite(write)) {
-      record.deferredPositions = new BitSet();
-      record.deferredPositions.set(0, rows.size());
-      return BranchResult.SUCCEEDED;
-    }
     for (int position = 0; position < rows.size(); position++) {
       long row = rows.getLong(position);
-      if (!settings.takesReservations(write)) {
-        applyOwnCredits(call, row);
-      }
       record.beforeValues[position] = values.getValue(row);
       writeRow(
           call.transactionId(),
@@ -115,8 +105,8 @@ final class MemoryDatabase implements InMemoryBranchStore.Rows<MemoryUndoRecord>
 
   @Override
   public void confirmRecords(long transactionId, List<MemoryUndoRecord> records) {
-    applyCredits(transactionId, records);
-    auditOrder(transactionId);
+    throw new IllegalStateException(
+        "Transaction " + TransactionIds.format(transactionId) + " has no deferred work to confirm");
   }
 
   @Override
@@ -141,37 +131,6 @@ final class MemoryDatabase implements InMemoryBranchStore.Rows<MemoryUndoRecord>
 
   synchronized void close() {
     entryWriter.close();
-  }
-
-  /** A write lock first turns the transaction's own deferred credits into ordinary writes. */
-  private void applyOwnCredits(BranchCall call, long row) {
-    for (MemoryUndoRecord record : store.getRecords(call.transactionId())) {
-      if (record.deferredPositions != null
-          && record.write.tableIndex() == call.write().tableIndex()) {
-        int position = record.write.rows().indexOf(row);
-        if (position >= 0 && record.isDeferred(position)) {
-          requireNonNull(record.deferredPositions).clear(position);
-          addDelta(
-              call.transactionId(), call.branchIndex(), record.write, row, record.write.operand());
-        }
-      }
-    }
-  }
-
-  private void applyCredits(long transactionId, List<MemoryUndoRecord> records) {
-    for (MemoryUndoRecord record : records) {
-      BranchWrite write = record.write;
-      for (int position = 0; position < write.rows().size(); position++) {
-        if (record.isDeferred(position)) {
-          addDelta(
-              transactionId,
-              DatabaseEntry.PHASE_TWO,
-              write,
-              write.rows().getLong(position),
-              write.operand());
-        }
-      }
-    }
   }
 
   /** Compares each write-locked row with the after image of the transaction's last write to it. */
@@ -201,7 +160,7 @@ final class MemoryDatabase implements InMemoryBranchStore.Rows<MemoryUndoRecord>
         if (!settings.takesReservations(write)) {
           writeRow(
               transactionId, DatabaseEntry.PHASE_TWO, write, row, record.beforeValues[position]);
-        } else if (!record.isDeferred(position)) {
+        } else {
           addDelta(transactionId, DatabaseEntry.PHASE_TWO, write, row, -write.operand());
         }
       }

@@ -1,14 +1,14 @@
 package dev.quorate.testkit.participant.memory;
 
+import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
-import dev.quorate.protocol.LockKey;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.testkit.history.BranchResult;
-import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DeliveryRecord;
 import dev.quorate.testkit.history.StripedRecordWriter;
@@ -17,8 +17,8 @@ import dev.quorate.testkit.participant.BranchCall;
 import dev.quorate.testkit.participant.BranchFailures;
 import dev.quorate.testkit.participant.ClientFactory;
 import dev.quorate.testkit.participant.InstanceFaults;
-import dev.quorate.testkit.participant.ParticipantSettings;
 import dev.quorate.testkit.participant.RecordingPhaseTwoHandler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * of the clients and the database stays in one processor's cache.
  */
 final class MemoryInstance {
+  /** The default of the JDBC wrapper. */
+  private static final Duration LOCK_WAIT = DataSourceOptions.builder().build().lockWaitTimeout();
+
   private enum State {
     RUNNING,
     PAUSED,
@@ -45,8 +48,7 @@ final class MemoryInstance {
 
   /** What all instances of a process share. */
   record Environment(
-      Catalog catalog,
-      ParticipantSettings settings,
+      List<TableLocks> tableLocks,
       ScheduledExecutorService timer,
       StripedRecordWriter<DeliveryRecord> deliveryWriter) {}
 
@@ -144,12 +146,10 @@ final class MemoryInstance {
       callback.accept(BranchResult.FAILED);
       return;
     }
-    List<LockKey> keys = createKeys(call.write());
+    TableLocks locks = environment.tableLocks().get(call.write().tableIndex());
     Branch branch = resource.openBranch(call.createContext());
-    CompletableFuture<Void> grant =
-        environment.settings().takesReservations(call.write())
-            ? branch.acquireAsync(List.of(), keys)
-            : branch.acquireAsync(keys, List.of());
+    CompletableFuture<AcquireResult> grant =
+        branch.acquireAsync(locks.createRequest(call), LOCK_WAIT);
     grant.whenComplete(
         (_, failure) ->
             scheduleStep(
@@ -164,15 +164,6 @@ final class MemoryInstance {
     } else {
       environment.timer().schedule(() -> runStep(step), delayUs, TimeUnit.MICROSECONDS);
     }
-  }
-
-  private List<LockKey> createKeys(BranchWrite write) {
-    String tableName = environment.catalog().getTable(write.tableIndex()).name();
-    List<LockKey> keys = new ArrayList<>(write.rows().size());
-    for (int position = 0; position < write.rows().size(); position++) {
-      keys.add(LockKey.inNamespace(tableName).addInteger(write.rows().getLong(position)).build());
-    }
-    return keys;
   }
 
   private void finishBranch(
@@ -199,16 +190,11 @@ final class MemoryInstance {
     callback.accept(result);
   }
 
-  private BranchVote selectVote(BranchCall call, BranchResult result) {
+  private static BranchVote selectVote(BranchCall call, BranchResult result) {
     if (result != BranchResult.SUCCEEDED) {
       return BranchVote.FAILED;
     }
-    if (call.isProbe()) {
-      return BranchVote.READ_ONLY;
-    }
-    return environment.settings().defersWrite(call.write())
-        ? BranchVote.PREPARED_DEFERRED
-        : BranchVote.PREPARED;
+    return call.isProbe() ? BranchVote.READ_ONLY : BranchVote.PREPARED;
   }
 
   private CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {

@@ -55,8 +55,9 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
     this.catalog = catalog;
     environment =
         new MemoryInstance.Environment(
-            catalog,
-            settings,
+            catalog.getWorkload().tables().stream()
+                .map(table -> new TableLocks(table.name(), settings))
+                .toList(),
             Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("memory-commit-delay").daemon().factory()),
             new StripedRecordWriter<>(

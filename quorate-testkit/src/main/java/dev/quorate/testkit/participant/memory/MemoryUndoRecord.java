@@ -1,8 +1,6 @@
 package dev.quorate.testkit.participant.memory;
 
 import dev.quorate.testkit.history.BranchWrite;
-import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /** What one locally committed branch needs for its phase two. Its database's monitor guards it. */
 final class MemoryUndoRecord {
@@ -12,17 +10,10 @@ final class MemoryUndoRecord {
   /** By position in the write's rows: the before images, for a write that holds write locks. */
   final long[] beforeValues;
 
-  /** By position in the write's rows: the credits that are not applied yet; null if no credit. */
-  @Nullable BitSet deferredPositions;
-
   MemoryUndoRecord(long branchId, BranchWrite write) {
     this.branchId = branchId;
     this.write = write;
 
     beforeValues = new long[write.rows().size()];
-  }
-
-  boolean isDeferred(int position) {
-    return deferredPositions != null && deferredPositions.get(position);
   }
 }

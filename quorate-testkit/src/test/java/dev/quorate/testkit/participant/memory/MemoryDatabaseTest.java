@@ -73,15 +73,24 @@ class MemoryDatabaseTest {
   }
 
   @Test
-  void creditIsSpendableOnceAndOnlyAfterItsConfirmation() {
+  void creditIsAppliedOnceByItsLocalCommit() {
     commitBranch(1, Statement.COUNTER_DELTA, 5);
-    assertThat(commitBranch(2, Statement.COUNTER_DELTA, -5)).isEqualTo(BranchResult.REJECTED);
-
-    database.applyBatch(createBatch(1, List.of(1L), List.of()));
-    database.applyBatch(createBatch(1, List.of(1L), List.of()));
-
     assertThat(commitBranch(3, Statement.COUNTER_DELTA, -5)).isEqualTo(BranchResult.SUCCEEDED);
+    PhaseTwoBatch cleanup = new PhaseTwoBatch(1, List.of(1L), List.of(), List.of(), List.of());
+    database.applyBatch(cleanup);
+    database.applyBatch(cleanup);
     assertThat(commitBranch(4, Statement.COUNTER_DELTA, -1)).isEqualTo(BranchResult.REJECTED);
+  }
+
+  @Test
+  void undoOfCreditIsAppliedOnce() {
+    commitBranch(1, Statement.COUNTER_DELTA, 5);
+    commitBranch(2, Statement.COUNTER_DELTA, 3);
+    database.applyBatch(createBatch(1, List.of(), List.of(createUndo(2))));
+    database.applyBatch(createBatch(1, List.of(), List.of(createUndo(2))));
+
+    assertThat(commitBranch(3, Statement.COUNTER_DELTA, -6)).isEqualTo(BranchResult.REJECTED);
+    assertThat(commitBranch(4, Statement.COUNTER_DELTA, -5)).isEqualTo(BranchResult.SUCCEEDED);
   }
 
   @Test
