@@ -6,6 +6,8 @@ import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.client.tcc.TccStore;
 import dev.quorate.spring.executor.ExecutorPostProcessor;
 import dev.quorate.spring.internal.context.DeferredPhaseTwo;
+import dev.quorate.spring.internal.events.CallbackPolicy;
+import dev.quorate.spring.internal.events.DurableEvents;
 import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import dev.quorate.spring.internal.jdbc.ManagedDataSource;
 import dev.quorate.spring.internal.local.GlobalEventListenerFactory;
@@ -108,14 +110,23 @@ public final class QuorateAutoConfiguration {
   }
 
   @Bean
-  OutcomeCallbacks quorateOutcomeCallbacks(QuorateClient client) {
-    return new OutcomeCallbacks(client);
+  OutcomeCallbacks quorateOutcomeCallbacks(QuorateClient client, QuorateProperties properties) {
+    return new OutcomeCallbacks(client, new CallbackPolicy(properties.bestEffortCallbacks()));
+  }
+
+  @Bean
+  DurableEvents quorateDurableEvents(
+      QuorateClient client,
+      ConfigurableListableBeanFactory beanFactory,
+      Observations observations) {
+    return new DurableEvents(client, beanFactory, observations);
   }
 
   @Bean
   static GlobalEventListenerFactory quorateEventListenerFactory(
-      ObjectProvider<OutcomeCallbacks> callbacks) {
-    return new GlobalEventListenerFactory(SingletonSupplier.of(callbacks::getObject));
+      ObjectProvider<OutcomeCallbacks> callbacks, ObjectProvider<DurableEvents> events) {
+    return new GlobalEventListenerFactory(
+        SingletonSupplier.of(callbacks::getObject), SingletonSupplier.of(events::getObject));
   }
 
   @Bean

@@ -28,6 +28,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param externalHosts patterns of the hosts whose calls are outside global transactions
  * @param independentResultBeans names of the beans that count as {@code @IndependentResult}
  * @param requiresNew what {@code @Transactional(propagation = REQUIRES_NEW)} means
+ * @param bestEffortCallbacks prefixes of the names of classes that count as {@link BestEffort}
  */
 @ConfigurationProperties(prefix = "quorate", ignoreUnknownFields = false)
 public record QuorateProperties(
@@ -45,6 +46,7 @@ public record QuorateProperties(
     @DefaultValue List<String> externalHosts,
     @DefaultValue List<String> independentResultBeans,
     @Nullable RequiresNew requiresNew,
+    @DefaultValue List<String> bestEffortCallbacks,
     @DefaultValue Tcc tcc) {
 
   public QuorateProperties {

@@ -36,6 +36,10 @@ final class Applications {
    * one.
    */
   static ConfigurableApplicationContext startApplication(Class<?> source, String... properties) {
+    return new SpringApplicationBuilder(source).properties(createProperties(properties)).run();
+  }
+
+  static Map<String, Object> createProperties(String... properties) {
     String[] defaults = {
       "quorate.seeds=" + DevelopmentCluster.SEED,
       "quorate.client.begin-timeout=30s",
@@ -56,7 +60,7 @@ final class Applications {
       String[] parts = property.split("=", 2);
       values.compute(parts[0], (name, previous) -> parts.length == 2 ? parts[1] : null);
     }
-    return new SpringApplicationBuilder(source).properties(values).run();
+    return values;
   }
 
   /** Starts an application whose SQLite database is named {@code resourceName}. */

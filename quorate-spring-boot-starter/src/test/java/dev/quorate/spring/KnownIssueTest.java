@@ -18,10 +18,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Import;
-import org.springframework.transaction.support.TransactionSynchronization;
-import org.springframework.transaction.support.TransactionSynchronizationManager;
 
-/** Writes and callbacks at the limits of a context. The README lists the expected failures. */
+/** Writes at the limits of a context. The README lists the expected failures. */
 @SuppressWarnings("removal") // Spring Boot 4 deprecates RestTemplate.
 class KnownIssueTest {
   private static ConfigurableApplicationContext application;
@@ -54,37 +52,6 @@ class KnownIssueTest {
           writer.join();
         });
     assertThat(Applications.readSettledEntries(database)).doesNotContain("lost context");
-  }
-
-  /** The thread stops in its first callback, as in a crash, while the rest of the service runs. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void callbackDoesNotDependOnTheThreadThatCommitted() throws Exception {
-    CompletableFuture<Void> crash = new CompletableFuture<>();
-    CompletableFuture<Void> testEnd = new CompletableFuture<>();
-    FutureTask<Void> initiator =
-        new FutureTask<>(
-            () -> {
-              transactions.runGlobalAndLocal(
-                  () -> {
-                    Applications.insertEntry(database, "order");
-                    registerAfterCommit(
-                        () -> {
-                          crash.complete(null);
-                          testEnd.join();
-                        });
-                    registerAfterCommit(() -> Applications.insertEntry(database, "email"));
-                  });
-              return null;
-            });
-    new Thread(initiator).start();
-    try {
-      crash.get(1, TimeUnit.MINUTES);
-      assertThat(Applications.readSettledEntries(database)).contains("order", "email");
-    } finally {
-      testEnd.complete(null);
-      initiator.get();
-    }
   }
 
   @Test
@@ -138,15 +105,5 @@ class KnownIssueTest {
     } finally {
       pool.shutdownNow();
     }
-  }
-
-  private static void registerAfterCommit(Runnable callback) {
-    TransactionSynchronizationManager.registerSynchronization(
-        new TransactionSynchronization() {
-          @Override
-          public void afterCommit() {
-            callback.run();
-          }
-        });
   }
 }

@@ -97,6 +97,7 @@ class LifecycleTest {
     static final CompletableFuture<Boolean> RECEIPT = new CompletableFuture<>();
 
     @Async
+    @BestEffort
     @TransactionalEventListener(OrderCommitted.class)
     public void storeReceipt() {
       RECEIPT.completeOnTimeout(true, 1, TimeUnit.SECONDS).join();

@@ -188,6 +188,7 @@ class LocalTransactionTest {
     }
   }
 
+  @BestEffort
   private static class RecordingSynchronization implements TransactionSynchronization {
     @Override
     public void afterCommit() {
@@ -296,7 +297,8 @@ class LocalTransactionTest {
   void listenersFollowTheGlobalCommit() throws Exception {
     transactions.runGlobal(LocalTransactionTest::publishEvents);
 
-    assertThat(CALLS).containsExactly("confirm local", "confirm global");
+    Applications.waitUntilAsserted(
+        () -> assertThat(CALLS).containsExactly("confirm local", "confirm global"));
     Applications.waitUntilAsserted(
         () ->
             assertThat(readSettledEntries(database))
@@ -460,6 +462,7 @@ class LocalTransactionTest {
           registerSynchronization(
               new TransactionSynchronization() {
                 @Override
+                @BestEffort
                 public void afterCommit() {
                   throw new IllegalStateException("Intended failure");
                 }
@@ -753,6 +756,7 @@ class LocalTransactionTest {
       registerSynchronization(
           new TransactionSynchronization() {
             @Override
+            @BestEffort
             public void afterCompletion(int status) {
               recordCall(TransactionSynchronizationManager.unbindResource("messages").toString());
             }

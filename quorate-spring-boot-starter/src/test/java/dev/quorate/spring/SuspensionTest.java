@@ -452,6 +452,7 @@ class SuspensionTest {
     TransactionSynchronizationManager.registerSynchronization(
         new TransactionSynchronization() {
           @Override
+          @BestEffort
           public void afterCommit() {
             runInIndependentTransaction(work);
           }

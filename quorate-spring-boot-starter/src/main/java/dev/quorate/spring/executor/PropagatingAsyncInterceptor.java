@@ -3,9 +3,11 @@ package dev.quorate.spring.executor;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.BeanCopies;
 import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.events.CurrentDelivery;
 import dev.quorate.spring.internal.transaction.GlobalTransactionAdvisor;
 import java.lang.reflect.Method;
 import java.util.concurrent.Executor;
+import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.beans.DirectFieldAccessor;
@@ -34,6 +36,13 @@ final class PropagatingAsyncInterceptor extends AnnotationAsyncExecutionIntercep
     PropagatingAsyncInterceptor copy = new PropagatingAsyncInterceptor();
     BeanCopies.copyFields(advisor.getAdvice(), copy);
     fields.setPropertyValue("advisor", new DefaultPointcutAdvisor(advisor.getPointcut(), copy));
+  }
+
+  @Override
+  public @Nullable Object invoke(MethodInvocation invocation) throws Throwable {
+    return CurrentDelivery.tryEnterListener(invocation.getMethod())
+        ? invocation.proceed()
+        : super.invoke(invocation);
   }
 
   @Override

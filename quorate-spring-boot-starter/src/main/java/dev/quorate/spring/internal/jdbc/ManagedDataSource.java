@@ -11,6 +11,7 @@ import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.proxy.MigrationConnection;
+import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.internal.context.HiddenResources;
@@ -131,6 +132,12 @@ public final class ManagedDataSource extends DelegatingDataSource {
     }
     return JdbcTccStore.open(
         storeName == null ? resourceName + "-tcc" : storeName, getPool(), options);
+  }
+
+  public Outbox openOutbox() throws SQLException {
+    return options.createsTables()
+        ? Outbox.open(obtainWrapper())
+        : Outbox.openExisting(obtainWrapper());
   }
 
   ResourceName getResourceName() {

@@ -39,6 +39,10 @@ public final class WrappedDatabases {
     return targets.get(0);
   }
 
+  public List<DataSource> getTargets() {
+    return targets;
+  }
+
   public boolean isEmpty() {
     return targets.isEmpty();
   }

@@ -1,6 +1,8 @@
 package dev.quorate.spring.internal.local;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.LocalSynchronization;
+import dev.quorate.spring.internal.events.CallbackPolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +19,8 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 /** The synchronizations of an ended local transaction, which complete with the global outcome. */
 final class DeferredSynchronizations implements IntConsumer {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeferredSynchronizations.class);
+  private static final String ROLLBACK_REASON =
+      "an after-commit callback is not declared @BestEffort";
 
   /** Their synchronizations release the connection, session or scope of the local transaction. */
   private static final List<String> RESOURCE_PACKAGES =
@@ -34,6 +38,19 @@ final class DeferredSynchronizations implements IntConsumer {
     this.synchronizations = synchronizations;
   }
 
+  /**
+   * Fails, and rolls {@code context} back, if the thread has a synchronization that must not wait.
+   */
+  static void checkThread(TransactionContext context, CallbackPolicy policy) {
+    for (var synchronization : TransactionSynchronizationManager.getSynchronizations()) {
+      String refusal = isLocal(synchronization) ? null : policy.findRefusal(synchronization);
+      if (refusal != null) {
+        context.markRollbackOnly(ROLLBACK_REASON);
+        throw new IllegalStateException(refusal);
+      }
+    }
+  }
+
   /** Unregisters the synchronizations that must wait, and returns null if there are none. */
   static @Nullable DeferredSynchronizations removeFromThread() {
     List<TransactionSynchronization> registered =
@@ -49,6 +66,20 @@ final class DeferredSynchronizations implements IntConsumer {
       }
     }
     return deferred.isEmpty() ? null : new DeferredSynchronizations(deferred);
+  }
+
+  /**
+   * Like {@link #checkThread}, for those that were registered after it, as by the last flush. The
+   * local transaction has ended, so it logs the refusal.
+   */
+  void checkLateRegistrations(TransactionContext context, CallbackPolicy policy) {
+    for (TransactionSynchronization synchronization : synchronizations) {
+      String refusal = context.isRollbackOnly() ? null : policy.findRefusal(synchronization);
+      if (refusal != null) {
+        context.markRollbackOnly(ROLLBACK_REASON);
+        LOGGER.error("Transaction {} rolls back. {}", context, refusal);
+      }
+    }
   }
 
   /** Takes over the resources that the synchronizations would have unbound from this thread. */

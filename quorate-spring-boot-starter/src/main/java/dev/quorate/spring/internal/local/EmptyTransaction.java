@@ -24,6 +24,11 @@ final class EmptyTransaction implements LocalSynchronization {
   }
 
   @Override
+  public void beforeCommit(boolean isReadOnly) {
+    DeferredSynchronizations.checkThread(context, callbacks.getPolicy());
+  }
+
+  @Override
   public void beforeCompletion() {
     deferred = DeferredSynchronizations.removeFromThread();
   }
@@ -31,6 +36,7 @@ final class EmptyTransaction implements LocalSynchronization {
   @Override
   public void afterCompletion(int status) {
     if (deferred != null) {
+      deferred.checkLateRegistrations(context, callbacks.getPolicy());
       deferred.unbindResources(outerResourceKeys);
       callbacks.addCallback(context, deferred);
     }

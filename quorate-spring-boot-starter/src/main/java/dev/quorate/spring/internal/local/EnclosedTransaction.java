@@ -4,6 +4,8 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.Invocation;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.events.CallbackPolicy;
+import dev.quorate.spring.internal.events.SeparateEvents;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.DefaultTransactionStatus;
@@ -14,6 +16,7 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 final class EnclosedTransaction {
   private final TransactionContext context;
   private final boolean isReadOnly;
+  private final SeparateEvents separateEvents;
   private final Set<Object> outerResourceKeys =
       Set.copyOf(TransactionSynchronizationManager.getResourceMap().keySet());
   private @Nullable TransactionScope suspension;
@@ -25,6 +28,11 @@ final class EnclosedTransaction {
   EnclosedTransaction(TransactionContext context, boolean isReadOnly) {
     this.context = context;
     this.isReadOnly = isReadOnly;
+    separateEvents = new SeparateEvents(context);
+  }
+
+  SeparateEvents getSeparateEvents() {
+    return separateEvents;
   }
 
   /** With {@code isIndependent}, hides the global transaction until this one has ended. */
@@ -42,11 +50,13 @@ final class EnclosedTransaction {
     work = isIndependent ? null : PendingWork.beginWork(context);
   }
 
-  void commit(DefaultTransactionStatus status, Invocation original) throws Throwable {
+  void commit(DefaultTransactionStatus status, Invocation original, CallbackPolicy policy)
+      throws Throwable {
     // JPA's commit of a rollback-only transaction rolls back and returns normally.
     boolean isRollbackOnly = status.isGlobalRollbackOnly();
     boolean isCommitted = false;
     try {
+      checkSynchronizations(status, policy);
       original.proceed();
       isCommitted = !isRollbackOnly;
     } finally {
@@ -75,6 +85,7 @@ final class EnclosedTransaction {
     } finally {
       resumeGlobalTransaction();
       if (deferred != null) {
+        deferred.checkLateRegistrations(context, callbacks.getPolicy());
         deferred.unbindResources(outerResourceKeys);
         DeferredSynchronizations synchronizations = deferred;
         callbacks.addCallback(
@@ -83,9 +94,19 @@ final class EnclosedTransaction {
                 synchronizations.accept(
                     hasLostWrites ? TransactionSynchronization.STATUS_ROLLED_BACK : outcome));
       }
-      if (work != null) {
-        work.endWork();
+      try {
+        separateEvents.storeEvents();
+      } finally {
+        if (work != null) {
+          work.endWork();
+        }
       }
+    }
+  }
+
+  private void checkSynchronizations(DefaultTransactionStatus status, CallbackPolicy policy) {
+    if (suspension == null && status.isNewSynchronization()) {
+      DeferredSynchronizations.checkThread(context, policy);
     }
   }
 

@@ -67,7 +67,9 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
       return original.proceed();
     }
     switch (method.getName()) {
-      case "doCommit" -> transaction.commit((DefaultTransactionStatus) arguments[0], original);
+      case "doCommit" ->
+          transaction.commit(
+              (DefaultTransactionStatus) arguments[0], original, callbacks.getPolicy());
       case "doRollback" -> transaction.rollback((DefaultTransactionStatus) arguments[0], original);
       default -> {
         transactions.remove(key);
@@ -88,6 +90,11 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
           status.hasTransaction()
               ? new SavepointObserver(context)
               : new EmptyTransaction(context, callbacks));
+      EnclosedTransaction transaction =
+          status.hasTransaction() ? transactions.get(status.getTransaction()) : null;
+      if (transaction != null) {
+        TransactionSynchronizationManager.registerSynchronization(transaction.getSeparateEvents());
+      }
     }
     if (status.isNewSynchronization()) {
       SynchronizationBuffers.recordInheritedResources(status.getSuspendedResources() != null);

@@ -12,6 +12,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.spring.internal.context.CallbackTasks;
 import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.events.CallbackPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +29,9 @@ import org.springframework.scheduling.concurrent.CustomizableThreadFactory;
 import org.springframework.scheduling.concurrent.ExecutorConfigurationSupport;
 
 /**
- * Runs callbacks after a global decision, in their order of registration and outside any
- * transaction. Each gets a {@code TransactionSynchronization} status. The initiator's thread runs
- * them if it learns the outcome; otherwise the home group is polled, and a pooled thread does.
+ * Runs best-effort callbacks after a global decision, in their order of registration and outside
+ * any transaction. Each gets a {@code TransactionSynchronization} status. The initiator's thread
+ * runs them if it learns the outcome; otherwise the home group is polled, and a pooled thread does.
  */
 public final class OutcomeCallbacks implements SmartLifecycle, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutcomeCallbacks.class);
@@ -41,6 +42,7 @@ public final class OutcomeCallbacks implements SmartLifecycle, AutoCloseable {
   private static final int MAX_THREAD_COUNT = 200;
 
   private final QuorateClient client;
+  private final CallbackPolicy policy;
   private final Map<Long, Registration> registrations = new ConcurrentHashMap<>();
 
   /** Those whose callbacks are waiting or running. */
@@ -62,9 +64,14 @@ public final class OutcomeCallbacks implements SmartLifecycle, AutoCloseable {
     final CompletableFuture<Void> completion = new CompletableFuture<>();
   }
 
-  public OutcomeCallbacks(QuorateClient client) {
+  public OutcomeCallbacks(QuorateClient client, CallbackPolicy policy) {
+    this.policy = policy;
     this.client = client;
     executor.allowCoreThreadTimeOut(true);
+  }
+
+  CallbackPolicy getPolicy() {
+    return policy;
   }
 
   /** Announces a later {@link #completeTransaction}, which makes polling unnecessary. */

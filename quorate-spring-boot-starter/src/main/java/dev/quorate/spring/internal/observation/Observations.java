@@ -32,6 +32,12 @@ public final class Observations implements SmartInitializingSingleton {
         .lowCardinalityKeyValue(OUTCOME_KEY, "not_begun");
   }
 
+  /** Observes one delivery of a stored event. */
+  public Observation createEventObservation(String listenerId) {
+    return Observation.createNotStarted("quorate.event", registry)
+        .lowCardinalityKeyValue("listener", listenerId);
+  }
+
   /** Observes a thread's wait for the cluster. */
   public Observation createRequestObservation(String operation, String resourceName) {
     return Observation.createNotStarted("quorate.request", registry)

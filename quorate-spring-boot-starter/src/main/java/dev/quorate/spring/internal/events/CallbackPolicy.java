@@ -1,0 +1,88 @@
+package dev.quorate.spring.internal.events;
+
+import dev.quorate.spring.BestEffort;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.transaction.event.TransactionPhase;
+import org.springframework.transaction.event.TransactionalApplicationListener;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.util.ClassUtils;
+
+/** Decides which callbacks may wait in memory for a global commit. docs/events.md has the rules. */
+public final class CallbackPolicy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CallbackPolicy.class);
+
+  /** Spring itself promises no more than best effort for its caches and brokers. */
+  private static final String FRAMEWORK_PACKAGE = "org.springframework.";
+
+  private static final List<String> BROKER_PACKAGES =
+      Stream.of("kafka.", "amqp.", "jms.", "pulsar.").map(FRAMEWORK_PACKAGE::concat).toList();
+
+  private final List<String> declaredPrefixes;
+  private final Map<Class<?>, Boolean> acceptanceByClass = new ConcurrentHashMap<>();
+
+  /** {@code declaredPrefixes} begin the names of the classes that count as {@link BestEffort}. */
+  public CallbackPolicy(List<String> declaredPrefixes) {
+    this.declaredPrefixes = declaredPrefixes;
+  }
+
+  public static boolean followsCommit(TransactionPhase phase) {
+    return phase == TransactionPhase.AFTER_COMMIT || phase == TransactionPhase.AFTER_COMPLETION;
+  }
+
+  public boolean isBestEffort(Class<?> type, Method method) {
+    return isBestEffort(type) || AnnotatedElementUtils.hasAnnotation(method, BestEffort.class);
+  }
+
+  /** Returns why {@code synchronization} must not wait for a global commit, or null if it may. */
+  public @Nullable String findRefusal(TransactionSynchronization synchronization) {
+    Class<?> type = synchronization.getClass();
+    if (type.getName().startsWith(TransactionalApplicationListener.class.getName())
+        && new DirectFieldAccessor(synchronization).getPropertyValue("listener")
+            instanceof TransactionalApplicationListener<?> listener) {
+      return listener instanceof DurableListener
+              || !followsCommit(listener.getTransactionPhase())
+              || isDeclared(listener.getClass())
+          ? null
+          : describeRefusal(listener.getClass());
+    }
+    return acceptanceByClass.computeIfAbsent(type, this::isAccepted) ? null : describeRefusal(type);
+  }
+
+  private boolean isAccepted(Class<?> type) {
+    if (!isDeclared(type) && BROKER_PACKAGES.stream().anyMatch(type.getName()::startsWith)) {
+      LOGGER.warn(
+          "{} commits its messages after the global decision, so a crash or a failure of the broker can lose them. Send them from a @TransactionalEventListener, or add this class to quorate.best-effort-callbacks",
+          type.getName());
+    }
+    return Stream.of(
+            ClassUtils.getMethod(type, "afterCommit"),
+            ClassUtils.getMethod(type, "afterCompletion", int.class))
+        .allMatch(
+            method ->
+                method.getDeclaringClass() == TransactionSynchronization.class
+                    || isBestEffort(type, method));
+  }
+
+  private boolean isBestEffort(Class<?> type) {
+    return type.getName().startsWith(FRAMEWORK_PACKAGE) || isDeclared(type);
+  }
+
+  private boolean isDeclared(Class<?> type) {
+    return AnnotatedElementUtils.hasAnnotation(type, BestEffort.class)
+        || declaredPrefixes.stream().anyMatch(type.getName()::startsWith);
+  }
+
+  private static String describeRefusal(Class<?> type) {
+    return type.getName()
+        + " has a callback that a crash after the global commit would lose. Publish an event for a @TransactionalEventListener method instead. If the loss is acceptable, annotate the callback with @BestEffort, or add its class to quorate.best-effort-callbacks. If it only releases local state, implement LocalSynchronization";
+  }
+}

@@ -1,0 +1,215 @@
+package dev.quorate.spring.internal.events;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.outbox.Outbox;
+import dev.quorate.jdbc.outbox.OutboxBacklog;
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.spring.internal.jdbc.ManagedDataSource;
+import dev.quorate.spring.internal.jdbc.WrappedDatabases;
+import dev.quorate.spring.internal.observation.Observations;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.context.SmartLifecycle;
+import org.springframework.jdbc.UncategorizedSQLException;
+import org.springframework.jdbc.datasource.ConnectionHolder;
+import org.springframework.scheduling.concurrent.ExecutorConfigurationSupport;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/**
+ * The outboxes of a service's wrapped databases. A service without a durable listener opens none.
+ */
+public final class DurableEvents implements SmartLifecycle {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DurableEvents.class);
+
+  private final QuorateClient client;
+  private final ListableBeanFactory beanFactory;
+  private final Observations observations;
+  private final Map<String, DurableListener> listeners = new ConcurrentHashMap<>();
+
+  /** The first is that of the primary data source. */
+  private volatile @Nullable Map<DataSource, Outbox> outboxes;
+
+  private volatile boolean isRunning;
+
+  public DurableEvents(
+      QuorateClient client, ListableBeanFactory beanFactory, Observations observations) {
+    this.client = client;
+    this.beanFactory = beanFactory;
+    this.observations = observations;
+  }
+
+  /** Precedes {@link #start}. */
+  public void addListener(DurableListener listener) {
+    if (listeners.putIfAbsent(listener.getDestination(), listener) != null) {
+      throw new IllegalStateException(
+          "Two @TransactionalEventListener methods have the id %s; give each its own id"
+              .formatted(listener.getDestination()));
+    }
+  }
+
+  /**
+   * Returns false while an instance of release 0.3 may get an undo, which would leave the events.
+   */
+  public boolean canStoreEvents() {
+    return client.getFormatVersion() >= FormatVersions.V4;
+  }
+
+  /** Throws {@link IllegalArgumentException} if the service cannot store events. */
+  void checkDatabase() {
+    if (obtainOutboxes().isEmpty()) {
+      throw new IllegalArgumentException("The service has no data source with a resource name");
+    }
+  }
+
+  /**
+   * Adds an event to the thread's local transaction, or else stores it as a branch of its own. Its
+   * key makes a listener get the events of one transaction in order.
+   */
+  void storeEvent(String destination, String topic, TransactionContext context, byte[] payload) {
+    String key = Long.toHexString(context.getTransactionId());
+    boolean hasTransaction = TransactionSynchronizationManager.isActualTransactionActive();
+    if (hasTransaction
+        && !TransactionSynchronizationManager.isCurrentTransactionReadOnly()
+        && tryJoinTransaction(destination, topic, key, payload)) {
+      return;
+    }
+    Map.Entry<DataSource, Outbox> primary = obtainOutboxes().entrySet().iterator().next();
+    SeparateEvent event =
+        new SeparateEvent(
+            context,
+            () -> {
+              try (Connection connection = primary.getKey().getConnection()) {
+                connection.setAutoCommit(true);
+                primary.getValue().publishEvent(connection, destination, topic, key, payload);
+              } catch (SQLException failure) {
+                throw new UncategorizedSQLException(
+                    "Storing an event for " + destination, null, failure);
+              }
+            });
+    if (!hasTransaction || !event.tryDeferEvent()) {
+      event.storeEvent();
+    }
+  }
+
+  @Override
+  public synchronized void start() {
+    if (!listeners.isEmpty()) {
+      // A stopped outbox accepts no listener.
+      outboxes = openOutboxes();
+      obtainOutboxes().values().forEach(this::startRelays);
+    }
+    isRunning = true;
+  }
+
+  @Override
+  public void stop() {
+    isRunning = false;
+    Map<DataSource, Outbox> opened = outboxes;
+    if (opened != null) {
+      opened.values().forEach(Outbox::close);
+    }
+  }
+
+  @Override
+  public boolean isRunning() {
+    return isRunning;
+  }
+
+  /** It starts before the servers and after the task executors, and stops in between too. */
+  @Override
+  public int getPhase() {
+    return ExecutorConfigurationSupport.DEFAULT_PHASE + 1;
+  }
+
+  private boolean tryJoinTransaction(String destination, String topic, String key, byte[] payload) {
+    try {
+      for (Outbox outbox : obtainOutboxes().values()) {
+        for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
+          // A JdbcTemplate also binds the connections of data sources that have no transaction.
+          if (resource instanceof ConnectionHolder holder
+              && holder.getConnectionHandle() != null
+              && outbox.ownsConnection(holder.getConnection())
+              && !holder.getConnection().getAutoCommit()
+              && !holder.getConnection().isReadOnly()) {
+            outbox.publishEvent(holder.getConnection(), destination, topic, key, payload);
+            return true;
+          }
+        }
+      }
+      return false;
+    } catch (SQLException failure) {
+      throw new UncategorizedSQLException("Storing an event for " + destination, null, failure);
+    }
+  }
+
+  private void startRelays(Outbox outbox) {
+    listeners.forEach(
+        (destination, listener) ->
+            outbox.addListener(
+                destination,
+                event ->
+                    observations
+                        .createEventObservation(destination)
+                        .<Exception>observeChecked(() -> listener.deliverEvent(event))));
+    try {
+      for (OutboxBacklog backlog : outbox.listBacklogs()) {
+        if (!listeners.containsKey(backlog.destination())) {
+          LOGGER.warn(
+              "{} stored events are for {}, which is no listener method of this instance. If that was renamed, set its id to this name",
+              backlog.eventCount(),
+              backlog.destination());
+        }
+      }
+    } catch (SQLException failure) {
+      LOGGER.warn("The stored events could not be counted", failure);
+    }
+  }
+
+  private Map<DataSource, Outbox> obtainOutboxes() {
+    Map<DataSource, Outbox> opened = outboxes;
+    if (opened != null) {
+      return opened;
+    }
+    synchronized (this) {
+      if (outboxes == null) {
+        outboxes = openOutboxes();
+      }
+      return outboxes;
+    }
+  }
+
+  private Map<DataSource, Outbox> openOutboxes() {
+    List<DataSource> beans = new ArrayList<>();
+    beanFactory.getBeanProvider(DataSource.class).ifUnique(beans::add);
+    beans.addAll(beanFactory.getBeansOfType(DataSource.class).values());
+    Map<DataSource, Outbox> opened = new LinkedHashMap<>();
+    try {
+      for (DataSource bean : beans) {
+        for (DataSource source : WrappedDatabases.findTargets(bean).getTargets()) {
+          if (!opened.containsKey(source)) {
+            opened.put(
+                source,
+                source instanceof ManagedDataSource managed
+                    ? managed.openOutbox()
+                    : Outbox.open(source));
+          }
+        }
+      }
+    } catch (SQLException failure) {
+      throw new UncategorizedSQLException(
+          "Opening the outbox for the listeners " + listeners.keySet(), null, failure);
+    }
+    return opened;
+  }
+}
