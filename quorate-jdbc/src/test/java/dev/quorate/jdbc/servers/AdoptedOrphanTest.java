@@ -19,7 +19,7 @@ final class AdoptedOrphanTest extends EngineTest {
   @BeforeEach
   void createTables() throws SQLException {
     database.execute(
-        "CREATE TABLE customer (id SERIAL PRIMARY KEY)",
+        "CREATE TABLE customer (id SERIAL PRIMARY KEY, name TEXT)",
         "CREATE TABLE purchase (id INT PRIMARY KEY, customer_id INT)",
         "INSERT INTO customer VALUES (0)",
         "INSERT INTO purchase SELECT generate_series(1, 300), 0");
@@ -29,8 +29,8 @@ final class AdoptedOrphanTest extends EngineTest {
   void orphanOfAKeyThatIsNotValidatedIsFound() throws SQLException {
     database.execute(ORPHAN_SQL, KEY_SQL + " NOT VALID");
 
-    wrapped.assertUndone("customer", "INSERT INTO customer VALUES (DEFAULT)");
-    wrapped.assertUndone("customer", "INSERT INTO customer VALUES (DEFAULT)");
+    wrapped.assertUndone("customer", "INSERT INTO customer (name) VALUES ('Ada')");
+    wrapped.assertUndone("customer", "INSERT INTO customer (name) VALUES ('Ada')");
     wrapped.assertUndone("customer", PARENT_SQL);
   }
 

@@ -250,6 +250,31 @@ final class LeastPrivilegeTest {
   }
 
   @Test
+  void writeWhoseTrialLacksAPrivilegeIsRefused() throws Exception {
+    if (engine == Engine.POSTGRESQL) {
+      database.execute(
+          "CREATE DOMAIN code AS INT",
+          "ALTER TABLE stock ADD code code DEFAULT -1",
+          "ALTER DOMAIN code ADD CHECK (VALUE > 0) NOT VALID");
+    }
+    grantPrivileges("SELECT, UPDATE, DELETE", "stock");
+    try (AccountService service =
+        new AccountService(
+            database.getName(),
+            wrapped.getInstance().getPool().getJdbcUrl(),
+            DataSourceOptions.builder().setPhaseTwoDataSource(database.createDataSource("")))) {
+      String delete = "DELETE FROM stock WHERE id = 1";
+      if (engine == Engine.POSTGRESQL) {
+        assertThatThrownBy(() -> service.prepareWrite(delete))
+            .hasMessageContainingAll("code_check", "the account lacks [INSERT]");
+      } else {
+        service.prepareWrite(delete).commit(); // It needs no trial.
+        assertThat(database.queryRows("SELECT id FROM stock")).doesNotContain("1");
+      }
+    }
+  }
+
+  @Test
   void rowWithJsonIsUndone() throws Exception {
     database.execute("ALTER TABLE stock ADD details JSON", "UPDATE stock SET details = '[1.5]'");
     grantPrivileges(ALL_PRIVILEGES, "stock");

@@ -69,7 +69,10 @@ final class ReplayedOverwriteTest extends UndecidedWriteTest {
     assertThat(database.queryRows(QUERY)).containsExactly("151");
   }
 
-  /** The statement has the same form as that of {@link #assignmentBesideAnIncrementFails}. */
+  /**
+   * The statement has the same form as that of {@link
+   * #assignmentBesideAnIncrementOverwritesAsOnTheBareDatabase}.
+   */
   @Test
   void incrementWithIndependentIntegerSucceeds() {
     assertThatCode(
