@@ -3,6 +3,7 @@ package dev.quorate.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
@@ -19,8 +20,10 @@ import jakarta.persistence.Id;
 import jakarta.persistence.JoinColumn;
 import jakarta.persistence.ManyToOne;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +54,7 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 /** Hibernate omits a query or a write, because it has loaded an entity with an undecided write. */
 @ParameterizedClass
 @MethodSource(DatabaseServers.PRODUCTS)
+@ProvisionalReads
 class CachedEntityTest {
   private static ConfigurableApplicationContext application;
   private static Transactions transactions;
@@ -266,18 +270,13 @@ class CachedEntityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing observes an assignment of an equal value",
-      withExceptions = AssertionError.class)
-  void omittedWriteWithoutSaveFails() {
-    assertLocalCommitFails(() -> findBooking().state = "cancelled");
+  void assignmentOfAnUndoneValueWithoutSaveIsStored() throws Exception {
+    runUntilUndo(() -> transactions.runLocal(() -> findBooking().state = "cancelled"));
+    assertThat(findBooking().state).isEqualTo("cancelled");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A scan that is too large to compare is not validated",
-      withExceptions = AssertionError.class)
-  void globalTransactionThatFindsUndoneEntityOfLargeScanRollsBack() throws Exception {
+  void globalTransactionFindsNoUndoneEntityOfLargeScan() throws Exception {
     // Equal entities are loaded once, but each row counts towards the size of the result.
     String digits = "(SELECT 0 AS d UNION SELECT 1 UNION SELECT 2 UNION SELECT 3 UNION SELECT 4)";
     String sql =
@@ -286,19 +285,14 @@ class CachedEntityTest {
             .collect(
                 Collectors.joining(
                     ", ", "SELECT b.* FROM booking b, ", " WHERE concat(b.id, '') = ?1"));
-    runRequest(
+    runUntilUndo(
         () -> {
           application
               .getBean(EntityManager.class)
               .createNativeQuery(sql, Booking.class)
               .setParameter(1, id)
               .getResultList();
-
-          transactions.assertRollback(
-              () -> {
-                assertThat(findBooking().state).isEqualTo("cancelled");
-                cancellation.rollback();
-              });
+          transactions.runGlobal(() -> assertThat(findBooking().state).isEqualTo("new"));
         });
   }
 
@@ -334,6 +328,30 @@ class CachedEntityTest {
     BookingStore repository = application.getBean(BookingStore.class);
 
     assertLocalCommitFails(() -> repository.save(findBooking()));
+  }
+
+  /**
+   * Runs a request with the default read mode, and rolls back the cancellation once a query waits.
+   */
+  private void runUntilUndo(Transactions.Work handler) throws Exception {
+    FutureTask<Boolean> request =
+        new FutureTask<>(
+            () -> {
+              runRequest(handler);
+              return true;
+            });
+    Thread thread = new Thread(request);
+    thread.start();
+    await()
+        .atMost(Applications.TIMEOUT)
+        .until(
+            () ->
+                request.isDone()
+                    || Arrays.stream(thread.getStackTrace())
+                        .anyMatch(frame -> frame.getMethodName().equals("awaitWriters")));
+    assertThat(request).isNotDone();
+    cancellation.rollback();
+    request.get();
   }
 
   private void assertLocalCommitFails(Runnable write) {

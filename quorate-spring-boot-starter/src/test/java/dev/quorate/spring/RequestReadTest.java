@@ -42,7 +42,9 @@ class RequestReadTest {
       new Thread(writer).start();
       insert.join();
       read.complete(
-          jdbc.queryForObject("SELECT name FROM entry WHERE name = 'undone'", String.class));
+          jdbc.queryForObject(
+              "SELECT name FROM entry WHERE name = 'undone' /* quorate:provisional */",
+              String.class));
       try {
         Applications.insertEntry(database, "copy of " + read.join());
         return "saved";

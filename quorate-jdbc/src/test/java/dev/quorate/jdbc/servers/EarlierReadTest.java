@@ -22,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An undone value that an ended local transaction has read is not saved by a later one. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+@ProvisionalReads
 final class EarlierReadTest extends UndecidedWriteTest {
   private static final String READ = "SELECT quantity FROM stock WHERE id = ";
   private static final String SAVE = "UPDATE stock SET quantity = 7 WHERE id = ";

@@ -32,6 +32,7 @@ final class IsolationBySqlTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void readIsValidatedFromSnapshotOfInheritedLevel() throws Exception {
     setSessionLevel("REPEATABLE READ");
     for (Scope scope : Scope.values()) {

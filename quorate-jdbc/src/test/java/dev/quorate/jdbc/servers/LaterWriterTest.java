@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write depends on the writers that an earlier scan may have seen, and not on later ones. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+@ProvisionalReads
 final class LaterWriterTest extends UndecidedWriteTest {
   private static final String COPY = "INSERT INTO stock VALUES (4, 7, 0)";
   private static final String EARLIER_WRITE = "UPDATE stock SET quantity = 35 WHERE id = 3";

@@ -46,6 +46,7 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
 
   /** The oracle ignores every rolled-back write. A copy is retried from its read after 40001. */
   @Test
+  @ProvisionalReads
   void randomCopiesBesideRollbacksEqualTheOracle() throws Exception {
     createStock();
     Random random = new Random(7);
@@ -176,6 +177,7 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void finishedUndoDoesNotMakeItsThreadWaitForALaterHolder() throws Exception {
     createStock();
     wrapped.rollBack(beginWriter(DEBIT + 1));
@@ -193,6 +195,7 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void otherThreadCannotSaveUndoneValueInALaterTransaction() throws Exception {
     createStock();
     try (Connection connection = openConnection()) {

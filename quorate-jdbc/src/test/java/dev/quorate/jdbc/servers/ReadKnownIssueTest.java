@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
-import dev.quorate.client.TransactionContext;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -21,73 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class ReadKnownIssueTest extends UndecidedWriteTest {
   private static final String COPY = "INSERT INTO stock VALUES (4, 7, 0)";
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void retryThatReadsANewRowDoesNotSaveUndoneValue() throws Exception {
-    createStock();
-    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
-    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
-      queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
-      wrapped.rollBack(writer);
-      var unusedRejection = catchThrowable(() -> executeSql(connection, COPY));
-      queryString(connection, "SELECT quantity FROM stock WHERE id = 2");
-      var unused = catchThrowable(() -> executeSql(connection, COPY));
-    }
-    assertThat(readQuantities()).containsExactly("10", "20", "30");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void writeThatDoesNotUseAnUndoneValueSucceeds() throws Exception {
-    createStock();
-    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
-    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
-      queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
-      wrapped.rollBack(writer);
-      var unused =
-          catchThrowable(
-              () -> executeSql(connection, "UPDATE stock SET quantity = 0 WHERE id = 1"));
-    }
-    assertThat(readQuantities()).containsExactly("0", "20", "30");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void readOnlyRequestReturnsNoUndoneValue() throws Exception {
-    createStock();
-    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
-    List<String> quantities = new ArrayList<>();
-    CompletableFuture<Void> reader =
-        startReader(
-            Scope.LOCAL,
-            connection ->
-                quantities.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 1")));
-    WrappedDatabase.createWait()
-        .until(() -> reader.isDone() || wrapped.readStatus().waiterCount() > 0);
-    wrapped.rollBack(writer);
-    reader.join();
-    assertThat(quantities).containsExactly("10");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void undoneValueThatPassesToAnotherThreadIsNotSaved() throws Exception {
-    createStock();
-    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
-    try (Connection reader = wrapped.getInstance().getDataSource().getConnection()) {
-      String quantity = queryString(reader, "SELECT quantity FROM stock WHERE id = 1");
-      wrapped.rollBack(writer);
-      startReader(
-              Scope.LOCAL,
-              connection ->
-                  executeSql(
-                      connection, "UPDATE stock SET quantity = " + quantity + " WHERE id = 1"))
-          .exceptionally(refusal -> null)
-          .join();
-    }
-    assertThat(readQuantities()).containsExactly("10", "20", "30");
-  }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
@@ -103,7 +33,6 @@ final class ReadKnownIssueTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoneValueOfAnOpenScanIsNotSaved() throws Exception {
     createStock();
     GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
@@ -114,36 +43,6 @@ final class ReadKnownIssueTest extends UndecidedWriteTest {
         rows.getInt(1);
       }
       wrapped.rollBack(writer);
-      var unused = catchThrowable(() -> executeSql(connection, COPY));
-    }
-    assertThat(readQuantities()).containsExactly("10", "20", "30");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void valueOfARolledBackGlobalTransactionIsNotSaved() throws Exception {
-    createStock();
-    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
-    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
-      try (TransactionContext.Scope ignored = writer.getContext().bind()) {
-        queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
-      }
-      wrapped.rollBack(writer);
-      var unused = catchThrowable(() -> executeSql(connection, COPY));
-    }
-    assertThat(readQuantities()).containsExactly("10", "20", "30");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void threadDoesNotCopyUndoneValueToAnotherRowOnAnotherConnection() throws Exception {
-    createStock();
-    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
-    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
-      queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
-    }
-    wrapped.rollBack(writer);
-    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
       var unused = catchThrowable(() -> executeSql(connection, COPY));
     }
     assertThat(readQuantities()).containsExactly("10", "20", "30");

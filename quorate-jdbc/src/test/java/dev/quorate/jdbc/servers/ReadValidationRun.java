@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +53,7 @@ final class ReadValidationRun implements AutoCloseable {
 
   private record Writer(GlobalTransaction transaction, boolean commits) {}
 
+  private final Thread readerThread = Thread.currentThread();
   private final Random random;
   private final ReadSchema schema;
   private final StatementGenerator generator;
@@ -336,7 +338,9 @@ final class ReadValidationRun implements AutoCloseable {
   /** Decides one writer after another for as long as a request waits. */
   private Object interceptCall(Method method, Object[] arguments, Callable<Object> invocation)
       throws Exception {
-    if (!Set.of("acquire", "check").contains(method.getName())) {
+    boolean isQueryCheck =
+        method.getName().equals("checkAsync") && Thread.currentThread().equals(readerThread);
+    if (!isQueryCheck && !Set.of("acquire", "check").contains(method.getName())) {
       return invocation.call();
     } else if (!validatesReads) {
       removeReadKeys(arguments);
@@ -344,7 +348,15 @@ final class ReadValidationRun implements AutoCloseable {
     if (!(arguments[arguments.length - 1] instanceof Duration timeout) || timeout.isZero()) {
       return invocation.call();
     }
-    FutureTask<Object> request = new FutureTask<>(invocation);
+    FutureTask<Object> request =
+        new FutureTask<>(
+            () -> {
+              Object result = invocation.call();
+              if (result instanceof CompletableFuture<?> reply) {
+                reply.join();
+              }
+              return result;
+            });
     new Thread(request).start();
     while (true) {
       try {

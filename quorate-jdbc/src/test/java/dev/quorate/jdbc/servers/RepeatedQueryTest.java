@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A connection's write validates every result that the runs of an earlier query have returned. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+@ProvisionalReads
 final class RepeatedQueryTest extends UndecidedWriteTest {
   private static final String SCAN = "SELECT MIN(price) FROM item";
   private static final String TEXT_KEY_QUERY = "SELECT price FROM item WHERE sku = 'é'";

@@ -46,6 +46,7 @@ final class ReplayedValueTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void changeOfAReceivedArrayDoesNotHideAnUndo() throws Exception {
     CompletableFuture<Void> reader =
         runBesideUndo(
@@ -159,6 +160,7 @@ final class ReplayedValueTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void writeOfALargeObjectValidatesTheReads() throws Exception {
     CompletableFuture<Void> editor =
         runBesideUndo(

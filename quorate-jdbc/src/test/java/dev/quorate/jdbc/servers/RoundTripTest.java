@@ -7,9 +7,11 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,37 @@ class RoundTripTest {
                             + (engine.usesConnectorJ() ? 1 : 0)
                             + (engine.isMysql() ? 1 : 0);
                   });
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
+  void localQueryTakesOneRoundTripAndOneCheck(Engine engine) throws Exception {
+    try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
+        WrappedDatabase wrapped = wrapDatabase(engine, counter, pool -> {});
+        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      Thread reader = Thread.currentThread();
+      AtomicInteger checkCount = new AtomicInteger();
+      wrapped
+          .getInstance()
+          .setCoordinatorInterceptor(
+              (method, arguments, invocation) -> {
+                if (method.getName().startsWith("check") && Thread.currentThread().equals(reader)) {
+                  checkCount.incrementAndGet();
+                }
+                return invocation.call();
+              });
+      for (String query : List.of(READ, "SELECT note FROM stock WHERE quantity > 0")) {
+        List<Integer> roundTripCounts = new ArrayList<>();
+        List<Integer> checkCounts = new ArrayList<>();
+        for (int index = 0; index < WARMUP_COUNT; index++) {
+          Queries.queryString(connection, query);
+          roundTripCounts.add(counter.takeCount());
+          checkCounts.add(checkCount.getAndSet(0));
+        }
+        assertThat(Collections.min(roundTripCounts)).as(query).isOne();
+        assertThat(Collections.min(checkCounts)).as(query).isOne();
+      }
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
-import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryStrings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -41,6 +41,7 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  @ProvisionalReads
   void writeBesideAnOpenResultIgnoresAnUndoThatItDidNotSee() throws Exception {
     createStock();
     DataSource source = wrapped.getInstance().getDataSource();
@@ -103,26 +104,30 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void saveOfUndoneInsertOnAnotherThreadMatchesNoLaterRow() throws Exception {
     database.execute("CREATE TABLE wallet (id INT PRIMARY KEY, cents INT, version INT)");
     GlobalTransaction writer = beginWriter("INSERT INTO wallet VALUES (1, 500, 0)");
     List<String> versions = new ArrayList<>();
-    startReader(
+    CompletableFuture<Void> reader =
+        startWaiter(
             Scope.LOCAL,
             connection ->
-                versions.add(queryString(connection, "SELECT version FROM wallet WHERE id = 1")))
-        .join();
+                versions.addAll(
+                    queryStrings(connection, "SELECT version FROM wallet WHERE id = 1")));
     wrapped.rollBack(writer);
+    reader.join();
     beginWriter("INSERT INTO wallet VALUES (1, 20, 0)").commit();
-    startReader(
-            Scope.LOCAL,
-            connection ->
-                executeSql(
-                    connection,
-                    "UPDATE wallet SET cents = 495, version = version + 1 WHERE id = 1 AND version = "
-                        + versions.get(0)))
-        .join();
+    for (String version : versions) {
+      startReader(
+              Scope.LOCAL,
+              connection ->
+                  executeSql(
+                      connection,
+                      "UPDATE wallet SET cents = 495, version = version + 1 WHERE id = 1 AND version = "
+                          + version))
+          .join();
+    }
+    assertThat(versions).isEmpty();
     assertThat(database.queryRows("SELECT cents FROM wallet")).containsExactly("20");
   }
 

@@ -41,6 +41,7 @@ final class TenantPoolTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void readIsValidatedInSchemaThatPoolSelects() throws Exception {
     String tenant = database.getName() + "_tenant";
     createStock();
@@ -121,6 +122,7 @@ final class TenantPoolTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void readIsValidatedInSchemaThatFunctionSelects() throws Exception {
     assumeTrue(engine == Engine.POSTGRESQL, "No other database lets a function select the schema");
     String tenant = database.getName() + "_tenant";

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.ReadMode;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -31,11 +32,13 @@ abstract class UndecidedWriteTest extends EngineTest {
 
   /** Runs {@code action} on a new thread, and then commits its global transaction, if any. */
   CompletableFuture<Void> startReader(Scope scope, ConnectionAction action) {
+    ReadMode readMode = ReadMode.getCurrent();
     return CompletableFuture.runAsync(
         () -> {
           ServiceInstance instance = wrapped.getInstance();
-          try (GlobalTransaction transaction =
-              scope == Scope.GLOBAL ? instance.getClient().begin(TestCluster.TIMEOUT) : null) {
+          try (ReadMode.Scope ignored = readMode.openScope();
+              GlobalTransaction transaction =
+                  scope == Scope.GLOBAL ? instance.getClient().begin(TestCluster.TIMEOUT) : null) {
             try (Connection connection = instance.getDataSource().getConnection()) {
               action.runAction(connection);
             }

@@ -64,6 +64,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void writeOfValueThatIsUndoneLaterFails() throws Exception {
     for (Scope scope : Scope.values()) {
       for (String query : List.of(READ, SCAN)) {
@@ -81,6 +82,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void writeOfValueThatIsAlreadyUndoneFails() throws Exception {
     for (Scope scope : Scope.values()) {
       GlobalTransaction writer = beginWriter(WRITE);
@@ -116,6 +118,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void readAfterUndoFromEarlierSnapshotFails() throws Exception {
     for (Scope scope : Scope.values()) {
       GlobalTransaction writer = beginWriter(WRITE);
@@ -135,6 +138,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void readAfterLastWriteIsValidatedByCommit() throws Exception {
     for (Scope scope : Scope.values()) {
       ConnectionAction action =
@@ -246,6 +250,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void scanWaitsOnlyForWritersThatPrecedeIt() throws Exception {
     for (Scope scope : Scope.values()) {
       for (boolean isResultOpen : List.of(false, true)) {
@@ -397,6 +402,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void mergedReadsAreStillValidated() throws Exception {
     ConnectionAction action =
         connection -> {

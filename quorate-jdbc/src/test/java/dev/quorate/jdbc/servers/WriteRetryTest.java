@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What follows a local transaction that has read an undone value, and has failed with 40001. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+@ProvisionalReads
 final class WriteRetryTest extends UndecidedWriteTest {
   private static final String READ = "SELECT quantity FROM stock WHERE id = 1";
 

@@ -9,8 +9,10 @@ import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.proxy.StatementRouter.Execution;
 import dev.quorate.jdbc.internal.proxy.ValidatedStep.Comparison;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.reads.ValidationLevel;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SessionUse;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
@@ -29,6 +31,7 @@ import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +134,7 @@ record DirectRunner(
     getConnection()
         .getParticipant()
         .recentQueries()
-        .addLockingRead(getHolder(), validated.getPlan(), command, validated.getRead());
+        .addDecidedQuery(getHolder(), validated.getPlan(), command, validated.getRead());
     return createExecution(step);
   }
 
@@ -152,6 +155,9 @@ record DirectRunner(
       return isLocalCall ? runOpaqueWrite(plan, OpaqueStep.Kind.ROUTINE) : runWrite(plan);
     }
     awaitUndos(plan);
+    if (needsDecidedResult(plan)) {
+      return runDecidedQuery(planned, query, plan);
+    }
     DirectStep step = createStep(Access.READ, needsTransaction);
     if (isCall) {
       step.expectFurtherResults();
@@ -198,6 +204,44 @@ record DirectRunner(
       return router.executeCommands(commands, isBatch);
     }
     return createExecution(step);
+  }
+
+  private boolean needsDecidedResult(ReadPlan plan) {
+    return TransactionContext.getCurrent() == null
+        && !plan.isEmpty()
+        && !isBatch
+        && plan.getValidationLevel() != ValidationLevel.PROVISIONAL
+        && !getHolder().mayReadUncommitted()
+        && !getConnection().getTransaction().getReads().hasContext();
+  }
+
+  private Execution runDecidedQuery(PlannedStatement planned, Direct query, ReadPlan plan)
+      throws SQLException {
+    LogicalConnection connection = getConnection();
+    Command command = commands.get(0);
+    SessionEffects effects = planned.calls().sessionEffects();
+    boolean hasSessionEffect =
+        effects.hasKind(SessionEffects.Kind.CHANGES_STATE)
+            || effects.hasKind(SessionEffects.Kind.CHANGES_SESSION_LOCK)
+            || effects.hasKind(SessionEffects.Kind.CALLS_UNKNOWN_CODE);
+    Supplier<ValidatedStep> stepFactory =
+        () -> {
+          DirectStep step = createStep(Access.READ, isInTransaction());
+          if (query.construct().equals("CALL")) {
+            step.expectFurtherResults();
+          }
+          return new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
+        };
+    QueryRun run =
+        new DecidedQuery(router, plan, command, hasSessionEffect, stepFactory).runQuery();
+    RecentQueries recentQueries = connection.getParticipant().recentQueries();
+    if (run.isDecided()) {
+      recentQueries.addDecidedQuery(getHolder(), plan, command, run.getRead());
+    } else {
+      ReadTracker reads = isInTransaction() ? connection.getTransaction().getReads() : null;
+      recentQueries.addQuery(getHolder(), reads, plan, command, run.getRead());
+    }
+    return createExecution(run.getStep().getStatement());
   }
 
   private void awaitUndos(ReadPlan plan) throws SQLException {

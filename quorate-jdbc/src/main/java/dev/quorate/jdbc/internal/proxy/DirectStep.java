@@ -16,6 +16,7 @@ import dev.quorate.jdbc.internal.transaction.ReplayLog;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.transaction.Step.Access;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -48,7 +49,9 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   private final Access access;
   private final ReplayLog log;
   private final RecordedResultSet results;
-  private final boolean isReusable;
+  private boolean isReusable;
+  private boolean isScrollable;
+  private @Nullable SqlAction runListener;
   private @Nullable Statement statement;
   private boolean mayHaveFurtherResults;
   private boolean hasUnrecordedResult;
@@ -75,12 +78,20 @@ final class DirectStep implements Step, SessionHolder.Cursor {
             && request.options.equals(StatementOptions.DEFAULTS);
   }
 
-  /** Returns a step that compares with the same closed result on another connection. */
-  DirectStep copyForHolder(SessionHolder other) {
+  /** Like {@link #repeatStatement}, on {@code other}, for a result that is closed or exhausted. */
+  boolean repeatOnHolder(SessionHolder other) throws SQLException {
     DirectStep copy = new DirectStep(other, request, access, log, results);
     copy.updateCounts = updateCounts;
     copy.foundRowCount = foundRowCount;
-    return copy;
+    ResultSet exhaustedRows = results.findDelegate();
+    try {
+      return copy.repeatStatement();
+    } finally {
+      copy.closeCursor();
+      if (exhaustedRows != null) {
+        results.attachDelegate(exhaustedRows);
+      }
+    }
   }
 
   /** Makes further runs send {@code query} instead of the application's statement. */
@@ -98,6 +109,48 @@ final class DirectStep implements Step, SessionHolder.Cursor {
             request.fetchesAllRows,
             request.options,
             request.keyRequest);
+  }
+
+  /**
+   * Lets the wrapper read the keys of the rows before the application gets them.
+   *
+   * @param extendedSql replaces the query unless it is null, and ends its select list with {@code
+   *     hiddenColumnCount} further columns
+   * @param scrolls whether to fetch all rows into a scrollable result
+   */
+  void exposeRowKeys(@Nullable String extendedSql, int hiddenColumnCount, boolean scrolls) {
+    request =
+        new Request(
+            Objects.requireNonNullElse(extendedSql, request.sql),
+            request.parameterSets,
+            request.isBatch,
+            request.fetchesAllRows || scrolls,
+            request.options,
+            request.keyRequest);
+    isScrollable = scrolls;
+    isReusable &= !scrolls;
+    results.setAppearance(hiddenColumnCount, request.options.resultSetType());
+  }
+
+  /** Runs {@code listener} after each successful execution. */
+  void setRunListener(SqlAction listener) {
+    runListener = listener;
+  }
+
+  /** Runs the query again beside its open result, and passes the new one to {@code reader}. */
+  <T> T readSecondRun(Session.ResultReader<T> reader) throws SQLException {
+    Connection connection = holder.getSession().getConnection();
+    try (Statement second =
+        request.parameterSets.isEmpty()
+            ? connection.createStatement()
+            : connection.prepareStatement(request.sql)) {
+      request.options.applySettings(second);
+      if (second instanceof PreparedStatement prepared) {
+        request.options.bindParameters(prepared, request.parameterSets.get(0));
+        return reader.readResult(prepared.executeQuery());
+      }
+      return reader.readResult(second.executeQuery(request.sql));
+    }
   }
 
   /** Sets whether further runs read the latest rows under shared locks, not the snapshot. */
@@ -143,7 +196,9 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   }
 
   boolean isRepeatable() {
-    return !hasUnrecordedResult && results.isRepeatable();
+    return !hasUnrecordedResult
+        && results.isRepeatable()
+        && (results.isClosed() || !mayHaveFurtherResults);
   }
 
   /** Returns what a query has given the application, for {@link Arrays#deepEquals}. */
@@ -200,6 +255,11 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   @Override
   public boolean pinsSession() {
     return (results.isReadable() || mayHaveFurtherResults) && !log.isRecording();
+  }
+
+  @Override
+  public boolean keepsSnapshot() {
+    return pinsSession() && !results.isFinished();
   }
 
   @Override
@@ -281,15 +341,19 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     }
     statement = opened;
     holder.addCursor(this);
+    if (runListener != null) {
+      runListener.runAction();
+    }
   }
 
   private Statement openStatement(Session session, String sql) throws SQLException {
     if (isReusable) {
       return session.prepareStatement(sql);
     }
+    StatementOptions options = isScrollable ? request.options.makeScrollable() : request.options;
     return request.parameterSets.isEmpty()
-        ? request.options.createStatement(session.getConnection())
-        : request.options.prepareStatement(session.getConnection(), sql, request.keyRequest);
+        ? options.createStatement(session.getConnection())
+        : options.prepareStatement(session.getConnection(), sql, request.keyRequest);
   }
 
   private @Nullable ResultSet sendRequest(Statement opened, String sql, LeadingStatements leading)

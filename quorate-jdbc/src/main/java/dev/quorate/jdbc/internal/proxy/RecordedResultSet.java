@@ -1,13 +1,16 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
+import dev.quorate.jdbc.internal.transaction.ReceivedColumns;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.ReplayLog;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.sql.Wrapper;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +43,10 @@ final class RecordedResultSet extends JdbcProxy {
   private @Nullable RecordedRead read;
   private @Nullable UnreadRows unreadRows;
   private @Nullable UnreadRows expectedRows;
+  private @Nullable SqlAction newRowCheck;
+  private int hiddenColumnCount;
+  private @Nullable VisibleColumns visibleColumns;
+  private @Nullable Integer requestedType;
 
   RecordedResultSet(Statement statement, LocalTransaction transaction) {
     this.statement = statement;
@@ -49,6 +56,24 @@ final class RecordedResultSet extends JdbcProxy {
   /** Makes {@code read} observe the rows, from which it may take its keys. */
   void setRead(RecordedRead read) {
     this.read = read;
+  }
+
+  /** Hides the last {@code hiddenColumnCount} columns, and reports {@code requestedType}. */
+  void setAppearance(int hiddenColumnCount, int requestedType) {
+    this.hiddenColumnCount = hiddenColumnCount;
+    this.requestedType = requestedType;
+  }
+
+  /** Follows a replay. Runs {@code check} before the first call that may have another result. */
+  void setNewRowCheck(SqlAction check) {
+    newRowCheck = check;
+  }
+
+  /** Replaces the driver's closed result by its copy {@code rows}. */
+  void attachRows(BufferedRows rows, SessionSupplier sessions) {
+    attachDelegate(
+        new BufferedResultSet(rows, statement, sessions, new ReceivedColumns())
+            .createProxy(ResultSet.class));
   }
 
   @Nullable RecordedRead getRead() {
@@ -62,7 +87,7 @@ final class RecordedResultSet extends JdbcProxy {
 
   /** Returns whether {@link #replayCalls} is conclusive after the end of the transaction. */
   boolean isRepeatable() {
-    return isClosed && !hasUnrecordedCall;
+    return (isClosed || isExhausted) && !hasUnrecordedCall;
   }
 
   /** Follows the end of the transaction, whose log has bounded the calls so far. */
@@ -96,6 +121,8 @@ final class RecordedResultSet extends JdbcProxy {
   void attachDelegate(@Nullable ResultSet rows) {
     delegate = rows;
     hasRows = rows != null;
+    visibleColumns = null;
+    newRowCheck = null;
     isOnRow = false;
     expectedRows = null;
   }
@@ -182,7 +209,7 @@ final class RecordedResultSet extends JdbcProxy {
   }
 
   @Override
-  @Nullable Wrapper findDelegate() {
+  @Nullable ResultSet findDelegate() {
     return delegate;
   }
 
@@ -206,14 +233,40 @@ final class RecordedResultSet extends JdbcProxy {
         }
         yield null;
       }
-      case "getMetaData", "getWarnings", "findColumn" -> forwardCall(method, arguments);
+      case "getMetaData" -> {
+        VisibleColumns columns = findVisibleColumns();
+        yield columns == null
+            ? forwardCall(method, arguments)
+            : columns.createProxy(ResultSetMetaData.class);
+      }
+      case "getType" -> {
+        Object type = forwardCall(method, arguments);
+        yield requestedType == null ? type : requestedType;
+      }
+      case "getWarnings", "findColumn" -> forwardCall(method, arguments);
       default -> {
+        VisibleColumns columns = findVisibleColumns();
+        if (columns != null && method.getName().startsWith("get")) {
+          columns.checkColumnIndex(arguments);
+        }
         Object result = forwardCall(method, arguments);
         observeCall(method, result);
+        if (newRowCheck != null && expectedRows == null) {
+          SqlAction check = newRowCheck;
+          newRowCheck = null;
+          check.runAction();
+        }
         recordCall(method, arguments, result);
         yield result;
       }
     };
+  }
+
+  private @Nullable VisibleColumns findVisibleColumns() throws SQLException {
+    if (visibleColumns == null && hiddenColumnCount > 0 && delegate != null) {
+      visibleColumns = new VisibleColumns(delegate.getMetaData(), hiddenColumnCount);
+    }
+    return visibleColumns;
   }
 
   private void recordCall(Method method, Arguments arguments, @Nullable Object result) {

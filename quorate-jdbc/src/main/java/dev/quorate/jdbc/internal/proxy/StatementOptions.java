@@ -101,6 +101,24 @@ record StatementOptions(
                     && setter.getName().startsWith("set"));
   }
 
+  /**
+   * Includes the default that a property of the driver gives the statements of {@code connection}.
+   */
+  boolean hasFetchSize(Connection connection) throws SQLException {
+    if (settings.containsKey("FetchSize")) {
+      return getNumber("FetchSize").intValue() != 0;
+    }
+    try (Statement statement = connection.createStatement()) {
+      return statement.getFetchSize() != 0;
+    }
+  }
+
+  StatementOptions makeScrollable() {
+    return resultSetType == ResultSet.TYPE_FORWARD_ONLY
+        ? new StatementOptions(ResultSet.TYPE_SCROLL_INSENSITIVE, holdability, isCallable, settings)
+        : this;
+  }
+
   boolean limitsRows() {
     return getNumber("MaxRows").longValue() > 0;
   }

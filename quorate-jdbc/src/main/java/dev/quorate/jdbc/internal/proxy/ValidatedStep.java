@@ -159,7 +159,7 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
       return false;
     }
     beginRun(other);
-    return statement.copyForHolder(other).repeatStatement();
+    return statement.repeatOnHolder(other);
   }
 
   /** A snapshot that the wrapper has taken would hide the commits that precede this query. */

@@ -33,6 +33,7 @@ final class KeyComputation {
   private final @Nullable ReturnedValues returnedValues;
   private final ReadKeys keys = new ReadKeys();
   private int queryCount;
+  private boolean omitsAdditions;
 
   KeyComputation(
       @Nullable SessionSupplier sessions,
@@ -58,13 +59,41 @@ final class KeyComputation {
     dependencies.getLegacyDebitKeys().forEach(keys::addKey);
   }
 
+  /** Makes the key of a row ignore the debits that also add to another column. */
+  void omitAdditions() {
+    omitsAdditions = true;
+  }
+
   void addRead(TableRead read) throws SQLException {
+    if (!tryAddLookups(read)) {
+      keys.addTable(read.table());
+    }
+  }
+
+  /** Adds nothing and returns false if only the table's mark covers {@code read}. */
+  boolean tryAddLookups(TableRead read) throws SQLException {
     for (List<Lookup> alternative : read.alternatives()) {
       if (addLookups(alternative)) {
-        return;
+        return true;
       }
     }
-    keys.addTable(read.table());
+    return false;
+  }
+
+  /** Converts the {@code values} that a row has in {@code index}; null if that is not possible. */
+  @Nullable List<Object> computeKeyValues(Table table, MarkedIndex index, List<Object> values)
+      throws SQLException {
+    List<Object> keyValues = new ArrayList<>(values.size());
+    for (int position = 0; position < values.size(); position++) {
+      Comparison comparison =
+          requireNonNull(table.findComparison(index.getColumns().getIndex(position)));
+      Object keyValue = computeKeyValue(comparison, values.get(position));
+      if (keyValue == null) {
+        return null;
+      }
+      keyValues.add(keyValue);
+    }
+    return keyValues;
   }
 
   /**
@@ -155,7 +184,7 @@ final class KeyComputation {
             .getMarkFormat()
             .getIncompleteDebitKeys()
             .forEach(key -> keys.addDebitKey(table.getName(), key));
-      } else {
+      } else if (!omitsAdditions) {
         keys.addKey(index.createAdditionReadKey(tuple));
       }
     }

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.reads;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.Scope.BoundColumn;
+import dev.quorate.jdbc.internal.reads.ValueSource.ResultColumn;
 import dev.quorate.jdbc.internal.sql.Condition;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.Operand.ColumnReference;
@@ -73,6 +74,14 @@ final class QueryBinder {
   /** Returns the parameters and literals to which a column of {@code source} is restricted. */
   @Nullable ValueSource findConstants(SourceRead source, int columnIndex) {
     return flow.findConstants(new BoundColumn(source.scope, source.sourceIndex, columnIndex));
+  }
+
+  /** Returns where the result has a column of {@code source}, or null. */
+  @Nullable ResultColumn findResultColumn(SourceRead source, int columnIndex) {
+    return resultBinder == null
+        ? null
+        : resultBinder.findResultColumn(
+            new BoundColumn(source.scope, source.sourceIndex, columnIndex));
   }
 
   private void bindBlock(

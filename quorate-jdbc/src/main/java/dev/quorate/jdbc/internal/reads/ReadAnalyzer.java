@@ -45,7 +45,12 @@ public final class ReadAnalyzer {
     }
     StatementAnalysis analysis =
         new StatementAnalysis(new NameResolver(dialect, schema, sessions, namespace), sql, false);
-    ReadPlan plan = new ReadPlan(analysis.findReads(), catalog, remedy -> logRemedy(sql, remedy));
+    ReadPlan plan =
+        new ReadPlan(
+            analysis.findReads(),
+            catalog,
+            remedy -> logRemedy(sql, remedy),
+            () -> logProvisionalQuery(sql));
     if (analysis.isCacheable()) {
       entries.put(sql, new Entry(schema, namespace, plan));
     }
@@ -59,7 +64,8 @@ public final class ReadAnalyzer {
     return new ReadPlan(
         new StatementAnalysis(resolver, sql, true).findReads(),
         catalog,
-        remedy -> logRemedy(sql, remedy));
+        remedy -> logRemedy(sql, remedy),
+        () -> {});
   }
 
   /**
@@ -72,6 +78,15 @@ public final class ReadAnalyzer {
     }
     return new CommitAnalysis(new NameResolver(dialect, catalog.getSchema(), sessions, namespace))
         .findCause(new SqlBody(sql, List.of()), "the statement");
+  }
+
+  private void logProvisionalQuery(String sql) {
+    String text = StatementParser.removeLiterals(sql, dialect.getSyntax());
+    if (loggedStatements.asMap().putIfAbsent("provisional " + text, true) == null) {
+      LOGGER.info(
+          "A query can reflect writes that are undone later, because it uses rows that it neither seeks by an indexed equality nor returns with their key. Add the comment /* quorate:snapshot */ to wait for all writers of its tables, or /* quorate:provisional */ to accept that. The query is: {}",
+          text);
+    }
   }
 
   private void logRemedy(String sql, String remedy) {

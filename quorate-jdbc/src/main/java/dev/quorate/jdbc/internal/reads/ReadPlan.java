@@ -11,6 +11,7 @@ import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,6 +29,7 @@ public final class ReadPlan {
    * @param constraints what a constraint error, or a skipped row of an insert, depends on
    * @param uncapturedWrites whose undo its writes could obstruct without taking their locks
    * @param skippableRowCount the number of rows that it inserts unless a constraint prevents that
+   * @param validationLevel the level that a comment names, if any
    */
   record Reads(
       @Nullable TableRead target,
@@ -37,16 +39,22 @@ public final class ReadPlan {
       long skippableRowCount,
       boolean readsOnlyLockedRows,
       Set<TableName> assignedCounterTables,
-      Set<TableName> capturedTables) {}
+      Set<TableName> capturedTables,
+      RowKeyPlan rowKeyPlan,
+      @Nullable ValidationLevel validationLevel) {}
 
   private final Reads reads;
   private final Catalog catalog;
   private final Consumer<String> remedyLogger;
   private final AtomicBoolean isRemedyLogged = new AtomicBoolean();
+  private final Runnable provisionalLogger;
+  private final AtomicBoolean isProvisionalLogged = new AtomicBoolean();
   private final List<ResultColumn> resultColumns;
   private final List<TableName> readTables;
 
-  ReadPlan(Reads reads, Catalog catalog, Consumer<String> remedyLogger) {
+  ReadPlan(
+      Reads reads, Catalog catalog, Consumer<String> remedyLogger, Runnable provisionalLogger) {
+    this.provisionalLogger = provisionalLogger;
     this.catalog = catalog;
     this.reads = reads;
     this.remedyLogger = remedyLogger;
@@ -142,6 +150,44 @@ public final class ReadPlan {
         .flatMap(read -> read.alternatives().stream())
         .flatMap(List::stream)
         .flatMap(lookup -> lookup.values().stream());
+  }
+
+  /** Returns the level of a local execution on the calling thread. */
+  public ValidationLevel getValidationLevel() {
+    return reads.validationLevel == null ? ValidationLevel.getCurrent() : reads.validationLevel;
+  }
+
+  /** Returns the query with {@link #getHiddenColumnCount} appended key columns, if it needs any. */
+  public @Nullable String findSqlWithRowKeys() {
+    return reads.rowKeyPlan.extendedSql();
+  }
+
+  public int getHiddenColumnCount() {
+    return reads.rowKeyPlan.hiddenColumnCount();
+  }
+
+  RowKeyPlan getRowKeyPlan() {
+    return reads.rowKeyPlan;
+  }
+
+  List<ResultColumn> getResultColumns() {
+    return resultColumns;
+  }
+
+  Collection<TableRead> listQueryReads() {
+    return reads.others.getReads();
+  }
+
+  boolean hasUnknownReads() {
+    return reads.others.getUnknownCause() != null;
+  }
+
+  /** Logs the query, without its literals, when it first returns a result without row keys. */
+  public void logProvisionalOnce() {
+    if ((!readTables.isEmpty() || hasUnknownReads())
+        && isProvisionalLogged.compareAndSet(false, true)) {
+      provisionalLogger.run();
+    }
   }
 
   /** Starts an execution, without computing anything. */

@@ -90,6 +90,10 @@ final class ResultBinder {
     return findSingleValue(column);
   }
 
+  @Nullable ResultColumn findResultColumn(BoundColumn column) {
+    return selected.get(column);
+  }
+
   private @Nullable ValueSource findSingleValue(BoundColumn column) {
     for (BoundColumn origin : flow.listEqualColumns(column)) {
       Lookup anchor = origin.scope().equals(scope) ? anchors.get(origin.sourceIndex()) : null;

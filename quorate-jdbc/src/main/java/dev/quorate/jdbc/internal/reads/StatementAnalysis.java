@@ -60,6 +60,8 @@ final class StatementAnalysis {
   private long skippableRowCount;
   private boolean readsOnlyLockedRows;
   private boolean isCacheable = true;
+  private RowKeyPlan rowKeyPlan = RowKeyPlan.NONE;
+  private @Nullable ValidationLevel validationLevel;
 
   StatementAnalysis(NameResolver resolver, String sql, boolean isUncaptured) {
     this.isUncaptured = isUncaptured;
@@ -98,8 +100,18 @@ final class StatementAnalysis {
         // The keys of its writes protect other transactions, so they remain.
         Dependencies none = new Dependencies();
         return new Reads(
-            null, none, none, uncapturedWrites, 0, true, assignedCounterTables, capturedTables);
+            null,
+            none,
+            none,
+            uncapturedWrites,
+            0,
+            true,
+            assignedCounterTables,
+            capturedTables,
+            RowKeyPlan.NONE,
+            null);
       }
+      validationLevel = ValidationLevel.parseComment(sql, syntax);
     } catch (SQLFeatureNotSupportedException refusal) {
       indirectAccess.addUnknownAccess("the statement", mayWrite);
       readsOnlyLockedRows = false;
@@ -112,7 +124,9 @@ final class StatementAnalysis {
         skippableRowCount,
         readsOnlyLockedRows,
         assignedCounterTables,
-        capturedTables);
+        capturedTables,
+        rowKeyPlan,
+        validationLevel);
   }
 
   private void analyzeRefresh(@Nullable RelationName view) throws SQLException {
@@ -133,6 +147,7 @@ final class StatementAnalysis {
             indirectAccess,
             statement instanceof Direct || statement instanceof LockingRead);
     isCacheable = !binder.hasMissingTable();
+
     indirectAccess.addCalls(sql, effects, List.of(), true);
     for (RelationName name : SqlEffects.listInOperands(sql, syntax)) {
       indirectAccess.addRead(name, List.of());
@@ -164,6 +179,11 @@ final class StatementAnalysis {
     }
     addSourceReads(binder.getReads(), lockedSources, statement);
     findCounterReads(binder.getReads(), lockedSources, statement);
+    if (statement instanceof Direct direct
+        && direct.kind() == Direct.Kind.READ
+        && !direct.construct().equals("CALL")) {
+      rowKeyPlan = RowKeyPlan.planRowKeys(sql, resolver.dialect(), binder, others.getReads());
+    }
   }
 
   private void addSourceReads(

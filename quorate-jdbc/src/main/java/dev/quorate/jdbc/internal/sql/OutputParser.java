@@ -18,7 +18,10 @@ final class OutputParser {
   /** Any other word before a parenthesis may name an aggregate. */
   private static final String[] SCALAR_WORDS =
       ("AND OR NOT IN WHEN THEN ELSE EXISTS CAST COALESCE NULLIF IFNULL IF CONCAT LOWER UPPER TRIM"
-              + " ROUND ABS")
+              + " ROUND ABS LENGTH CHAR_LENGTH SUBSTR SUBSTRING REPLACE GREATEST LEAST FLOOR CEIL"
+              + " EXTRACT DATE DATE_TRUNC DATE_FORMAT TO_CHAR HEX ENCODE CONVERT CONVERT_FROM"
+              + " BIN_TO_UUID JSON_EXTRACT JSON_UNQUOTE JSON_OBJECT JSON_BUILD_OBJECT"
+              + " JSONB_BUILD_OBJECT TO_JSON TO_JSONB ROW_TO_JSON CHAR VARCHAR DECIMAL NUMERIC")
           .split(" ", -1);
 
   private OutputParser() {}

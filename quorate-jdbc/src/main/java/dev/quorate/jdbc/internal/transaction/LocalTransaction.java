@@ -35,6 +35,7 @@ public final class LocalTransaction {
   private @Nullable HotDebit hotDebit;
   private boolean hasAttemptedWrite;
   private boolean hasChangedSchema;
+  private boolean isSuspended;
 
   private boolean isEnded;
 
@@ -90,8 +91,56 @@ public final class LocalTransaction {
     }
   }
 
+  /** Rolls back the database transaction for a query's wait. The next step replays the log. */
+  public void suspendForReplay() throws SQLException {
+    createReplayRunner().rollBackForReplay(null);
+    isSuspended = !log.isEmpty();
+  }
+
+  /**
+   * Follows {@link #suspendForReplay}, and adds a {@code query} that ran before it. With {@code
+   * needsSnapshot}, a further step first verifies that its result is unchanged.
+   */
+  public void restoreQuery(Step query, boolean needsSnapshot) throws SQLException {
+    resumeTransaction();
+    log.addStep(query);
+    isSuspended = needsSnapshot;
+  }
+
+  private void resumeTransaction() throws SQLException {
+    if (!isSuspended) {
+      return;
+    }
+    isSuspended = false;
+    reads.setResuming(true);
+    try {
+      createReplayRunner().resumeTransaction();
+    } catch (QuorateException refusal) {
+      abort(refusal);
+      throw CoordinatorErrors.translateRefusal(refusal);
+    } catch (SQLException | RuntimeException | Error failure) {
+      abort(failure instanceof Exception exception ? exception : new SQLException(failure));
+      throw failure;
+    } finally {
+      reads.setResuming(false);
+    }
+  }
+
+  private StepRunner createReplayRunner() {
+    return new StepRunner(
+        participant,
+        holder,
+        log,
+        conditions == null
+            ? new CommitConditions(new LocalWriterLocks(participant), reads)
+            : conditions,
+        new EmptyStep(isReadOnly() ? Access.READ : Access.WRITE),
+        false);
+  }
+
   public void runStep(Step step, boolean precedesCommit) throws SQLException {
     checkUsable();
+    resumeTransaction();
     runPostponedDebit();
 
     StepRunner runner = null;

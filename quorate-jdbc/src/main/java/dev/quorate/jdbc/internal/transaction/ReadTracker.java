@@ -72,6 +72,7 @@ public final class ReadTracker {
   private @Nullable ContextReads contextReads;
   private boolean hasAdvisoryLock;
   private boolean hasWrite;
+  private boolean isResuming;
   private boolean hasFailure;
   private boolean hasUncommittedRead;
   private boolean isEnded;
@@ -93,7 +94,19 @@ public final class ReadTracker {
    * the isolation level permits that too. It may not if the change would be overwritten.
    */
   public boolean mayChangeInReplay(RecordedRead read) {
-    return read.isValid() && !hasAdvisoryLock && !read.hasValidatedAny(overwrittenKeys);
+    return (read.isValid() || (isResuming && !read.isStale()))
+        && !hasAdvisoryLock
+        && !read.hasValidatedAny(overwrittenKeys);
+  }
+
+  /** Sets whether a replay follows the wait of a query. Provisional reads then stay pending. */
+  void setResuming(boolean isResuming) {
+    this.isResuming = isResuming;
+  }
+
+  /** Returns whether a step has run in a global transaction. */
+  public boolean hasContext() {
+    return contextReads != null;
   }
 
   /** Precedes a query under READ UNCOMMITTED, which no validation covers. */
@@ -429,12 +442,21 @@ public final class ReadTracker {
         || scopeReads.values().stream().noneMatch(added -> added.read.equals(request.read()))) {
       return null;
     }
+    return checkAsSuspendedTransactions(participant, request.snapshot(), request.keys());
+  }
+
+  /**
+   * Validates {@code keys} against all writers but the transactions that the thread has suspended.
+   */
+  static ReadStatus checkAsSuspendedTransactions(
+      Participant participant, Snapshot snapshot, Collection<ReadKey> keys) {
+    List<TransactionContext> suspended = TransactionContext.listSuspended();
     // A check ignores only one transaction, but that can be another one for each key.
-    long position = request.snapshot().position();
+    long position = snapshot.position();
     List<ReadSet> reads =
-        suspended.size() == 1 || request.keys().size() > PendingReads.MAX_SEPARATE_READ_COUNT
-            ? List.of(new ReadSet(position, request.keys()))
-            : request.keys().stream().map(key -> new ReadSet(position, Set.of(key))).toList();
+        suspended.size() == 1 || keys.size() > PendingReads.MAX_SEPARATE_READ_COUNT
+            ? List.of(new ReadSet(position, keys))
+            : keys.stream().map(key -> new ReadSet(position, Set.of(key))).toList();
     Map<Integer, ReadStatus> bestStatusesByIndex = new HashMap<>();
     for (TransactionContext context : suspended) {
       List<ReadStatus> statuses =

@@ -60,8 +60,8 @@ public final class RecentQueries {
     }
   }
 
-  /** Follows a locking read, which is already validated, and may be the new read of a retry. */
-  public void addLockingRead(
+  /** Follows a query that is already validated, and may be the new read of a retry. */
+  public void addDecidedQuery(
       SessionHolder holder, ReadPlan plan, WriteStep.Command command, RecordedRead read)
       throws SQLException {
     recordQuery(

@@ -77,6 +77,7 @@ public final class RecordedRead {
   private boolean mayHaveFurtherResults;
   private boolean mayLoseValidation;
   private boolean awaitsCredits;
+  private boolean isDecided;
   private int creditWaitCount;
   private int changeCount;
 
@@ -238,6 +239,15 @@ public final class RecordedRead {
     }
   }
 
+  /** Notes that {@code keys} are valid. With {@code coversResult}, no other key needs a check. */
+  public synchronized void recordDecidedKeys(Set<ReadKey> keys, boolean coversResult) {
+    validatedKeys = keys;
+    isDecided = coversResult;
+    if (coversResult) {
+      status = ReadStatus.VALID;
+    }
+  }
+
   public synchronized void setRepetition(Repetition repetition) {
     this.repetition = repetition;
   }
@@ -299,6 +309,7 @@ public final class RecordedRead {
     unverifiedPlans.clear();
     mayLoseValidation = false;
     awaitsCredits = false;
+    isDecided = false;
     addedKeys = null;
     openResult = null;
     validatedKeys = Set.of();
@@ -407,7 +418,7 @@ public final class RecordedRead {
 
   private void recordChange() {
     changeCount++;
-    if (isValid()) {
+    if (isValid() && !isDecided) {
       status = ReadStatus.UNDECIDED;
     }
   }

@@ -105,6 +105,18 @@ public final class ReplayLog {
     }
   }
 
+  /** Returns whether the transaction has certainly run no step. */
+  public boolean isEmpty() {
+    return isRecording() && steps.isEmpty();
+  }
+
+  /** Forgets {@code step}, if it is the last one. The application has not received its result. */
+  public void removeStep(Step step) {
+    if (!steps.isEmpty() && steps.get(steps.size() - 1).equals(step)) {
+      removeLastStep();
+    }
+  }
+
   Step removeLastStep() {
     return steps.remove(steps.size() - 1);
   }

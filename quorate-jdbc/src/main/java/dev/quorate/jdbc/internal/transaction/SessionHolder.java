@@ -40,6 +40,9 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     /** Returns whether the application may still read it and a replay would not reopen it. */
     boolean pinsSession();
 
+    /** Returns whether it pins the session and has unread rows. */
+    boolean keepsSnapshot();
+
     /** Precedes a rollback after which a replay may reopen it. */
     void prepareReplay();
 
@@ -245,7 +248,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     boolean keepsSnapshot =
         current.isInTransaction()
             || (current.getDialect().getSingleWriter().isPresent()
-                && cursors.stream().anyMatch(Cursor::pinsSession));
+                && cursors.stream().anyMatch(Cursor::keepsSnapshot));
     ServerState previousServer = server;
     server = participant.queryValidator().prepareServer(current, hasRunStatement);
     if (!keepsSnapshot || (server.isReplica() && !server.equals(previousServer))) {
@@ -427,10 +430,17 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   @Override
   public boolean isPinned() {
+    return isPinnedWithout(null);
+  }
+
+  /** Like {@link #isPinned}, if {@code ignored} were closed. */
+  public boolean isPinnedWithout(@Nullable Cursor ignored) {
     return session != null
         && (isSessionModified
             || readsGeneratedKey
-            || (!cursors.isEmpty() && cursors.stream().anyMatch(Cursor::pinsSession)));
+            || (!cursors.isEmpty()
+                && cursors.stream()
+                    .anyMatch(cursor -> !cursor.equals(ignored) && cursor.pinsSession())));
   }
 
   void prepareReplay() {

@@ -101,6 +101,13 @@ final class StepRunner {
     runStep();
   }
 
+  /** Runs the steps of the log again, after another runner's {@link #rollBackForReplay}. */
+  void resumeTransaction() throws SQLException {
+    isReplayPending = true;
+    log.checkReplayable(null);
+    runStep();
+  }
+
   void runStep() throws SQLException {
     for (boolean isDone = false; !isDone; ) {
       try {
@@ -387,7 +394,7 @@ final class StepRunner {
     return step.getWaitLimit().policy() == WaitPolicy.WAIT;
   }
 
-  private void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
+  void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
     isReplayPending = true;
     boolean wasInTransaction = holder.isInTransaction();
     holder.prepareReplay();

@@ -1,0 +1,193 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadStatus;
+import dev.quorate.jdbc.internal.proxy.QueryRun.Fetch;
+import dev.quorate.jdbc.internal.reads.QueryKeys;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.transaction.LocalTransaction;
+import dev.quorate.jdbc.internal.transaction.QueryWait;
+import dev.quorate.jdbc.internal.transaction.RecordedRead;
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Runs a query outside global transactions until its result contains only decided writes. See
+ * journal/decided-reads.md.
+ */
+final class DecidedQuery {
+  private final LogicalConnection connection;
+  private final SessionHolder holder;
+  private final LocalTransaction transaction;
+  private final ReadPlan plan;
+  private final Command command;
+  private final Supplier<ValidatedStep> stepFactory;
+  private final boolean hasSessionEffect;
+  private final boolean isFirstStatement;
+  private final QueryWait wait;
+  private Fetch fetch = Fetch.AS_REQUESTED;
+  private int waitCount;
+
+  /** With {@code hasSessionEffect}, a second run would not start from the same session state. */
+  DecidedQuery(
+      StatementRouter router,
+      ReadPlan plan,
+      Command command,
+      boolean hasSessionEffect,
+      Supplier<ValidatedStep> stepFactory) {
+    this.plan = plan;
+    this.command = command;
+    this.stepFactory = stepFactory;
+    this.hasSessionEffect = hasSessionEffect;
+    connection = router.connection();
+    holder = connection.getHolder();
+    transaction = connection.getTransaction();
+    isFirstStatement = connection.isAutoCommit() || transaction.getLog().isEmpty();
+    wait =
+        new QueryWait(
+            connection.getParticipant(),
+            holder,
+            router.options().getQueryTimeoutSeconds(),
+            canRestart() || canRepeatInPlace());
+  }
+
+  /** Returns the run whose result the application gets. */
+  QueryRun runQuery() throws SQLException {
+    QueryKeys parameterKeys = QueryKeys.computeForParameters(plan, command.parameters(), holder);
+    while (true) {
+      Fetch previousFetch = fetch;
+      QueryRun run = new QueryRun(connection, stepFactory.get(), command, parameterKeys, fetch);
+      run.executeQuery();
+      try {
+        if (validateRun(run)) {
+          run.acceptResult(wait.hasIgnoredWriter());
+          return run;
+        }
+        if (fetch == previousFetch) {
+          wait.prepareRepetition(run.getRead());
+        }
+      } catch (SQLException | RuntimeException failure) {
+        run.abortQuery(failure);
+        throw failure;
+      }
+    }
+  }
+
+  /** Returns false if {@code run} is discarded, and the query must run again. */
+  private boolean validateRun(QueryRun run) throws SQLException {
+    RecordedRead read = run.getRead();
+    Set<ReadKey> keys = run.getKeys().keys();
+    ReadStatus status = wait.checkKeys(read, keys);
+    if (status != ReadStatus.VALID
+        && fetch == Fetch.AS_REQUESTED
+        && run.isStreamedRange()
+        && !hasSessionEffect) {
+      fetch = run.measureStream();
+      discardRun(run);
+      return false;
+    }
+    if (status == ReadStatus.UNDECIDED) {
+      waitCount++;
+      if (!canRestart() || (!holdsLocks() && (run.isPinnedByOthers() || fetch == Fetch.STREAM))) {
+        status = wait.awaitWithConnection(read, keys, holdsLocks());
+        if (status == ReadStatus.UNDECIDED && (!canRestart() || run.isPinnedByOthers())) {
+          throw wait.createFailure(status);
+        }
+      } else if (prefersConnection(run)) {
+        status = wait.tryAwaitWithConnection(read, keys);
+      }
+    }
+    if (status == ReadStatus.VALID) {
+      return true;
+    } else if (status == ReadStatus.UNDECIDED) {
+      return awaitWithoutConnection(run);
+    } else if (!canRepeatInPlace() && !canRestart()) {
+      throw wait.createFailure(status);
+    }
+    discardRun(run);
+    if (!canRepeatInPlace() && !connection.isAutoCommit()) {
+      transaction.suspendForReplay();
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a wait without the connection would cost a replay, or could be repeated forever
+   * on a row that always has a writer.
+   */
+  private boolean prefersConnection(QueryRun run) throws SQLException {
+    return waitCount == 1
+        ? !isFirstStatement && !holdsLocks()
+        : !isFirstStatement || needsSnapshot() || !run.canCopyRows();
+  }
+
+  /**
+   * The first wait is followed by another run, so that the application gets the driver's own
+   * result. Later waits keep a copy of the rows, which no later writer can delay.
+   */
+  private boolean awaitWithoutConnection(QueryRun run) throws SQLException {
+    // A transaction that has lost its snapshot fails at its next statement if the rows differ.
+    boolean keepsRows =
+        !holdsLocks() && (needsSnapshot() ? isFirstStatement && waitCount > 2 : waitCount > 1);
+    BufferedRows rows = keepsRows && run.canCopyRows() ? run.copyRows() : null;
+    removeRun(run);
+    if (!connection.isAutoCommit()) {
+      transaction.suspendForReplay();
+    }
+    ReadStatus status;
+    if (holder.isPinned()) {
+      status = wait.awaitWithConnection(run.getRead(), run.getKeys().keys(), false);
+    } else {
+      holder.releaseSession();
+      status = wait.awaitWriters(run.getRead(), run.getKeys().keys());
+    }
+    if (status == ReadStatus.UNDECIDED) {
+      throw wait.createFailure(status);
+    } else if (status != ReadStatus.VALID || rows == null) {
+      run.getRead().discardKeys();
+      return false;
+    }
+    if (!connection.isAutoCommit()) {
+      transaction.restoreQuery(run.getStep(), needsSnapshot());
+    }
+    run.attachRows(rows);
+    return true;
+  }
+
+  private void discardRun(QueryRun run) throws SQLException {
+    removeRun(run);
+    run.getRead().discardKeys();
+  }
+
+  private void removeRun(QueryRun run) throws SQLException {
+    run.getStep().getStatement().closeCursor();
+    transaction.getLog().removeStep(run.getStep());
+  }
+
+  /** Returns whether the transaction, if any, can be rolled back and replayed up to the query. */
+  private boolean canRestart() {
+    return connection.isAutoCommit() ? !hasSessionEffect : transaction.getLog().isRecording();
+  }
+
+  private boolean canRepeatInPlace() {
+    return !hasSessionEffect && holder.hasStatementSnapshots();
+  }
+
+  /** Returns whether later statements must read the same snapshot. */
+  private boolean needsSnapshot() {
+    return !connection.isAutoCommit() && !holder.hasStatementSnapshots();
+  }
+
+  /** InnoDB's queries take shared locks in a SERIALIZABLE transaction. */
+  private boolean holdsLocks() {
+    return !connection.isAutoCommit()
+        && (!transaction.isReadOnly()
+            || (holder.getIsolationLevel() == Connection.TRANSACTION_SERIALIZABLE
+                && connection.getParticipant().sessions().getDialect().locksBeyondSnapshot()));
+  }
+}

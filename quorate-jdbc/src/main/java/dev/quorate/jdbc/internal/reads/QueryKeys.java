@@ -1,0 +1,249 @@
+package dev.quorate.jdbc.internal.reads;
+
+import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.MarkedIndex;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.reads.RowKeyPlan.Source;
+import dev.quorate.jdbc.internal.reads.ValueSource.ResultColumn;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import java.sql.Date;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that one run of a local query validates before it returns. See journal/decided-reads.md.
+ *
+ * @param needsRows whether {@link #computeForRows} must replace these keys, which cover any result
+ */
+public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows) {
+  /** Which of the writers that can affect the result the keys match. */
+  public enum Coverage {
+    ALL_WRITERS,
+    ALL_BUT_DEBITS,
+    /** A writer may have removed a row from a range. */
+    RETURNED_ROWS,
+    /** The result depends on rows that it does not identify. */
+    PARTIAL
+  }
+
+  /** Returns the keys that {@code parameters} determine. It precedes the query. */
+  public static QueryKeys computeForParameters(
+      ReadPlan plan, Parameters parameters, SessionSupplier sessions) throws SQLException {
+    if (plan.getValidationLevel() == ValidationLevel.SNAPSHOT) {
+      ReadKeys all = plan.includeUsedDebits(plan.computeQueryKeys(sessions, parameters));
+      return new QueryKeys(all.getKeys(), Coverage.ALL_WRITERS, false);
+    }
+    return computeKeys(plan, new KeyComputation(sessions, parameters, null), null);
+  }
+
+  /** Consumes {@code rows}. With {@code isTruncated}, the driver may have dropped further ones. */
+  public static QueryKeys computeForRows(
+      ReadPlan plan,
+      Parameters parameters,
+      SessionSupplier sessions,
+      @Nullable ResultSet rows,
+      boolean isTruncated)
+      throws SQLException {
+    ReturnedValues values = new ReturnedValues(plan.getResultColumns());
+    List<SourceRows> sources = new ArrayList<>();
+    for (Source source : plan.getRowKeyPlan().sources()) {
+      sources.add(new SourceRows(source, plan.getRowKeyPlan().hiddenColumnCount()));
+    }
+    while (rows != null && rows.next()) {
+      values.addRow(rows);
+      for (SourceRows source : sources) {
+        source.addRow(rows);
+      }
+    }
+    values.finishRows();
+    if (isTruncated) {
+      values.discardValues();
+    }
+    return computeKeys(plan, new KeyComputation(sessions, parameters, values), sources);
+  }
+
+  /** Replaces {@link #computeForRows} for a result that cannot be read in advance. */
+  public QueryKeys coverColumns(ReadPlan plan, ResultSetMetaData metadata) throws SQLException {
+    Set<ReadKey> extended = new HashSet<>(keys);
+    for (Source source : plan.getRowKeyPlan().sources()) {
+      if (source.isMatchedByLabel() && new SourceRows(source, 0).resolveColumns(metadata)) {
+        extended.add(source.read().table().getMarkFormat().getTableKey());
+      }
+    }
+    return new QueryKeys(extended, coverage, false);
+  }
+
+  private static QueryKeys computeKeys(
+      ReadPlan plan, KeyComputation computation, @Nullable List<SourceRows> returnedRows)
+      throws SQLException {
+    computation.omitAdditions();
+    Set<ReadKey> keys = new HashSet<>();
+    List<Source> sources = plan.getRowKeyPlan().sources();
+    boolean isPartial = plan.hasUnknownReads();
+    boolean hasRange = plan.usesStoredCode(); // A later write verifies the definitions.
+    boolean hasDebits = false;
+    boolean needsRows = false;
+    for (TableRead read : plan.listQueryReads()) {
+      boolean isDebited = !read.table().getPolicy().debitedColumns().isEmpty();
+      hasDebits |= isDebited;
+      // A debit that also adds to another column marks the row's index values, but not its lock.
+      if (isDebited && sources.size() == 1 && isUniqueLookup(read, sources.get(0))) {
+        needsRows = true;
+        if (returnedRows != null
+            && returnedRows.get(0).hasRows()
+            && plan.listQueryReads().size() == 1
+            && computation.isLimitedTo(read, 1)) {
+          returnedRows.get(0).addKeysTo(keys, computation);
+          continue;
+        }
+      }
+      if (computation.tryAddLookups(read)) {
+        continue;
+      }
+      boolean isReturned = false;
+      for (int index = 0; index < sources.size(); index++) {
+        Source source = sources.get(index);
+        if (source.read().equals(read)) {
+          isReturned |= !source.isMatchedByLabel();
+          needsRows = true;
+          if (returnedRows != null) {
+            returnedRows.get(index).addKeysTo(keys, computation);
+          } else if (!source.isMatchedByLabel()) {
+            keys.add(read.table().getMarkFormat().getTableKey());
+          }
+        }
+      }
+      if (returnedRows == null
+          && !read.alternatives().isEmpty()
+          && !plan.getResultColumns().isEmpty()) {
+        needsRows = true;
+        keys.add(read.table().getMarkFormat().getTableKey());
+      }
+      hasRange = true;
+      isPartial |= !isReturned;
+    }
+    keys.addAll(computation.getKeys().getKeys());
+    Coverage keyedCoverage = hasDebits ? Coverage.ALL_BUT_DEBITS : Coverage.ALL_WRITERS;
+    return new QueryKeys(
+        keys,
+        isPartial ? Coverage.PARTIAL : hasRange ? Coverage.RETURNED_ROWS : keyedCoverage,
+        needsRows && returnedRows == null);
+  }
+
+  private static boolean isUniqueLookup(TableRead read, Source source) {
+    return source.read().equals(read)
+        && !source.isMatchedByLabel()
+        && source.index() != null
+        && source.index().getKind() == MarkedIndex.Kind.ROW_KEY
+        && !read.alternatives().isEmpty()
+        && read.alternatives().get(0).get(0).index().getKind() == MarkedIndex.Kind.UNIQUE;
+  }
+
+  /** The index values of the rows that a result has of one source. */
+  private static final class SourceRows {
+    private final Source source;
+    private final int hiddenColumnCount;
+    private final List<Integer> columnIndexes = new ArrayList<>();
+    private final Set<List<Object>> tuples = new HashSet<>();
+    private boolean hasUnknownRow;
+
+    SourceRows(Source source, int hiddenColumnCount) {
+      this.source = source;
+      this.hiddenColumnCount = hiddenColumnCount;
+    }
+
+    boolean hasRows() {
+      return !tuples.isEmpty();
+    }
+
+    void addRow(ResultSet row) {
+      try {
+        hasUnknownRow =
+            hasUnknownRow
+                || source.index() == null
+                || (columnIndexes.isEmpty() && !resolveColumns(row.getMetaData()));
+        List<Object> tuple = new ArrayList<>(columnIndexes.size());
+        for (int position = 0; !hasUnknownRow && position < columnIndexes.size(); position++) {
+          Object value = Parameters.normalizeValue(row.getObject(columnIndexes.get(position)));
+          if (value == null) {
+            // An outer join has found no row, unless SQLite has stored NULL in a key.
+            hasUnknownRow = !source.isOptional();
+            return;
+          }
+          // The MySQL drivers return true for every TINYINT(1) but 0.
+          hasUnknownRow = value instanceof Boolean;
+          tuple.add(value instanceof Date ? row.getString(columnIndexes.get(position)) : value);
+        }
+        if (!hasUnknownRow) {
+          tuples.add(tuple);
+        }
+      } catch (SQLException unreadable) {
+        hasUnknownRow = true; // The application may never read this column.
+      }
+    }
+
+    /** Returns false if the table's columns differ from the cached ones. */
+    private boolean resolveColumns(ResultSetMetaData metadata) throws SQLException {
+      int visibleCount = metadata.getColumnCount() - hiddenColumnCount;
+      for (ResultColumn column : source.columns()) {
+        String label = column.expectedLabel();
+        if (column.index() == 0) {
+          int index = findLabel(metadata, label);
+          if (index < 0) {
+            return false;
+          }
+          columnIndexes.add(index);
+          continue;
+        } else if (label != null && !label.equals(metadata.getColumnLabel(column.index()))) {
+          return false;
+        }
+        columnIndexes.add(column.index() < 0 ? visibleCount - column.index() : column.index());
+      }
+      return true;
+    }
+
+    private static int findLabel(ResultSetMetaData metadata, @Nullable String label)
+        throws SQLException {
+      for (int index = 1; index <= metadata.getColumnCount(); index++) {
+        if (metadata.getColumnLabel(index).equalsIgnoreCase(label)) {
+          return index;
+        }
+      }
+      return -1;
+    }
+
+    void addKeysTo(Set<ReadKey> keys, KeyComputation computation) throws SQLException {
+      if (!tryAddRowKeys(keys, computation) && !source.isMatchedByLabel()) {
+        keys.add(source.read().table().getMarkFormat().getTableKey());
+      }
+    }
+
+    private boolean tryAddRowKeys(Set<ReadKey> keys, KeyComputation computation)
+        throws SQLException {
+      Table table = source.read().table();
+      MarkedIndex index = source.index();
+      if (hasUnknownRow) {
+        return false;
+      } else if (index != null) {
+        for (List<Object> tuple : tuples) {
+          List<Object> keyValues = computation.computeKeyValues(table, index, tuple);
+          if (keyValues == null) {
+            return false;
+          }
+          keys.add(index.createReadKey(keyValues));
+          if (index.getKind() != MarkedIndex.Kind.ROW_KEY) {
+            keys.add(table.getMarkFormat().getIncompleteTableKey());
+          }
+        }
+      }
+      return true;
+    }
+  }
+}
