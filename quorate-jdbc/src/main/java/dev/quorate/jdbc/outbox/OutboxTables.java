@@ -118,16 +118,26 @@ final class OutboxTables {
     }
   }
 
-  /** Lists the events after {@code cursor} in order, from one snapshot. */
+  /**
+   * Lists the events after {@code cursor} in order, from one snapshot. It looks up the first event
+   * of each key only once, because that passes the index entries of all its deleted ones.
+   */
   List<Entry> listEntries(long destinationHash, long cursor, int maxCount) throws SQLException {
     return queryRows(
         """
-        SELECT e.sequence_number, e.event_id, e.key_hash, e.failure_count, length(e.payload),
+        SELECT e.sequence_number, e.event_id, e.key_hash, e.failure_count, e.size_bytes,
           e.retry_time_ms - %2$s, %3$s,
-          (SELECT p.sequence_number FROM %1$s p%7$s WHERE p.key_hash = e.key_hash
-            ORDER BY p.key_hash, p.sequence_number LIMIT 1)
-        FROM %1$s e WHERE e.destination_hash = %4$s AND e.sequence_number > %5$s
-        ORDER BY e.sequence_number LIMIT %6$s\
+          CASE WHEN e.key_rank = 1 THEN (
+            SELECT p.sequence_number FROM %1$s p%7$s WHERE p.key_hash = e.key_hash
+            ORDER BY p.key_hash, p.sequence_number LIMIT 1) ELSE 0 END
+        FROM (
+          SELECT b.*, row_number() OVER (PARTITION BY key_hash ORDER BY sequence_number) AS key_rank
+          FROM (
+            SELECT sequence_number, event_id, key_hash, failure_count, length(payload) AS size_bytes,
+              retry_time_ms, transaction_id
+            FROM %1$s WHERE destination_hash = %4$s AND sequence_number > %5$s
+            ORDER BY sequence_number LIMIT %6$s) b) e
+        ORDER BY e.sequence_number\
         """
             .formatted(
                 eventTable,
@@ -237,11 +247,17 @@ final class OutboxTables {
             .formatted(leaseTable, destinationHash, ownerId));
   }
 
-  /** It also names the ids, because a rebuilt or restored table can reuse sequence numbers. */
+  /**
+   * Without the range, PostgreSQL reads all of a destination's backlog until it has statistics on
+   * it. The ids are needed because a rebuilt or restored table can reuse sequence numbers.
+   */
   private static String formatCondition(long destinationHash, List<Entry> entries) {
-    return " WHERE destination_hash = %s AND sequence_number IN (%s) AND event_id IN (%s)"
+    var range = entries.stream().mapToLong(Entry::sequenceNumber).summaryStatistics();
+    return " WHERE destination_hash = %s AND sequence_number BETWEEN %s AND %s AND sequence_number IN (%s) AND event_id IN (%s)"
         .formatted(
             destinationHash,
+            range.getMin(),
+            range.getMax(),
             entries.stream()
                 .map(entry -> Long.toString(entry.sequenceNumber))
                 .collect(joining(", ")),
