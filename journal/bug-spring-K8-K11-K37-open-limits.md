@@ -16,3 +16,5 @@ A task of the transaction on an existing pool thread did not, and an unrelated t
 Refusing every write without a context is `strict=true`.
 
 **Test.** The two tests of the starter's `KnownIssueTest` are expected to fail. K8's blocks the thread instead of killing the process.
+
+After-commit events are now stored; see [outbox.md](outbox.md).

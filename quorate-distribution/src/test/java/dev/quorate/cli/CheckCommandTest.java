@@ -34,7 +34,13 @@ class CheckCommandTest {
     assertThat(
             QuorateCommand.createCommandLine()
                 .setOut(new PrintWriter(output))
-                .execute("check", url, "--safe-triggers=stock", "--excluded-tables=tag", "--safe-checks=stock_check", "--modification-times=stock.updated_at"))
+                .execute(
+                    "check",
+                    url,
+                    "--safe-triggers=stock",
+                    "--excluded-tables=tag",
+                    "--safe-checks=stock_check",
+                    "--modification-times=stock.updated_at"))
         .isZero();
   }
 }

@@ -3,13 +3,15 @@ package dev.quorate.spring;
 import static dev.quorate.spring.Applications.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.testdatabases.DatabaseProduct;
 import jakarta.persistence.EntityManagerFactory;
-import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
 import org.springframework.context.annotation.Bean;
@@ -27,8 +29,7 @@ import org.springframework.transaction.support.TransactionTemplate;
 /** Which of a service's databases stores an event. */
 class EventDatabaseTest {
   private static final List<String> NAMES = new CopyOnWriteArrayList<>();
-
-  @TempDir static Path directory;
+  private static final Map<String, String> URLS = new HashMap<>();
 
   record Debited(String name) {}
 
@@ -36,14 +37,14 @@ class EventDatabaseTest {
   @Import(Transactions.class)
   static class Service {
     @Bean
-    DataSource stock() {
-      return Applications.createPool(directory.resolve("stock"));
+    DataSource stock() throws Exception {
+      return createPool("stock");
     }
 
     @Bean
     @Primary
-    DataSource orders() {
-      return Applications.createPool(directory.resolve("orders"));
+    DataSource orders() throws Exception {
+      return createPool("orders");
     }
 
     @Bean
@@ -92,8 +93,15 @@ class EventDatabaseTest {
     }
   }
 
-  private static int countEvents(String fileName) {
-    var source = new DriverManagerDataSource(Applications.formatUrl(directory.resolve(fileName)));
+  private static DataSource createPool(String name) throws Exception {
+    URLS.put(name, DatabaseServers.createDatabase(DatabaseProduct.POSTGRESQL, "event_" + name));
+    HikariDataSource pool = new HikariDataSource();
+    pool.setJdbcUrl(URLS.get(name));
+    return pool;
+  }
+
+  private static int countEvents(String name) {
+    var source = new DriverManagerDataSource(URLS.get(name));
     return new JdbcTemplate(source)
         .queryForObject("SELECT count(*) FROM quorate_outbox", Integer.class);
   }
