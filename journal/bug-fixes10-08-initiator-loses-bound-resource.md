@@ -20,3 +20,5 @@ an application's class, which sends the messages of rolled-back transactions (fi
 
 **Test.** `LocalTransactionTest.initiatorKeepsResourceThatIsBoundInTheScopeOfItsCaller`, `suspensionKeepsValuesAndHidesBuffers` and `routerSeesMutableKeyDuringSuspension`;
 `suspensionKeepsMutableKeyBesideSynchronization` is expected to fail.
+
+**Closed.** A suspension refuses an undeclared mutable resource; see `scopes.md`.

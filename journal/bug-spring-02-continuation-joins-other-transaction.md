@@ -13,3 +13,5 @@ It costs a stack walk per binding, branch and call, and stages of an unshared fu
 serializing executor that is no bean, are not detected.
 
 **Test.** `ExecutorMatrixTest.stageOfSharedFutureDoesNotJoinTheCompletingTransaction`
+
+**Closed.** Guava's listeners and sequential executor are detected, and strict mode is the default; see `scopes.md`.

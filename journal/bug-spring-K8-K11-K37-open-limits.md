@@ -18,3 +18,4 @@ Refusing every write without a context is `strict=true`.
 **Test.** The two tests of the starter's `KnownIssueTest` are expected to fail. K8's blocks the thread instead of killing the process.
 
 After-commit events are now stored; see [outbox.md](outbox.md).
+**K11 is closed.** A write without a declared scope is refused by default; see `scopes.md`.

@@ -1,6 +1,7 @@
 package dev.quorate.client;
 
 import java.util.Iterator;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
@@ -10,7 +11,9 @@ import java.util.regex.Pattern;
  * Detects the dependent stages of a {@link CompletableFuture}. The thread that completes a future
  * runs or submits them, whichever thread has registered them. So does a thread that emits from one
  * of Reactor's shared publishers with the operators of all subscribers, and a worker of a {@link
- * ForkJoinPool} with its queued tasks while it waits for a future.
+ * ForkJoinPool} with its queued tasks while it waits for a future. Guava's futures and sequential
+ * executors, and the resumption of a Kotlin coroutine, run other threads' callbacks in the same
+ * way.
  */
 final class FutureStages {
   private static final StackWalker WALKER =
@@ -24,6 +27,28 @@ final class FutureStages {
               + "|FluxReplay\\$ReplaySubscriber#on(Next|Complete|Error)"
               + "|FluxPublish\\$PublishSubscriber#drain"
               + "|(Sink\\w+|NextProcessor)#tryEmit\\w+)");
+
+  /** Method names by the suffix of the class name, which also matches a shaded copy. */
+  private static final Map<String, String> CALLBACK_RUNNERS =
+      Map.of(
+          ".util.concurrent.AbstractFuture", "complete",
+          ".util.concurrent.ExecutionList", "execute",
+          ".util.concurrent.SequentialExecutor$QueueWorker", "workOnQueue",
+          "kotlinx.coroutines.DispatchedTaskKt", "dispatch",
+          "java.util.concurrent.CompletableFuture", "postComplete");
+
+  /** The entry of {@link #CALLBACK_RUNNERS} for each class, or "". */
+  private static final ClassValue<String> RUNNER_METHOD_NAMES =
+      new ClassValue<>() {
+        @Override
+        protected String computeValue(Class<?> type) {
+          return CALLBACK_RUNNERS.entrySet().stream()
+              .filter(entry -> type.getName().endsWith(entry.getKey()))
+              .map(Map.Entry::getValue)
+              .findAny()
+              .orElse("");
+        }
+      };
 
   private FutureStages() {}
 
@@ -60,9 +85,10 @@ final class FutureStages {
       return frame.getMethodName().equals("helpAsyncBlocker");
     }
     String className = frame.getDeclaringClass().getName();
-    return className.startsWith(REACTOR_PACKAGE)
-        ? SHARED_EMITTER.matcher(className + '#' + frame.getMethodName()).matches()
-        : frame.getDeclaringClass() == CompletableFuture.class
-            && frame.getMethodName().equals("postComplete");
+    if (className.startsWith(REACTOR_PACKAGE)) {
+      return SHARED_EMITTER.matcher(className + '#' + frame.getMethodName()).matches();
+    }
+    String methodName = RUNNER_METHOD_NAMES.get(frame.getDeclaringClass());
+    return !methodName.isEmpty() && frame.getMethodName().equals(methodName);
   }
 }

@@ -143,6 +143,11 @@ public final class TransactionContext {
         && FutureStages.countEnclosingStages() <= scope.stageDepth;
   }
 
+  /** Returns whether the calling thread has any open {@link Scope}, even of {@code join(null)}. */
+  public static boolean hasBinding() {
+    return findOpenScope() != null;
+  }
+
   /** Returns the context bound to the calling thread, or null outside a global transaction. */
   public static @Nullable TransactionContext getCurrent() {
     Scope scope = findOpenScope();
@@ -259,7 +264,7 @@ public final class TransactionContext {
       markRollbackOnly("a write or call in a dependent stage of a CompletableFuture");
       throw new QuorateException(
           ErrorCode.INVALID_REQUEST,
-          "A dependent stage of a CompletableFuture cannot use transaction %s of the thread that completed the future, because another request may have registered the stage. Use the stage's Async form with TransactionContext.getCurrent().bindExecutor(executor). After a shared Reactor publisher, block for its value first. The same holds for an unwrapped task that a ForkJoinPool worker runs while it joins a future in this transaction; run such a transaction on another executor"
+          "A dependent stage of a CompletableFuture cannot use transaction %s of the thread that completed the future, because another request may have registered the stage. Use the stage's Async form with TransactionContext.getCurrent().bindExecutor(executor). Pass that executor to a Guava future's listener too. After a shared Reactor publisher, block for its value first. The same holds for an unwrapped task that a ForkJoinPool worker runs while it joins a future in this transaction; run such a transaction on another executor"
               .formatted(this));
     }
   }

@@ -34,7 +34,10 @@ public @interface GlobalTransactional {
     MANDATORY,
     /** Begins an independent one, which waits for the caller's row locks like any other. */
     REQUIRES_NEW,
-    /** Runs outside it, so that the method's writes and failed calls do not affect it. */
+    /**
+     * Runs outside it in a local scope, so that the method's writes and failed calls do not affect
+     * it.
+     */
     NOT_SUPPORTED
   }
 }

@@ -14,6 +14,7 @@ import dev.quorate.spring.internal.local.GlobalEventListenerFactory;
 import dev.quorate.spring.internal.local.LocalSuspension;
 import dev.quorate.spring.internal.local.OutcomeCallbacks;
 import dev.quorate.spring.internal.local.RepositoryPostProcessor;
+import dev.quorate.spring.internal.local.ResourceDeclarations;
 import dev.quorate.spring.internal.local.TransactionManagerPostProcessor;
 import dev.quorate.spring.internal.observation.Observations;
 import dev.quorate.spring.internal.observation.ObservedClient;
@@ -48,6 +49,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.boot.sql.init.dependency.DependsOnDatabaseInitialization;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.DependsOn;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.context.annotation.Role;
 import org.springframework.core.env.Environment;
@@ -90,6 +92,14 @@ public final class QuorateAutoConfiguration {
   }
 
   @Bean
+  @Lazy(false)
+  AutoCloseable quorateResourceDeclarations(QuorateProperties properties) {
+    return new ResourceDeclarations(properties.sharedResources(), properties.hiddenResources())
+        .registerForApplication();
+  }
+
+  @Bean
+  @DependsOn("quorateResourceDeclarations")
   Initiator quorateInitiator(
       QuorateClient client,
       OutcomeCallbacks callbacks,

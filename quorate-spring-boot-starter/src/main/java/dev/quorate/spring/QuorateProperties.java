@@ -29,6 +29,8 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param independentResultBeans names of the beans that count as {@code @IndependentResult}
  * @param requiresNew what {@code @Transactional(propagation = REQUIRES_NEW)} means
  * @param bestEffortCallbacks prefixes of the names of classes that count as {@link BestEffort}
+ * @param sharedResources the thread-bound resources that stay bound during a suspension
+ * @param hiddenResources those that a suspension unbinds
  */
 @ConfigurationProperties(prefix = "quorate", ignoreUnknownFields = false)
 public record QuorateProperties(
@@ -47,6 +49,8 @@ public record QuorateProperties(
     @DefaultValue List<String> independentResultBeans,
     @Nullable RequiresNew requiresNew,
     @DefaultValue List<String> bestEffortCallbacks,
+    @DefaultValue List<String> sharedResources,
+    @DefaultValue List<String> hiddenResources,
     @DefaultValue Tcc tcc) {
 
   public QuorateProperties {

@@ -43,18 +43,6 @@ class KnownIssueTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void writeThatLosesItsContextIsUndone() {
-    transactions.runAndRollBack(
-        () -> {
-          Thread writer = new Thread(() -> Applications.insertEntry(database, "lost context"));
-          writer.start();
-          writer.join();
-        });
-    assertThat(Applications.readSettledEntries(database)).doesNotContain("lost context");
-  }
-
-  @Test
   void queuedTaskDoesNotWriteInTheOpenBranchOfItsWorker() {
     ForkJoinPool pool = new ForkJoinPool(1);
     AtomicBoolean isConfirmed = new AtomicBoolean();

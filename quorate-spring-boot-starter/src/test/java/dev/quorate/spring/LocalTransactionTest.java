@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -211,6 +210,8 @@ class LocalTransactionTest {
                 + DatabaseServers.createDatabase(DatabaseProduct.POSTGRESQL, "local_transactions"),
             "spring.jpa.hibernate.ddl-auto=update",
             "quorate.requires-new=independent",
+            "quorate.shared-resources=tenant",
+            "quorate.hidden-resources=messages,outbox,java.util.HashMap,text,flag,marker",
             "quorate.resource-name=local-transactions");
     transactions = application.getBean(Transactions.class);
     orders = application.getBean(Orders.class);
@@ -521,7 +522,7 @@ class LocalTransactionTest {
     record Tenant(String name, long id) {}
     record Outbox(List<String> messages) {}
     Map<String, Object> values =
-        Map.of("name", "north", "id", 7L, "uuid", new UUID(1, 2), "tenant", new Tenant("north", 7));
+        Map.of("name", "north", "id", 7L, "uuid", new UUID(1, 2), "record", new Tenant("north", 7));
     Map<String, Object> buffers =
         Map.of(
             "map",
@@ -556,12 +557,36 @@ class LocalTransactionTest {
     assertMutableKeyIsVisible(suspension, /* hasBuffer= */ false);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Spring records no owner of a resource",
-      withExceptions = AssertionError.class)
-  void suspensionKeepsMutableKeyBesideSynchronization() throws Exception {
-    assertMutableKeyIsVisible("NOT_SUPPORTED", /* hasBuffer= */ true);
+  @ParameterizedTest
+  @MethodSource("listSuspensions")
+  void suspensionKeepsMutableKeyBesideSynchronization(String suspension) throws Exception {
+    assertMutableKeyIsVisible(suspension, /* hasBuffer= */ true);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSuspensions")
+  void suspensionRefusesUndeclaredMutableResource(String suspension) {
+    record Buffer(List<String> messages) {}
+    for (Object resource :
+        List.of(
+            new AtomicReference<>("north"),
+            new Buffer(new ArrayList<>()),
+            true,
+            new Object(),
+            "undeclared")) {
+      CALLS.clear();
+
+      assertThatThrownBy(
+              () ->
+                  runSuspended(
+                      suspension,
+                      Map.of("undeclared", resource),
+                      /* hasBuffer= */ true,
+                      () -> recordCall("callee")))
+          .hasMessageContaining("Add 'undeclared' to quorate.shared-resources");
+
+      assertThat(CALLS).containsExactly("[caller]");
+    }
   }
 
   @ParameterizedTest

@@ -129,6 +129,9 @@ final class LargeObjectGuard implements InvocationHandler {
       return proxy == arguments[0];
     }
     if (connection != null && method.getDeclaringClass() != Object.class) {
+      if (isWrite && !connection.isAutoCommit()) {
+        WriteScopes.checkLocalWrite(connection.getParticipant().isStrict());
+      }
       if (isWrite && !connection.isAutoCommit() && !isStale()) {
         connection.getTransaction().prepareDriverWrite(); // It may replay the transaction.
         var unused = connection.beginPhysicalUse("it wrote through a Blob or Clob");

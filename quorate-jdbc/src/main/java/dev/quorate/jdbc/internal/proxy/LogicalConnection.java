@@ -63,6 +63,10 @@ public final class LogicalConnection extends JdbcProxy {
 
   private volatile boolean isClosed;
 
+  static {
+    ShardingSpherePropagation.registerTransmittee();
+  }
+
   private LogicalConnection(Participant participant) {
     this.participant = participant;
     holder =

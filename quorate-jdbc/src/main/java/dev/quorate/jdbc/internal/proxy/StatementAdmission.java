@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.catalog.CallInspector;
 import dev.quorate.jdbc.internal.catalog.UsedNames;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.FunctionCalls;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
@@ -76,7 +77,7 @@ final class StatementAdmission {
       connection.getTransaction().getAdmittedStatements().addStatement(sql);
       CallInspector inspector = participant.catalog().getSchema().getCallInspector();
       return new Admission(
-          addStoredEffects(participant, holder, planned, sql),
+          admitStoredCode(participant, holder, planned, sql),
           inspector.findUsedNames(
               holder.getNamespace(), sql, planned.calls(), planned.findWrittenTable()),
           null);
@@ -98,7 +99,7 @@ final class StatementAdmission {
     }
   }
 
-  private static PlannedStatement addStoredEffects(
+  private static PlannedStatement admitStoredCode(
       Participant participant, SessionHolder holder, PlannedStatement planned, String sql)
       throws SQLException {
     FunctionCalls calls = planned.calls();
@@ -109,13 +110,16 @@ final class StatementAdmission {
             : !(planned.statement() instanceof Unsupported
                 && TransactionControl.mayCommit(
                     sql, participant.sessions().getDialect().getSyntax()));
-    SessionEffects effects =
-        mayRunStoredCode
-            ? participant
-                .readAnalyzer()
-                .planReads(holder, holder.getNamespace(), sql)
-                .getSessionEffects()
-            : SessionEffects.NONE;
+    if (!mayRunStoredCode) {
+      return planned;
+    }
+    ReadPlan reads = participant.readAnalyzer().planReads(holder, holder.getNamespace(), sql);
+    if (reads.callsWritingRoutine()
+        && !(planned.plan() instanceof Plan.Uncaptured)
+        && TransactionContext.getCurrent() == null) {
+      WriteScopes.checkLocalWrite(participant.isStrict());
+    }
+    SessionEffects effects = reads.getSessionEffects();
     return effects.equals(SessionEffects.NONE)
         ? planned
         : new PlannedStatement(
@@ -190,20 +194,15 @@ final class StatementAdmission {
       checkLocalStatement(planned.plan(), participant.isStrict());
     }
     return new Admission(
-        control == null ? addStoredEffects(participant, holder, planned, sql) : planned,
+        control == null ? admitStoredCode(participant, holder, planned, sql) : planned,
         null,
         control);
   }
 
   private static void checkLocalStatement(Plan plan, boolean isStrict) throws SQLException {
-    if (isStrict
-        && (plan instanceof Plan.Write
-            || (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded()))
-        && !TransactionContext.isInLocalScope()) {
-      throw SqlErrors.createRefusal(
-          "a write without a declared scope, in strict mode. If it belongs to a global transaction, its thread or request has lost that transaction: submit the task through TransactionContext.wrapExecutor, or pass on the "
-              + TransactionContext.TRANSACTION_ID_HEADER
-              + " header. If it should commit by itself, annotate the bean's method or class with @LocalWrites, or run it in TransactionContext.runLocal. A future's callback needs its own declaration. See docs/scopes.md");
+    if (plan instanceof Plan.Write
+        || (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded())) {
+      WriteScopes.checkLocalWrite(isStrict);
     }
   }
 }

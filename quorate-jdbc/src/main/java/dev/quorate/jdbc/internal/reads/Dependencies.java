@@ -23,6 +23,7 @@ final class Dependencies {
   private final Set<String> validityConditions = new LinkedHashSet<>();
   private @Nullable String unknownCause;
   private SessionEffects sessionEffects = SessionEffects.NONE;
+  private boolean hasWritingCall;
   private boolean hasIndirectRead;
   private @Nullable RoutineVersions routineVersions;
   private final Set<LockKey> additionKeys = new HashSet<>();
@@ -115,5 +116,13 @@ final class Dependencies {
 
   void addUnknownReads(String cause) {
     unknownCause = cause;
+  }
+
+  void recordWritingCall() {
+    hasWritingCall = true;
+  }
+
+  boolean hasWritingCall() {
+    return hasWritingCall;
   }
 }

@@ -116,6 +116,11 @@ final class IndirectAccess {
       }
     }
     for (StoredCode.Function routine : routines) {
+      if (collectsWrites
+          && routine.mayWrite()
+          && !resolver.schema().isSafeFunction(routine.name())) {
+        writes.recordWritingCall();
+      }
       addBody(
           routine.body(),
           "the routine " + routine.name(),

@@ -78,6 +78,11 @@ public final class ReadPlan {
     return reads.readsOnlyLockedRows;
   }
 
+  /** Returns whether it calls a routine that may write tables and is not declared safe. */
+  public boolean callsWritingRoutine() {
+    return reads.uncapturedWrites.hasWritingCall() && hasUncapturedWrites();
+  }
+
   /** Returns whether {@link #computeUncapturedWriteKeys} can have keys. */
   public boolean hasUncapturedWrites() {
     return !reads.uncapturedWrites.isEmpty();

@@ -14,8 +14,6 @@ import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.ResourceName;
-import dev.quorate.spring.internal.context.HiddenResources;
-import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.spring.internal.context.Invocation;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -124,6 +122,20 @@ public final class ManagedDataSource extends DelegatingDataSource {
         : super.unwrap(type);
   }
 
+  /** ShardingSphere reads this property of a shard by reflection. */
+  public String getUrl() throws SQLException {
+    try (Connection connection = getPool().getConnection()) {
+      return connection.getMetaData().getURL();
+    }
+  }
+
+  /** Like {@link #getUrl}. */
+  public String getUsername() throws SQLException {
+    try (Connection connection = getPool().getConnection()) {
+      return connection.getMetaData().getUserName();
+    }
+  }
+
   /** Opens a store in this database, named {@code storeName} or else after this resource. */
   public TccStore openTccStore(@Nullable String storeName) throws SQLException {
     if (resourceName.value().equals(storeName)) {
@@ -198,15 +210,8 @@ public final class ManagedDataSource extends DelegatingDataSource {
     creationLock.lock();
     try {
       if (wrapper == null) {
-        // The wrapper borrows at the first statement, and the pool may then select a tenant's
-        // schema.
-        DataSource pool =
-            InterfaceProxies.createProxy(
-                DataSource.class,
-                getPool(),
-                (method, target) -> HiddenResources.callWithResources(target));
         QuorateDataSource created =
-            QuorateDataSource.wrap(client, resourceName.value(), pool, options);
+            QuorateDataSource.wrap(client, resourceName.value(), getPool(), options);
         mappedVersions.forEach(version -> declareVersion(created, version));
         wrapper = created;
       }

@@ -69,7 +69,6 @@ public final class GlobalEventListenerFactory extends RestrictedTransactionalEve
 
     private void addCallback(
         TransactionContext context, ApplicationEvent event, TransactionPhase phase) {
-      SynchronizationBuffers.recordListener(context);
       callbacks
           .get()
           .addCallback(

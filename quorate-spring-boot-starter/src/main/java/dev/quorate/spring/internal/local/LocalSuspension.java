@@ -1,23 +1,18 @@
 package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.internal.context.HiddenResources;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import org.springframework.transaction.TransactionManager;
-import org.springframework.transaction.support.ResourceHolder;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
  * Hides the calling thread's local transactions, sessions and persistence contexts while its global
  * transaction is suspended. They buffer that transaction's writes, which other code must neither
- * flush nor discard. Other resources stay bound, except the {@link SynchronizationBuffers}.
+ * flush nor discard. {@link ResourceDeclarations} decides on the other resources.
  *
  * <p>A transaction manager's own suspension covers one resource, and not the entity manager of
  * {@code spring.jpa.open-in-view} between local transactions.
@@ -33,25 +28,12 @@ public final class LocalSuspension implements AutoCloseable {
   private LocalSuspension(TransactionContext context, boolean replacesEntityManagers) {
     this.context = context;
     unmanagedEntities = UnmanagedEntities.forContext(context);
-    // Before doBegin, Spring has already suspended the synchronizations that may own a buffer.
-    Set<Object> bufferKeys =
-        replacesEntityManagers && !SynchronizationBuffers.hasListener(context)
-            ? SynchronizationBuffers.findBufferKeys()
-            : SynchronizationBuffers.listCandidateKeys();
     try {
       if (TransactionSynchronizationManager.isSynchronizationActive()) {
         suspendSynchronizations(resumeActions);
       }
-      Map.copyOf(TransactionSynchronizationManager.getResourceMap())
-          .forEach(
-              (key, resource) -> {
-                // Spring Batch's transaction manager binds a stack with itself as the key.
-                if (resource instanceof ResourceHolder
-                    || key instanceof TransactionManager
-                    || bufferKeys.contains(key)) {
-                  suspendResource(key, resource, replacesEntityManagers);
-                }
-              });
+      ResourceDeclarations.findHiddenResources()
+          .forEach((key, resource) -> suspendResource(key, resource, replacesEntityManagers));
       resumeActions.push(this::recordInnerEntities);
     } catch (RuntimeException | Error failure) {
       close();
@@ -127,7 +109,6 @@ public final class LocalSuspension implements AutoCloseable {
   }
 
   private void suspendResource(Object key, Object resource, boolean replacesEntityManagers) {
-    resumeActions.push(HiddenResources.recordBinding(key));
     TransactionSynchronizationManager.unbindResourceIfPossible(key);
     resumeActions.push(() -> TransactionSynchronizationManager.bindResource(key, resource));
     if (!PersistenceContexts.isPersistenceContext(resource)) {

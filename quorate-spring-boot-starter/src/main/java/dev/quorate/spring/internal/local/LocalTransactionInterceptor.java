@@ -96,9 +96,6 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
         TransactionSynchronizationManager.registerSynchronization(transaction.getSeparateEvents());
       }
     }
-    if (status.isNewSynchronization()) {
-      SynchronizationBuffers.recordInheritedResources(status.getSuspendedResources() != null);
-    }
   }
 
   private void beginTransaction(Object key, TransactionDefinition definition, Invocation original)

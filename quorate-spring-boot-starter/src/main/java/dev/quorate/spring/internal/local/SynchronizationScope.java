@@ -1,12 +1,10 @@
 package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.internal.context.HiddenResources;
 import dev.quorate.spring.internal.context.Invocation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -26,19 +24,20 @@ public final class SynchronizationScope {
       return method.proceed();
     }
     boolean isReadOnly = TransactionSynchronizationManager.isCurrentTransactionReadOnly();
-    Set<Object> bufferKeys = SynchronizationBuffers.findBufferKeys();
     Deque<Runnable> resumeActions = new ArrayDeque<>();
     try {
       LocalSuspension.suspendSynchronizations(resumeActions);
-      for (Object key : bufferKeys) {
-        resumeActions.push(HiddenResources.recordBinding(key));
-        resumeActions.push(LocalSuspension.suspendBinding(key));
-      }
+      ResourceDeclarations.findHiddenResources()
+          .forEach(
+              (key, resource) -> {
+                if (!PersistenceContexts.isPersistenceContext(resource)) {
+                  resumeActions.push(LocalSuspension.suspendBinding(key));
+                }
+              });
       TransactionSynchronizationManager.initSynchronization();
       TransactionSynchronizationManager.setCurrentTransactionReadOnly(isReadOnly);
       TransactionSynchronizationManager.registerSynchronization(
           new EmptyTransaction(context, callbacks));
-      SynchronizationBuffers.recordInheritedResources(/* hasOuterScope= */ false);
       boolean isCommitted = false;
       try {
         Object result = method.proceed();

@@ -55,7 +55,7 @@ public final class GlobalTransactionAdvisor extends StaticMethodMatcherPointcutA
   }
 
   /** Returns the annotation of the method, or else that of its class. */
-  static <A extends Annotation> @Nullable A findAnnotation(
+  public static <A extends Annotation> @Nullable A findAnnotation(
       Method method, Class<?> targetClass, Class<A> type) {
     A annotation =
         AnnotatedElementUtils.findMergedAnnotation(

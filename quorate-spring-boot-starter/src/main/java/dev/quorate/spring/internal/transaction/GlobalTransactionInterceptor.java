@@ -16,6 +16,7 @@ import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.support.AopUtils;
+import org.springframework.core.KotlinDetector;
 import org.springframework.core.MethodClassKey;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
@@ -33,6 +34,9 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
   @Override
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
     GlobalTransactional annotation = getAnnotation(call);
+    if (KotlinDetector.isSuspendingFunction(call.getMethod())) {
+      return SuspendingFunctions.invokeFunction(call, annotation.propagation(), client.get());
+    }
     TransactionContext current = TransactionContext.getCurrent();
 
     return switch (annotation.propagation()) {

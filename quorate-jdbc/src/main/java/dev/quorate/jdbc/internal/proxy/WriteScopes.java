@@ -1,0 +1,43 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.sql.SQLException;
+
+/** Refuses a write that may have lost its global transaction. See journal/scopes.md. */
+final class WriteScopes {
+  private static final String CONTINUATION_CLASS_NAME =
+      "kotlin.coroutines.jvm.internal.BaseContinuationImpl";
+
+  private WriteScopes() {}
+
+  /** Precedes a write on a thread without a global transaction. */
+  static void checkLocalWrite(boolean isStrict) throws SQLException {
+    if (TransactionContext.isInLocalScope()) {
+      return;
+    }
+    checkFrameworkThread();
+    if (isStrict) {
+      throw SqlErrors.createRefusal(
+          "a write without a declared scope, in strict mode. If it belongs to a global transaction, its thread or request has lost that transaction: submit the task through TransactionContext.wrapExecutor, or pass on the "
+              + TransactionContext.TRANSACTION_ID_HEADER
+              + " header. If it should commit by itself, annotate the bean's method or class with @LocalWrites, or run it in TransactionContext.runLocal. A future's callback needs its own declaration. See docs/scopes.md");
+    }
+  }
+
+  /** These frameworks change threads implicitly, so the check does not depend on strict mode. */
+  private static void checkFrameworkThread() throws SQLException {
+    if (!TransactionContext.hasBinding()
+        && Thread.currentThread().getName().startsWith("ShardingSphere-")) {
+      throw SqlErrors.createRefusal(
+          "a write without a declared scope on a thread of ShardingSphere. Propagation to its executor needs transmittable-thread-local 2.14 in Quorate's class loader. See docs/scopes.md");
+    }
+    if (StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(frame -> frame.getClassName().equals(CONTINUATION_CLASS_NAME)))) {
+      throw SqlErrors.createRefusal(
+          "a write without a declared scope in a Kotlin coroutine. Add TransactionCoroutineContext.captureScope() to the coroutine's context. If the write should commit by itself, use @LocalWrites or TransactionContext.runLocal. See docs/scopes.md");
+    }
+  }
+}

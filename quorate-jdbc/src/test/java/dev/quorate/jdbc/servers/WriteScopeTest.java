@@ -1,0 +1,72 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.DataSourceOptions;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Which statements need a scope with the default options. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
+class WriteScopeTest extends EngineTest {
+  private static final String INCREMENT = "UPDATE counter SET total = total + 1";
+
+  @Test
+  void writesNeedScopeAndQueriesDoNot() throws SQLException {
+    database.execute(
+        "CREATE TABLE counter (id INT PRIMARY KEY, total INT)",
+        "INSERT INTO counter VALUES (1, 0)",
+        "CREATE PROCEDURE increment_total() " + formatBody(INCREMENT + ";"),
+        "CREATE FUNCTION add_one() RETURNS INT " + formatBody(INCREMENT + "; RETURN 1;"),
+        "CREATE FUNCTION get_total() RETURNS INT "
+            + formatBody("RETURN (SELECT total FROM counter);"));
+    List<String> queries =
+        new ArrayList<>(List.of("SELECT get_total()", "SELECT * FROM counter FOR UPDATE"));
+    if (engine == Engine.POSTGRESQL) {
+      database.execute(
+          "CREATE EXTENSION pg_trgm",
+          "CREATE EXTENSION pgcrypto",
+          "CREATE FUNCTION evaluate_query() RETURNS INT STABLE "
+              + formatBody("EXECUTE 'SELECT 1'; RETURN 1;"));
+      queries.addAll(
+          List.of(
+              "SELECT similarity('a', 'b') FROM counter",
+              "SELECT digest('a', 'md5')",
+              "SELECT evaluate_query()"));
+    }
+    DataSourceOptions options = DataSourceOptions.DEFAULTS;
+
+    try (ServiceInstance instance =
+            new ServiceInstance(database, pool -> {}, options, options.isStrict());
+        Connection connection = instance.getDataSource().getConnection()) {
+      for (String sql :
+          List.of(
+              INCREMENT,
+              "CALL increment_total()",
+              "SELECT add_one()",
+              "SELECT add_one() FOR UPDATE")) {
+        assertThatThrownBy(() -> executeSql(connection, sql), "%s", sql)
+            .hasMessageContaining("without a declared scope");
+        TransactionContext.runLocal(() -> executeSql(connection, sql));
+      }
+      for (String sql : queries) {
+        assertThatCode(() -> executeSql(connection, sql)).as(sql).doesNotThrowAnyException();
+      }
+    }
+
+    assertThat(database.queryRows("SELECT total FROM counter")).containsExactly("4");
+  }
+
+  private String formatBody(String statements) {
+    return chooseSql("LANGUAGE plpgsql AS $$ BEGIN %s END $$", "READS SQL DATA BEGIN %s END")
+        .formatted(statements);
+  }
+}
