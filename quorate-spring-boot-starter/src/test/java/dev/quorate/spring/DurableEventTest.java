@@ -294,6 +294,15 @@ class DurableEventTest {
     assertThat(CALLS).containsExactly("evicted");
   }
 
+  @Test
+  void shutdownDeliversTheLastEvents(@TempDir Path directory) throws Exception {
+    try (var service = Applications.startWithEntryTable(Service.class, directory, "last-events")) {
+      service.getBean(Transactions.class).runGlobal(() -> service.publishEvent(ORDER));
+    }
+
+    assertThat(CALLS).containsExactly(ORDER);
+  }
+
   private static TransactionTemplate createTemplate(String propagation) {
     var template = new TransactionTemplate(application.getBean(PlatformTransactionManager.class));
     template.setPropagationBehaviorName("PROPAGATION_" + propagation);

@@ -72,7 +72,7 @@ class EventCrashTest {
 
       startService(cluster.seed(), Mode.RELAY);
 
-      waitUntil(() -> countRows("quorate_outbox") == 0);
+      waitUntil(() -> countRows("quorate_outbox") + countRows("message") == 0);
       verifyDeliveries(cluster);
     }
   }
@@ -88,6 +88,7 @@ class EventCrashTest {
     assertThat(idsByOutcome).containsOnlyKeys(Outcome.COMMITTED, Outcome.ROLLED_BACK);
     List<Long> committedIds = idsByOutcome.get(Outcome.COMMITTED);
     assertThat(listTransactionIds("purchase")).isEqualTo(committedIds);
+    assertThat(listTransactionIds("publication")).as("the polling relay").isEqualTo(committedIds);
     assertThat(listTransactionIds("delivery WHERE branch_index = 0")).isEqualTo(committedIds);
     assertThat(listTransactionIds("delivery WHERE branch_index = 1")).isEqualTo(committedIds);
     assertThat(
@@ -108,6 +109,8 @@ class EventCrashTest {
         """
         CREATE TABLE attempt (transaction_id bigint PRIMARY KEY);
         CREATE TABLE purchase (transaction_id bigint PRIMARY KEY);
+        CREATE TABLE message (id bigint PRIMARY KEY);
+        CREATE TABLE publication (transaction_id bigint);
         CREATE TABLE delivery (id serial PRIMARY KEY, transaction_id bigint, branch_index int, event_id uuid)
         """);
   }

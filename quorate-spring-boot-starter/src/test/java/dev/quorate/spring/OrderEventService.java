@@ -1,8 +1,10 @@
 package dev.quorate.spring;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.TransactionContext;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.sql.SQLException;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -12,6 +14,7 @@ import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ApplicationEventPublisher;
 import org.springframework.context.annotation.Import;
+import org.springframework.dao.DataAccessException;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.transaction.event.TransactionalEventListener;
 
@@ -45,7 +48,9 @@ class OrderEventService {
     mode = Mode.valueOf(arguments[0]);
     OrderEventService service =
         SpringApplication.run(OrderEventService.class, arguments).getBean(OrderEventService.class);
-    var threads = Executors.newScheduledThreadPool(4);
+    var threads = Executors.newScheduledThreadPool(5);
+    var unusedRelay =
+        threads.scheduleWithFixedDelay(service::pollMessages, 0, 50, TimeUnit.MILLISECONDS);
     if (mode == Mode.BLOCKED_LISTENER) {
       threads.execute(() -> service.placePurchase(0, /* isDeclined= */ false));
     }
@@ -74,6 +79,20 @@ class OrderEventService {
     }
   }
 
+  /** The polling relay of docs/events.md. The unwrapped pool takes the part of the broker. */
+  private void pollMessages() {
+    try {
+      JdbcTemplate broker = new JdbcTemplate(jdbc.getDataSource().unwrap(HikariDataSource.class));
+      for (long id :
+          jdbc.queryForList("SELECT id FROM message ORDER BY id LIMIT 100", Long.class)) {
+        broker.update("INSERT INTO publication VALUES (?)", id);
+        jdbc.update("DELETE FROM message WHERE id = ?", id);
+      }
+    } catch (SQLException | DataAccessException failure) {
+      System.out.println(failure);
+    }
+  }
+
   private void placePurchase(int decisionDelayMs, boolean isDeclined) {
     try {
       transactions.runGlobal(
@@ -83,6 +102,7 @@ class OrderEventService {
             transactions.runLocal(
                 () -> {
                   jdbc.update("INSERT INTO purchase VALUES (?)", id);
+                  jdbc.update("INSERT INTO message VALUES (?)", id);
                   events.publishEvent(new Purchased(id, 0));
                 });
             events.publishEvent(new Purchased(id, 1));

@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.outbox.OutboxDatabase;
 import dev.quorate.jdbc.internal.proxy.WrappedOutboxDatabase;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -99,6 +100,18 @@ public final class Outbox implements AutoCloseable {
   /** Lists the destinations that have stored events. It reads the whole table. */
   public List<OutboxBacklog> listBacklogs() throws SQLException {
     return tables.listBacklogs();
+  }
+
+  /**
+   * Waits up to {@code timeout} until the events that are stored now have been undone, delivered or
+   * tried once, in the destinations to which this outbox both publishes and listens. Call it before
+   * {@link #close} if no other instance may be running.
+   */
+  public void waitForDeliveries(Duration timeout) throws SQLException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (Relay relay : relays.values()) {
+      relay.waitForDeliveries(deadlineNanos);
+    }
   }
 
   /** Returns whether the cluster has format version 4, without which events are refused. */

@@ -166,6 +166,15 @@ final class OutboxTables {
         .get(0);
   }
 
+  /** Returns whether an event up to {@code sequenceNumber} still awaits its first result. */
+  boolean hasUntriedEvent(long destinationHash, long sequenceNumber) throws SQLException {
+    return !queryRows(
+            "SELECT 1 FROM %s WHERE destination_hash = %s AND sequence_number <= %s AND failure_count = 0 LIMIT 1"
+                .formatted(eventTable, destinationHash, sequenceNumber),
+            row -> true)
+        .isEmpty();
+  }
+
   /** Returns those of {@code entries} that are still stored, in any order. */
   List<OutboxEvent> readEvents(long destinationHash, List<Entry> entries) throws SQLException {
     return queryRows(

@@ -55,6 +55,7 @@ final class Relay {
   private final Deliveries deliveries;
   private final Thread thread;
   private volatile boolean isStopped;
+  private volatile boolean hasPublished;
 
   /** When this instance last published or delivered an event. */
   private volatile long activityNanos = System.nanoTime();
@@ -97,10 +98,23 @@ final class Relay {
 
   /** Shortens the poll interval, because an event is about to become due. */
   void recordPublication() {
+    hasPublished = true;
     boolean wasIdle = getElapsedMs(activityNanos) > MAX_POLL_INTERVAL_MS;
     activityNanos = System.nanoTime();
     if (wasIdle) {
       LockSupport.unpark(thread);
+    }
+  }
+
+  /** See {@link Outbox#waitForDeliveries}. */
+  void waitForDeliveries(long deadlineNanos) throws SQLException, InterruptedException {
+    if (hasPublished) {
+      long lastNumber = tables.readLastSequenceNumber(subscription.destinationHash());
+      while (System.nanoTime() - deadlineNanos < 0
+          && tables.hasUntriedEvent(subscription.destinationHash(), lastNumber)) {
+        recordPublication();
+        Thread.sleep(MIN_POLL_INTERVAL_MS);
+      }
     }
   }
 

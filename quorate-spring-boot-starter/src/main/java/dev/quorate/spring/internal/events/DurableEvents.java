@@ -10,7 +10,9 @@ import dev.quorate.spring.internal.jdbc.WrappedDatabases;
 import dev.quorate.spring.internal.observation.Observations;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +21,13 @@ import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.jdbc.UncategorizedSQLException;
+import org.springframework.jdbc.datasource.ConnectionHandle;
 import org.springframework.jdbc.datasource.ConnectionHolder;
+import org.springframework.jdbc.datasource.SimpleConnectionHandle;
 import org.springframework.scheduling.concurrent.ExecutorConfigurationSupport;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
@@ -31,6 +36,7 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  */
 public final class DurableEvents implements SmartLifecycle {
   private static final Logger LOGGER = LoggerFactory.getLogger(DurableEvents.class);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
   private final QuorateClient client;
   private final ListableBeanFactory beanFactory;
@@ -117,6 +123,7 @@ public final class DurableEvents implements SmartLifecycle {
     isRunning = false;
     Map<DataSource, Outbox> opened = outboxes;
     if (opened != null) {
+      waitForDeliveries(opened.values());
       opened.values().forEach(Outbox::close);
     }
   }
@@ -132,16 +139,40 @@ public final class DurableEvents implements SmartLifecycle {
     return ExecutorConfigurationSupport.DEFAULT_PHASE + 1;
   }
 
+  /** Without this wait, the last events of the only instance would wait for its next start. */
+  private static void waitForDeliveries(Collection<Outbox> opened) {
+    long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
+    try {
+      for (Outbox outbox : opened) {
+        outbox.waitForDeliveries(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      }
+    } catch (SQLException failure) {
+      LOGGER.warn("The stored events are left to another instance", failure);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * A {@code JdbcTemplate} also binds the connections of data sources that have no transaction. The
+   * manager of JPA binds a handle of its own, and that of JDBC sets a flag.
+   */
+  private static boolean hasWriteTransaction(ConnectionHolder holder) throws SQLException {
+    ConnectionHandle handle = holder.getConnectionHandle();
+    return handle != null
+        && (!(handle instanceof SimpleConnectionHandle)
+            || Boolean.TRUE.equals(
+                new DirectFieldAccessor(holder).getPropertyValue("transactionActive")))
+        && !holder.getConnection().isReadOnly();
+  }
+
   private boolean tryJoinTransaction(String destination, String topic, String key, byte[] payload) {
     try {
       for (Outbox outbox : obtainOutboxes().values()) {
         for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
-          // A JdbcTemplate also binds the connections of data sources that have no transaction.
           if (resource instanceof ConnectionHolder holder
-              && holder.getConnectionHandle() != null
-              && outbox.ownsConnection(holder.getConnection())
-              && !holder.getConnection().getAutoCommit()
-              && !holder.getConnection().isReadOnly()) {
+              && hasWriteTransaction(holder)
+              && outbox.ownsConnection(holder.getConnection())) {
             outbox.publishEvent(holder.getConnection(), destination, topic, key, payload);
             return true;
           }
