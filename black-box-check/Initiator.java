@@ -1,4 +1,5 @@
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
@@ -84,8 +85,11 @@ final class Initiator {
 
   /** Uses a second context, since a rollback marks the first one and no branch would start. */
   void startRollback(GlobalTransaction transaction) {
-    client.abortTransactionAsync(
-        TransactionContext.fromHeader(transaction.getContext().getHeaderValue()));
+    try (OutgoingCall call = transaction.getContext().beginCall()) {
+      TransactionContext participant = TransactionContext.fromHeader(call.getHeaderValue());
+      call.recordReceipt(participant.createReceipt());
+      client.abortTransactionAsync(participant);
+    }
   }
 
   private static Script drawScript() {

@@ -1,4 +1,5 @@
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.PersistenceConfiguration;
@@ -149,9 +150,12 @@ final class JpaWorkload {
   }
 
   private JpaBranch.Write runInParticipant(GlobalTransaction transaction, JpaBranch branch) {
-    try (TransactionContext.Scope _ =
-        TransactionContext.join(transaction.getContext().getHeaderValue())) {
-      return ScopedValue.where(PARTICIPANT, recording.selectInstance()).call(branch::runBranch);
+    try (OutgoingCall call = transaction.getContext().beginCall();
+        TransactionContext.Scope scope = TransactionContext.join(call.getHeaderValue())) {
+      JpaBranch.Write write =
+          ScopedValue.where(PARTICIPANT, recording.selectInstance()).call(branch::runBranch);
+      call.recordReceipt(scope.createReceipt());
+      return write;
     }
   }
 

@@ -12,3 +12,5 @@
 - The remaining time cannot be signed. A participant must lower it for its own calls with nothing but the header, so every holder can. The nodes never read it, and a holder may roll back anyway.
 
 **Tests.** `CallFaultTest.hostListsApplyInATransactionOfTheClientLibrary`; `proxyRedirectDoesNotSendTheHeaderToExternalHost` is expected to fail.
+
+**Closed** in release 0.4 by `mandatory-receipts.md`.

@@ -12,3 +12,5 @@ The JDK's client does reveal a redirect, but a gateway may redirect to its servi
 A marker in the query, which most redirects drop, was rejected without a run: it changes every URL that handlers and signatures see.
 
 **Tests.** `CallFaultTest`: the fault `REDIRECT_TO_PAGE`, which the matrix used to omit, and `getThatParticipantRedirectsCommits`; `diversionToSuffixOfThePathRollsBack` is expected to fail.
+
+**Closed** in release 0.4 by `mandatory-receipts.md`.

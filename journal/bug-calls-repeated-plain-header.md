@@ -12,3 +12,5 @@ No message or log field is added. A repetition is missed once in 4 million, and 
 Only a receipt tells them apart, which is `beginCall`.
 
 **Tests.** `CallFaultTest.repeatedRequestWithoutReceiptRollsBack`; `droppedRequestWithoutReceiptRollsBack` is expected to fail.
+
+**Closed** in release 0.4 by `mandatory-receipts.md`.

@@ -15,3 +15,5 @@
 **Failed attempt.** Markers for every counted branch made that test pass. But every call then took another round trip and member, and a transaction of 1,000 calls, which commits today, failed at the 501st with `LIMIT_EXCEEDED`.
 
 **Test.** `RepeatedCallTest`.
+
+**Closed** in release 0.4 by `mandatory-receipts.md`.

@@ -21,3 +21,5 @@ These were only reasoned about:
 | Log each branch's chain of calls and executions with its enlistment | Exact, and untried. It changes the header, the acquire, the log and the snapshot |
 
 **Test.** `CallFaultTest.repeatedRelayWithoutReceiptWhoseCallsDifferRollsBack` and `repeatedInnerRelayWithoutReceiptWhoseCallsDifferRollsBack`.
+
+**Closed** in release 0.4 by `mandatory-receipts.md`.

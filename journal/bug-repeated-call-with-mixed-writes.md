@@ -24,3 +24,5 @@ Of the same 4,000 call trees, those 33 now roll back, and all 1,705 without a re
 replayed as rollbacks. The check now needs the flag `lists_executions` in the commit, which those logs lack.
 
 **Tests.** `RepeatedCallTest.executionsThatWriteOnlyWithoutAndOnlyWithAReceiptRollBack*` and `relaysUpToTheBranchLimitCommit`; `ReceiptTest.markerIsVerifiedAtTheLastVoteAfterFailover`.
+
+**Closed** in release 0.4 by `mandatory-receipts.md`.

@@ -15,3 +15,5 @@ It was not built: existing participants read only the header, and the other tran
 That client would also drop the cookie when one participant redirects to another, which is supported. It sees the same response in both cases. `proxyRedirectDoesNotSendTheHeaderToExternalHost` is expected to fail.
 
 **Test.** `CallFaultTest.redirectDoesNotSendTheHeaderToExternalHost` and `manuallyWrappedClientSendsNoHeaderToExternalHost`
+
+**Closed** in release 0.4 by `mandatory-receipts.md`.

@@ -84,9 +84,7 @@ public interface Branch {
    * Ends the branch. The client repeats the vote until it is acknowledged. The caller must start no
    * local commit afterwards. FAILED and READ_ONLY need no earlier acquire.
    *
-   * <p>It blocks only for FAILED without a grant, in a callee whose receipt does not reach the
-   * initiator: outside the event loop, it then waits up to the request timeout for the logged
-   * rollback.
+   * <p>It does not block.
    *
    * @throws IllegalStateException if the branch has ended, or is prepared without a grant
    */

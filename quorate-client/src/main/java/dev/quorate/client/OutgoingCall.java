@@ -1,6 +1,8 @@
 package dev.quorate.client;
 
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.protocol.TransactionHeader;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * no repetition of its request has written anything else. It is thread-safe.
  */
 public final class OutgoingCall implements AutoCloseable {
-  private final long callId;
+  /** Release 0.3 returns no receipt for the id 0. */
+  private final long callId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+
   private final TransactionContext context;
   private final CallReceipts receipts;
   private boolean isEnded;
@@ -16,22 +20,27 @@ public final class OutgoingCall implements AutoCloseable {
   OutgoingCall(TransactionContext context) {
     this.context = context;
     receipts = CallReceipts.forContext(context);
-    callId = receipts.createCallId();
     receipts.recordCallStart();
   }
 
-  /** Returns the credential to send as {@link TransactionContext#TRANSACTION_ID_HEADER}. */
+  /**
+   * Returns the value of {@link TransactionContext#TRANSACTION_ID_HEADER}. It is a credential that
+   * lets its holder join or roll back the transaction, so do not log it.
+   */
   public String getHeaderValue() {
-    return context.formatHeader(callId, receipts.reachesInitiator());
+    return new TransactionHeader(
+            context.getTransactionId(), context.getSignature(), context.getRemainingTime(), callId)
+        .formatValue();
   }
 
   /**
    * Ends the call with the response's {@link TransactionContext#RECEIPT_HEADER}. A {@code receipt}
    * that is null, reports a failure or belongs to another call makes the context rollback-only.
    */
-  public void recordReceipt(@Nullable String receipt) {
-    endCall(
-        receipt, "a participant failed or did not join: its response has no valid Quorate-Receipt");
+  public synchronized void recordReceipt(@Nullable String receipt) {
+    if (!isEnded) {
+      endCall(receipts.addReceipt(callId, receipt));
+    }
   }
 
   /**
@@ -39,17 +48,17 @@ public final class OutgoingCall implements AutoCloseable {
    * nobody else would prevent the commit.
    */
   @Override
-  public void close() {
-    endCall(null, "a call to a participant got no response");
+  public synchronized void close() {
+    if (!isEnded) {
+      endCall("a call to a participant got no response");
+    }
   }
 
-  private synchronized void endCall(@Nullable String receipt, String failureReason) {
-    if (!isEnded) {
-      isEnded = true;
-      if (!receipts.tryAddReceipt(callId, receipt)) {
-        context.markRollbackOnly(failureReason);
-      }
-      receipts.recordCallEnd();
+  private void endCall(@Nullable String failureReason) {
+    isEnded = true;
+    if (failureReason != null) {
+      context.markRollbackOnly(failureReason);
     }
+    receipts.recordCallEnd();
   }
 }

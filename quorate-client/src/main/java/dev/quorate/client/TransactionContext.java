@@ -56,8 +56,8 @@ public final class TransactionContext {
   }
 
   /**
-   * Creates a context, bound to no thread, from a caller's {@link #getHeaderValue}. The nodes
-   * verify its signature in every request.
+   * Creates a context, bound to no thread, from a caller's {@link OutgoingCall#getHeaderValue}. The
+   * nodes verify its signature in every request.
    *
    * @throws IllegalArgumentException if {@code headerValue} is malformed
    */
@@ -297,27 +297,6 @@ public final class TransactionContext {
    */
   public Duration getRemainingTime() {
     return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
-  }
-
-  /**
-   * Returns a credential that lets its holder join or roll back the transaction. Get it anew for
-   * each recipient: if two joins of one value write, the transaction rolls back. Log {@link
-   * #toString} instead. Unlike with {@link #beginCall}, the commit does not verify that the
-   * recipient ran at all.
-   */
-  public String getHeaderValue() {
-    return formatHeader(CallReceipts.forContext(this).createCallId(), /* isReceipted= */ false);
-  }
-
-  String formatHeader(long callId, boolean isReceipted) {
-    return new TransactionHeader(
-            transactionId,
-            signature,
-            getRemainingTime(),
-            callId,
-            isReceipted,
-            isReceipted ? List.of() : CallReceipts.forContext(this).recordUnreceiptedCall())
-        .formatValue();
   }
 
   /** Returns the secret part of the header value. */

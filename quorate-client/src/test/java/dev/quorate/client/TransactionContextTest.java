@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.quorate.client.internal.participant.CallReceipts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -17,9 +16,13 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionContextTest {
+  private static final String HEADER_PREFIX = "000000000000002a-0000000000000001-5000";
+
   private final TransactionContext context = TransactionContext.forTransaction(42);
 
   @AfterEach
@@ -120,18 +123,33 @@ class TransactionContextTest {
   }
 
   @Test
-  void headersHaveFlagsThatACalleeWithEarlierMarkersRefuses() {
-    CallReceipts.forContext(context).markInitiator();
+  void headerAndReceiptHaveTheSyntaxOfThePreviousRelease() {
+    assertThat(context.beginCall().getHeaderValue()).matches("0{14}2a-0{16}-[0-9]+-[0-9a-f]{16}-3");
+    assertThat(TransactionContext.fromHeader(HEADER_PREFIX + "-f123456789abcdef-3").createReceipt())
+        .isEqualTo("f123456789abcdef-0");
+  }
 
-    assertThat(context.getHeaderValue()).endsWith("-2");
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-f123456789abcdef-2", "-f123456789abcdef-2-0123456789abcd02"})
+  void headerWithoutReceiptIsRefused(String suffix) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> TransactionContext.join(HEADER_PREFIX + suffix))
+        .withMessageContaining("with beginCall()");
+  }
+
+  @Test
+  void receiptThatListsCallsWithoutReceiptIsRefused() {
     try (OutgoingCall call = context.beginCall()) {
-      assertThat(call.getHeaderValue()).endsWith("-3");
+      call.recordReceipt(
+          TransactionContext.fromHeader(call.getHeaderValue()).createReceipt() + "-ffffffc48d1");
     }
+
+    assertThat(context.getRollbackReason()).endsWith("with beginCall()");
   }
 
   @Test
   void joinBindsHeaderAndReportsRollbackOnly() {
-    try (var scope = TransactionContext.join(context.getHeaderValue())) {
+    try (var scope = TransactionContext.join(context.beginCall().getHeaderValue())) {
       assertThat(TransactionContext.getCurrent().getTransactionId()).isEqualTo(42);
       TransactionContext.getCurrent().markRollbackOnly();
       assertThat(scope.isRollbackOnly()).isTrue();

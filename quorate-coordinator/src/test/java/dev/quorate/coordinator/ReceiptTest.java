@@ -57,13 +57,14 @@ class ReceiptTest {
       boolean isCallerListed,
       Status expectedOutcome)
       throws IOException {
-    long executionId = BranchIds.createTaggedId(-1, isCallerReceipted, 0x1234_5678, 0);
-    long branchId = BranchIds.createTaggedId(1, /* isReceipted= */ false, -1, 0);
-    long markerId = BranchIds.createMarkerId(executionId, branchId);
+    // A client of release 0.3 creates these ids and keys.
+    long branchId = 0x1FFFFFC02L;
+    long markerId = isCallerReceipted ? 0xFFFFFFFF12347FFFL : 0xFDFFFFFF12347FFFL;
     stock.acquire(stock.createAcquire(transactionId).setBranchId(markerId));
     sendVote(markerId, Vote.READ_ONLY);
     stock.acquire(stock.createAcquire(transactionId).setBranchId(branchId));
-    long listedKey = BranchIds.getExecutionKey(executionId) + (isCallerListed ? 0 : 1);
+    long listedKey =
+        (isCallerReceipted ? 0xFFFFFFC48D1L : 0x7FFFFFC48D1L) + (isCallerListed ? 0 : 1);
 
     assertOutcomeAfterFailover(
         DecideRequest.newBuilder()

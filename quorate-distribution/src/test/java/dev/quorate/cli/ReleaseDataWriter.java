@@ -220,11 +220,13 @@ final class ReleaseDataWriter {
       throws Exception {
     GlobalTransaction transaction = client.beginAsync(TIMEOUT).join();
     expectedOutcomes.add(transaction.getId() + " " + expected);
-    try (var _ = TransactionContext.join(transaction.getContext().getHeaderValue())) {
+    try (var call = transaction.getContext().beginCall();
+        var scope = TransactionContext.join(call.getHeaderValue())) {
       for (String balance : balances) {
         executeSql(
             accounts, "UPDATE account SET balance = " + balance + " WHERE id = " + accountId);
       }
+      call.recordReceipt(scope.createReceipt());
     }
     return transaction;
   }

@@ -14,10 +14,10 @@ import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
-import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.TransactionHeader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +29,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Repetitions of a call that has a receipt, and whose callees have none (R13). */
+/** A transaction commits only if its receipts count every branch of a callee (R13). */
 class RepeatedCallTest {
   private static EmbeddedCluster cluster;
   private static QuorateClient client;
@@ -54,7 +54,7 @@ class RepeatedCallTest {
   @Test
   void executionsWithDifferentCallsRollBack() {
     assertRepetitionRollsBack(
-        prependCall(RepeatedCallTest::debitWithoutReceipt), RepeatedCallTest::debitWithoutReceipt);
+        prependCall(RepeatedCallTest::debitInCallee), RepeatedCallTest::debitInCallee);
   }
 
   @Test
@@ -63,32 +63,29 @@ class RepeatedCallTest {
         prependCall(RepeatedCallTest::debitThroughRelay), RepeatedCallTest::debitThroughRelay);
   }
 
-  /** Only the first execution has a marker, and only the second one a counted branch. */
   @Test
-  void executionsThatWriteOnlyWithoutAndOnlyWithAReceiptRollBack() {
-    assertRepetitionRollsBack(RepeatedCallTest::debitWithoutReceipt, RepeatedCallTest::debitWallet);
+  void executionsThatWriteAtDifferentDepthsRollBack() {
+    assertRepetitionRollsBack(RepeatedCallTest::debitInCallee, RepeatedCallTest::debitWallet);
   }
 
   @Test
-  void executionsThatWriteOnlyWithoutAndOnlyWithAReceiptRollBackBehindRelays() {
+  void executionsThatWriteAtDifferentDepthsRollBackBehindRelays() {
     assertRepetitionRollsBack(
         RepeatedCallTest::debitThroughRelay,
         context -> runCall(context, List.of(RepeatedCallTest::debitWallet)));
   }
 
   @Test
-  void executionThatWritesBehindTwoCallsWithoutAReceiptRollsBack() {
-    assertRepetitionRollsBack(
-        context -> debitWithoutReceipt(TransactionContext.fromHeader(context.getHeaderValue())),
-        RepeatedCallTest::debitWallet);
+  void executionThatWritesBehindTwoCallsRollsBack() {
+    assertRepetitionRollsBack(RepeatedCallTest::debitThroughRelay, RepeatedCallTest::debitWallet);
   }
 
-  /** Each relay adds one marker and one branch. */
+  /** A call adds no branch of its own. */
   @Test
   void relaysUpToTheBranchLimitCommit() {
     Consumer<TransactionContext> writer =
         context -> {
-          for (int index = 0; index < Limits.MAX_BRANCH_COUNT / 2; index++) {
+          for (int index = 0; index < Limits.MAX_BRANCH_COUNT; index++) {
             debitThroughRelay(context);
           }
         };
@@ -102,21 +99,14 @@ class RepeatedCallTest {
   }
 
   @Test
-  void redirectedCallCommitsTheCalleesOfBothRequests() {
+  void branchThatJoinsWithoutACallRollsBack() {
     try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
-      try (OutgoingCall call = transaction.getContext().beginCall()) {
-        TransactionContext source = TransactionContext.fromHeader(call.getHeaderValue());
-        debitWithoutReceipt(source);
-        TransactionContext target = TransactionContext.fromHeader(call.getHeaderValue());
-        assertThat(CallReceipts.forContext(target).tryAddRedirectReceipt(source.createReceipt()))
-            .isTrue();
-        debitWithoutReceipt(target);
-        call.recordReceipt(target.createReceipt());
-      }
+      debitWallet(
+          TransactionContext.fromHeader(
+              new TransactionHeader(
+                  transaction.getId(), transaction.getContext().getSignature(), TIMEOUT)));
 
-      transaction.commit();
-
-      assertThat(client.queryOutcome(transaction.getId())).isEqualTo(Outcome.COMMITTED);
+      assertThatThrownBy(transaction::commit).hasMessageContaining("RECEIPT_MISMATCH");
     }
   }
 
@@ -125,8 +115,8 @@ class RepeatedCallTest {
     Consumer<TransactionContext> writer =
         context -> {
           debitWallet(context);
-          debitWithoutReceipt(context);
-          debitWithoutReceipt(context);
+          debitInCallee(context);
+          debitInCallee(context);
           debitThroughRelay(context);
         };
     try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
@@ -166,17 +156,17 @@ class RepeatedCallTest {
   /** Like a cache miss, it changes the index of the later calls. */
   private static Consumer<TransactionContext> prependCall(Consumer<TransactionContext> execution) {
     return context -> {
-      var _ = context.getHeaderValue();
+      runCall(context, List.of(_ -> {}));
       execution.accept(context);
     };
   }
 
   private static void debitThroughRelay(TransactionContext context) {
-    runCall(context, List.of(RepeatedCallTest::debitWithoutReceipt));
+    runCall(context, List.of(RepeatedCallTest::debitInCallee));
   }
 
-  private static void debitWithoutReceipt(TransactionContext context) {
-    debitWallet(TransactionContext.fromHeader(context.getHeaderValue()));
+  private static void debitInCallee(TransactionContext context) {
+    runCall(context, List.of(RepeatedCallTest::debitWallet));
   }
 
   private static void debitWallet(TransactionContext context) {

@@ -11,6 +11,7 @@ import dev.quorate.client.BranchVote;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
@@ -63,10 +64,12 @@ class TransactionAuthorityTest {
   @Test
   void anotherServiceJoinsWithTheHeaderAndLearnsTheRemainingTime() {
     try (GlobalTransaction transaction = initiator.begin(TIMEOUT)) {
-      var joined = TransactionContext.fromHeader(transaction.getContext().getHeaderValue());
+      OutgoingCall call = transaction.getContext().beginCall();
+      var joined = TransactionContext.fromHeader(call.getHeaderValue());
       Branch branch = stock.openBranch(joined);
       branch.acquire(List.of(), List.of());
       branch.vote(BranchVote.PREPARED);
+      call.recordReceipt(joined.createReceipt());
       transaction.commit();
 
       assertThat(joined.getRemainingTime()).isPositive().isLessThan(TIMEOUT);
@@ -79,7 +82,7 @@ class TransactionAuthorityTest {
     try (GlobalTransaction known = initiator.begin(TIMEOUT);
         GlobalTransaction next = initiator.begin(TIMEOUT)) {
       long signature =
-          TransactionHeader.parseValue(known.getContext().getHeaderValue()).signature();
+          TransactionHeader.parseValue(known.getContext().beginCall().getHeaderValue()).signature();
       var guessed =
           TransactionContext.fromHeader(
               new TransactionHeader(next.getId(), signature, TIMEOUT).formatValue());
@@ -87,7 +90,7 @@ class TransactionAuthorityTest {
       assertDenied(() -> participant.verifyContext(guessed));
       assertDenied(() -> stock.openBranch(guessed).acquire(List.of(), List.of()));
       assertDenied(() -> participant.abortTransaction(guessed));
-      var forwarded = TransactionContext.fromHeader(guessed.getHeaderValue());
+      var forwarded = TransactionContext.fromHeader(guessed.beginCall().getHeaderValue());
       assertDenied(() -> initiator.verifyContext(forwarded));
 
       next.commit();

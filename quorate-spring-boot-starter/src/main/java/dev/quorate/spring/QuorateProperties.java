@@ -26,6 +26,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param joinIncomingRequests false ignores the transaction header of incoming requests
  * @param participantHosts patterns of the hosts that get the transaction header
  * @param externalHosts patterns of the hosts whose calls are outside global transactions
+ * @param nonRedirectingTransports patterns of the HTTP request classes that follow no redirect
  * @param independentResultBeans names of the beans that count as {@code @IndependentResult}
  * @param requiresNew what {@code @Transactional(propagation = REQUIRES_NEW)} means
  * @param bestEffortCallbacks prefixes of the names of classes that count as {@link BestEffort}
@@ -46,6 +47,8 @@ public record QuorateProperties(
     @DefaultValue("true") boolean joinIncomingRequests,
     @Nullable List<String> participantHosts,
     @DefaultValue List<String> externalHosts,
+    @DefaultValue List<String> nonRedirectingTransports,
+    @DefaultValue Gateway gateway,
     @DefaultValue List<String> independentResultBeans,
     @Nullable RequiresNew requiresNew,
     @DefaultValue List<String> bestEffortCallbacks,
@@ -56,6 +59,10 @@ public record QuorateProperties(
   public QuorateProperties {
     ClientConfig.convertTimeoutToMs("quorate.timeout", timeout);
   }
+
+  /** The path prefixes that a gateway removes from, or adds to, the calls to this service. */
+  public record Gateway(
+      @DefaultValue List<String> removedPrefixes, @DefaultValue List<String> addedPrefixes) {}
 
   /** PEM files for mutual TLS. */
   public record Tls(
@@ -125,7 +132,9 @@ public record QuorateProperties(
   /** Returns the host lists, which may be empty. */
   public ParticipantHosts createListedHosts() {
     return new ParticipantHosts(
-        participantHosts == null ? List.of() : participantHosts, externalHosts);
+        participantHosts == null ? List.of() : participantHosts,
+        externalHosts,
+        nonRedirectingTransports);
   }
 
   ClientConfig createClientConfig(String clientName) {

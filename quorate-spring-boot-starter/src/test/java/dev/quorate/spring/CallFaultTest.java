@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.management.ThreadMXBean;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.FaultProxy.Fault;
@@ -31,7 +32,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -43,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
@@ -52,9 +53,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -101,6 +102,8 @@ class CallFaultTest {
   private static final HttpClient FOLLOWING_CLIENT =
       TransactionalHttpClient.wrap(
           HttpClient.newBuilder().followRedirects(HttpClient.Redirect.ALWAYS).build());
+
+  private static final HttpClient PLAIN_CLIENT = HttpClient.newHttpClient();
 
   private static final int LARGE_BODY_BYTES = 5 << 20;
 
@@ -296,6 +299,11 @@ class CallFaultTest {
             directory,
             "fault-participant",
             "spring.main.web-application-type=servlet",
+            "quorate.gateway.removed-prefixes="
+                + Stream.of(Fault.values())
+                    .map(fault -> "/" + fault)
+                    .collect(Collectors.joining(",")),
+            "quorate.gateway.added-prefixes=/debit",
             "quorate.participant-hosts=127.0.0.1");
     caller =
         Applications.startWithEntryTable(
@@ -357,7 +365,7 @@ class CallFaultTest {
 
     if (fault == Fault.NONE || fault == Fault.REPEAT_AFTER_DELAY) {
       assertThat(rollback).isNull();
-    } else if (fault == Fault.TRUNCATE_BODY) {
+    } else if (fault != Fault.DROP_FIRST_RESPONSE) {
       assertThat(rollback).isNotNull();
     }
     assertDebitCount(rollback == null ? 1 : 0);
@@ -387,30 +395,69 @@ class CallFaultTest {
   }
 
   @Test
-  void headerWithoutCallLeavesOtherCallsVerified() throws Exception {
-    Transactions.Work plainCall =
-        () ->
-            RestClient.create()
-                .get()
-                .uri(baseUrl + "/debit/" + orderId)
-                .header(
-                    TransactionContext.TRANSACTION_ID_HEADER,
-                    TransactionContext.getCurrent().getHeaderValue())
-                .retrieve()
-                .toBodilessEntity();
-
+  void manualCallLeavesOtherCallsVerified() throws Exception {
     transactions.runGlobal(
         () -> {
-          plainCall.run();
+          sendManualCall(Fault.NONE, "/debit/");
           sendRequest("GET", baseUrl + "/debit/" + orderId);
         });
     transactions.assertRollback(
         () -> {
-          plainCall.run();
+          sendManualCall(Fault.NONE, "/debit/");
           sendRequest("GET", proxy.formatUrl(Fault.REPEAT, "/debit/" + orderId));
         });
 
     assertDebitCount(2);
+  }
+
+  @Test
+  void headerWithoutReceiptIsRefusedBeforeTheHandler() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          String header =
+              IgnoredCalls.createHeader(TransactionContext.getCurrent()).replaceFirst("-3$", "-2");
+          HttpRequest request =
+              HttpRequest.newBuilder(URI.create(baseUrl + "/debit/" + orderId))
+                  .header(TransactionContext.TRANSACTION_ID_HEADER, header)
+                  .build();
+
+          HttpResponse<Void> response =
+              PLAIN_CLIENT.send(request, HttpResponse.BodyHandlers.discarding());
+
+          assertThat(response.statusCode()).isEqualTo(400);
+          assertThat(response.headers().firstValue(TransactionContext.ROLLBACK_ONLY_HEADER))
+              .contains("true");
+        });
+
+    assertDebitCount(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/debit/, true",
+    "/NONE/debit/, true",
+    "/, true",
+    "/NONE/, true",
+    "/other/debit/, false",
+    "/NONE/NONE/debit/, false",
+    "/debit/debit/, false",
+    "/NONE, false"
+  })
+  void pathMayDifferOnlyByConfiguredPrefixes(String sentPrefix, boolean isAccepted)
+      throws Exception {
+    Transactions.Work call =
+        () ->
+            sendManualCall(
+                HttpRequest.newBuilder(URI.create(baseUrl + "/debit/" + orderId))
+                    .header("Quorate-Request-Path", sentPrefix + orderId));
+
+    if (isAccepted) {
+      transactions.runGlobal(call);
+    } else {
+      transactions.assertRollback(call);
+    }
+
+    assertDebitCount(isAccepted ? 1 : 0);
   }
 
   @ParameterizedTest
@@ -423,15 +470,7 @@ class CallFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "/send-redirect/",
-        "/see-other/",
-        "/callable/",
-        "/web-async-task/",
-        "/streaming-body/",
-        "/async-context/"
-      })
+  @ValueSource(strings = {"/callable/", "/web-async-task/", "/streaming-body/", "/async-context/"})
   void debitFollowsTheOutcome(String path) throws Exception {
     transactions.runGlobal(() -> sendRequest("POST", baseUrl + path + orderId));
     transactions.runAndRollBack(() -> sendRequest("POST", baseUrl + path + orderId));
@@ -441,47 +480,34 @@ class CallFaultTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"/debit/", "/relay/"})
-  void repeatedRequestWithoutReceiptRollsBack(String path) throws Exception {
+  void repeatedManualCallRollsBack(String path) throws Exception {
     transactions.runGlobal(
         () -> {
-          sendWithoutReceipt(Fault.NONE, path);
-          sendWithoutReceipt(Fault.NONE, path);
+          sendManualCall(Fault.NONE, path);
+          sendManualCall(Fault.NONE, path);
         });
 
-    assertThatThrownBy(() -> transactions.runGlobal(() -> sendWithoutReceipt(Fault.REPEAT, path)))
+    assertThatThrownBy(() -> transactions.runGlobal(() -> sendManualCall(Fault.REPEAT, path)))
         .hasMessageContaining("RECEIPT_MISMATCH");
     assertDebitCount(2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The client follows a redirect below the interceptor",
-      withExceptions = AssertionError.class)
   void proxyRedirectDoesNotSendTheHeaderToExternalHost() {
     String url = proxy.formatUrl(Fault.REDIRECT_TO_EXTERNAL_HOST, "/debit/" + orderId);
-    List<String> joinedTransactions = new ArrayList<>();
 
-    var unused =
-        catchThrowable(
-            () -> transactions.runGlobal(() -> joinedTransactions.add(sendRequest("GET", url))));
-
-    assertThat(joinedTransactions.get(0)).isEqualTo("null");
+    transactions.assertRollback(() -> assertThat(sendRequest("GET", url)).isEmpty());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing tells a dropped request from an unused header",
-      withExceptions = AssertionError.class)
-  void droppedRequestWithoutReceiptRollsBack() {
-    transactions.assertRollback(() -> sendWithoutReceipt(Fault.DROP_REQUEST, "/debit/"));
+  void droppedManualCallRollsBack() {
+    transactions.assertRollback(() -> sendManualCall(Fault.DROP_REQUEST, "/debit/"));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The request equals that of a gateway that removes a prefix",
-      withExceptions = AssertionError.class)
-  void diversionToSuffixOfThePathRollsBack() {
-    String url = proxy.formatUrl(Fault.REDIRECT_TO_PAGE, "/debit/context");
+  @ParameterizedTest
+  @ValueSource(strings = {"REDIRECT_TO_PAGE", "DIVERT_TO_PAGE"})
+  void diversionToSuffixOfThePathRollsBack(Fault fault) {
+    String url = proxy.formatUrl(fault, "/debit/context");
 
     transactions.assertRollback(() -> sendRequest("GET", url));
   }
@@ -595,7 +621,7 @@ class CallFaultTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5_000, LARGE_BODY_BYTES})
-  void uploadFromStreamArrivesInFullAfterRedirect(int byteCount) throws Exception {
+  void uploadToExternalHostArrivesInFullAfterRedirect(int byteCount) throws Exception {
     HttpClient transport =
         HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
     RestClient client =
@@ -610,7 +636,7 @@ class CallFaultTest {
             () ->
                 client
                     .post()
-                    .uri(baseUrl + "/moved-upload/" + orderId)
+                    .uri(baseUrl.replace("127.0.0.1", "localhost") + "/moved-upload/" + orderId)
                     .contentType(MediaType.APPLICATION_OCTET_STREAM)
                     .body(source::transferTo)
                     .retrieve()
@@ -712,34 +738,34 @@ class CallFaultTest {
   }
 
   @Test
-  void repeatedRelayWithoutReceiptWhoseCallsDifferRollsBack() {
+  void repeatedManualRelayWhoseCallsDifferRollsBack() {
     assertThatThrownBy(
-            () -> transactions.runGlobal(() -> sendWithoutReceipt(Fault.REPEAT, "/caching-relay/")))
+            () -> transactions.runGlobal(() -> sendManualCall(Fault.REPEAT, "/caching-relay/")))
         .hasMessageContaining("RECEIPT_MISMATCH");
     assertDebitCount(0);
   }
 
   @Test
-  void repeatedInnerRelayWithoutReceiptWhoseCallsDifferRollsBack() throws Exception {
-    transactions.runGlobal(() -> relayWithoutReceipt(Fault.NONE, "/relay/"));
+  void repeatedInnerManualRelayWhoseCallsDifferRollsBack() throws Exception {
+    transactions.runGlobal(() -> relayManualCalls(Fault.NONE, "/relay/"));
     assertThatThrownBy(
-            () ->
-                transactions.runGlobal(() -> relayWithoutReceipt(Fault.REPEAT, "/caching-relay/")))
+            () -> transactions.runGlobal(() -> relayManualCalls(Fault.REPEAT, "/caching-relay/")))
         .hasMessageContaining("RECEIPT_MISMATCH");
     assertDebitCount(2);
   }
 
   @Test
-  void repeatedCalleeBehindRelayWithoutReceiptRollsBack() {
-    transactions.assertRollback(() -> relayWithoutReceipt(Fault.REPEAT, "/debit/"));
+  void repeatedCalleeBehindManualRelayRollsBack() {
+    transactions.assertRollback(() -> relayManualCalls(Fault.REPEAT, "/debit/"));
     assertDebitCount(0);
   }
 
-  private void relayWithoutReceipt(Fault fault, String path) {
-    String header = TransactionContext.getCurrent().getHeaderValue();
-    try (TransactionContext.Scope ignored = TransactionContext.fromHeader(header).bind()) {
-      sendWithoutReceipt(Fault.NONE, "/debit/");
-      sendWithoutReceipt(fault, path);
+  private void relayManualCalls(Fault fault, String path) throws Exception {
+    try (OutgoingCall call = TransactionContext.getCurrent().beginCall();
+        TransactionContext.Scope scope = TransactionContext.join(call.getHeaderValue())) {
+      sendManualCall(Fault.NONE, "/debit/");
+      sendManualCall(fault, path);
+      call.recordReceipt(scope.createReceipt());
     }
   }
 
@@ -785,11 +811,21 @@ class CallFaultTest {
     assertDebitCount(1);
   }
 
-  @Test
-  void getThatParticipantRedirectsCommits() throws Exception {
-    transactions.runGlobal(() -> sendRequest("GET", baseUrl + "/moved/" + orderId));
+  @ParameterizedTest
+  @ValueSource(strings = {"/moved/", "/send-redirect/", "/see-other/"})
+  void participantReplacesItsRedirectAndRollsBack(String path) {
+    transactions.assertRollback(
+        () -> {
+          HttpRequest request =
+              HttpRequest.newBuilder(URI.create(baseUrl + path + orderId)).build();
+          assertThat(
+                  FOLLOWING_CLIENT
+                      .send(request, HttpResponse.BodyHandlers.discarding())
+                      .statusCode())
+              .isEqualTo(500);
+        });
 
-    assertDebitCount(1);
+    assertDebitCount(0);
   }
 
   @Test
@@ -1098,15 +1134,18 @@ class CallFaultTest {
     assertDebitCount(1);
   }
 
-  private void sendWithoutReceipt(Fault fault, String path) {
-    RestClient.create()
-        .get()
-        .uri(proxy.formatUrl(fault, path + orderId))
-        .header(
-            TransactionContext.TRANSACTION_ID_HEADER,
-            TransactionContext.getCurrent().getHeaderValue())
-        .retrieve()
-        .toBodilessEntity();
+  private void sendManualCall(Fault fault, String path) throws Exception {
+    sendManualCall(HttpRequest.newBuilder(URI.create(proxy.formatUrl(fault, path + orderId))));
+  }
+
+  private static void sendManualCall(HttpRequest.Builder request) throws Exception {
+    try (OutgoingCall call = TransactionContext.getCurrent().beginCall()) {
+      request.header(TransactionContext.TRANSACTION_ID_HEADER, call.getHeaderValue());
+      HttpResponse<Void> response =
+          PLAIN_CLIENT.send(request.build(), HttpResponse.BodyHandlers.discarding());
+      call.recordReceipt(
+          response.headers().firstValue(TransactionContext.RECEIPT_HEADER).orElse(null));
+    }
   }
 
   private void assertDebitCount(int expectedCount) {

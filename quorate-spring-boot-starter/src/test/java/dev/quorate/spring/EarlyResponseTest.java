@@ -488,8 +488,12 @@ class EarlyResponseTest {
         "async-context");
   }
 
+  static Stream<String> listCommittingStyles() {
+    return listStyles().filter(style -> !style.equals("redirect"));
+  }
+
   @ParameterizedTest
-  @MethodSource("listStyles")
+  @MethodSource("listCommittingStyles")
   void writeAfterTheResponseCommits(String style) throws Exception {
     afterResponse = () -> insertEntryAfterDelay(database, style);
 

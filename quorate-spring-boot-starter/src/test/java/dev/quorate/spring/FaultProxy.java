@@ -30,6 +30,8 @@ final class FaultProxy implements AutoCloseable {
     STALL_BODY,
     /** Returns the response to the previous request. */
     REPLAY_RESPONSE,
+    /** Forwards the request to a page of the service. */
+    DIVERT_TO_PAGE,
     /** Redirects to the same path of the service, with the same method. */
     REDIRECT,
     /** Redirects to a page of the service. */
@@ -68,7 +70,8 @@ final class FaultProxy implements AutoCloseable {
   private void handleExchange(HttpExchange exchange) throws IOException {
     String[] parts = exchange.getRequestURI().getPath().split("/", 3);
     Fault fault = Fault.valueOf(parts[1]);
-    HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(serviceUrl + "/" + parts[2]));
+    String path = fault == Fault.DIVERT_TO_PAGE ? "context" : parts[2];
+    HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(serviceUrl + "/" + path));
     exchange
         .getRequestHeaders()
         .forEach(
@@ -84,7 +87,8 @@ final class FaultProxy implements AutoCloseable {
     }
     try (exchange) {
       switch (fault) {
-        case NONE, REPEAT_AFTER_DELAY -> sendResponse(exchange, forwardRequest(request));
+        case NONE, DIVERT_TO_PAGE, REPEAT_AFTER_DELAY ->
+            sendResponse(exchange, forwardRequest(request));
         case REPEAT -> {
           forwardRequest(request);
           sendResponse(exchange, forwardRequest(request));

@@ -219,7 +219,9 @@ class GrpcPropagationTest {
   @ValueSource(strings = {"throw", "throw-handled", "return INTERNAL", "async return UNAVAILABLE"})
   void failureRollsBackEvenIfTheCallerIgnoresTheStatus(String command) {
     transactions.assertRollback(
-        () -> sendFailingCommand(TransactionContext.getCurrent().getHeaderValue(), command));
+        () ->
+            sendFailingCommand(
+                IgnoredCalls.createHeader(TransactionContext.getCurrent()), command));
   }
 
   @Test
@@ -235,9 +237,10 @@ class GrpcPropagationTest {
     transactions.runGlobal(
         () -> {
           TransactionContext context = TransactionContext.getCurrent();
-          sendFailingCommand(context.getHeaderValue(), "return UNAUTHENTICATED");
+          sendFailingCommand(IgnoredCalls.createHeader(context), "return UNAUTHENTICATED");
           sendFailingCommand(
-              TransactionContext.forTransaction(context.getTransactionId()).getHeaderValue(),
+              IgnoredCalls.createHeader(
+                  TransactionContext.forTransaction(context.getTransactionId())),
               "insert unsigned");
         });
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.Transactions.IntendedFailure;
 import dev.quorate.spring.http.TransactionRequestInterceptor;
@@ -316,8 +317,8 @@ class HttpPropagationTest {
   void failureRollsBackEvenIfTheCallerIgnoresTheResponse(String path) throws Exception {
     transactions.assertRollback(
         () -> {
-          sendPlainRequest("/insert/ignored", TransactionContext.getCurrent().getHeaderValue());
-          sendPlainRequest(path, TransactionContext.getCurrent().getHeaderValue());
+          sendManualCall("/insert/ignored");
+          sendPlainRequest(path, IgnoredCalls.createHeader(TransactionContext.getCurrent()));
         });
 
     assertThat(sendPlainRequest("/context", null).body()).isEqualTo("null");
@@ -351,12 +352,17 @@ class HttpPropagationTest {
         () -> {
           TransactionContext context = TransactionContext.getCurrent();
           String unsignedHeader =
-              TransactionContext.forTransaction(context.getTransactionId()).getHeaderValue();
-          sendPlainRequest("/insert/authenticated", context.getHeaderValue());
+              IgnoredCalls.createHeader(
+                  TransactionContext.forTransaction(context.getTransactionId()));
+          sendManualCall("/insert/authenticated");
 
-          assertThat(sendPlainRequest("/secured/fail", context.getHeaderValue()).statusCode())
+          assertThat(
+                  sendPlainRequest("/secured/fail", IgnoredCalls.createHeader(context))
+                      .statusCode())
               .isEqualTo(401);
-          assertThat(sendPlainRequest("/require-api-key", context.getHeaderValue()).statusCode())
+          assertThat(
+                  sendPlainRequest("/require-api-key", IgnoredCalls.createHeader(context))
+                      .statusCode())
               .isEqualTo(403);
           assertThat(sendPlainRequest("/fail", unsignedHeader).statusCode()).isEqualTo(403);
         });
@@ -408,7 +414,8 @@ class HttpPropagationTest {
                 transactions.assertRollback(
                     () ->
                         sendPlainRequest(
-                            "/count/undecided", TransactionContext.getCurrent().getHeaderValue())),
+                            "/count/undecided",
+                            IgnoredCalls.createHeader(TransactionContext.getCurrent()))),
             null);
 
     transactions.runAndRollBack(
@@ -425,9 +432,7 @@ class HttpPropagationTest {
 
   @Test
   void clientErrorWithoutExceptionCommits() throws Exception {
-    HttpResponse<String> response =
-        transactions.callGlobal(
-            () -> sendPlainRequest("/not-found", TransactionContext.getCurrent().getHeaderValue()));
+    HttpResponse<String> response = transactions.callGlobal(() -> sendManualCall("/not-found"));
 
     assertThat(response.statusCode()).isEqualTo(404);
     assertThat(response.headers().firstValue(ROLLBACK_ONLY_HEADER)).isEmpty();
@@ -477,6 +482,15 @@ class HttpPropagationTest {
 
   private static HttpRequest.Builder createRequest(String url) {
     return HttpRequest.newBuilder(URI.create(url));
+  }
+
+  private static HttpResponse<String> sendManualCall(String path) throws Exception {
+    try (OutgoingCall call = TransactionContext.getCurrent().beginCall()) {
+      HttpResponse<String> response = sendPlainRequest(path, call.getHeaderValue());
+      call.recordReceipt(
+          response.headers().firstValue(TransactionContext.RECEIPT_HEADER).orElse(null));
+      return response;
+    }
   }
 
   private static HttpResponse<String> sendPlainRequest(String path, String transactionHeader)

@@ -207,22 +207,24 @@ public final class Transaction {
     if (receiptedBranchCount == NO_RECEIPTS) {
       return true;
     }
-    long[] preparedIds =
-        listMembers().stream()
-            .filter(member -> member.vote() != Vote.READ_ONLY)
-            .mapToLong(Member::branchId)
-            .toArray();
-    long[] markerIds =
-        listMembers().stream().mapToLong(Member::branchId).filter(BranchIds::isMarker).toArray();
-    if (receiptedExecutionKeys != null) {
-      markerIds = BranchIds.selectMarkersOfWriters(markerIds, preparedIds);
-      if (BranchIds.hasUnreportedCaller(markerIds, receiptedExecutionKeys)) {
-        return false;
+    List<Member> allMembers = listMembers();
+    int preparedCount = 0;
+    boolean hasLegacyId = false;
+    for (Member member : allMembers) {
+      if (member.vote() != Vote.READ_ONLY && BranchIds.isReceipted(member.branchId())) {
+        preparedCount++;
       }
+      hasLegacyId |= LegacyCallIds.isLegacyId(member.branchId());
     }
-    return receiptedBranchCount == Arrays.stream(preparedIds).filter(BranchIds::isReceipted).count()
-        && !BranchIds.hasRepeatedCall(preparedIds)
-        && !BranchIds.hasRepeatedCaller(markerIds, preparedIds);
+    return preparedCount == receiptedBranchCount
+        && !(hasLegacyId
+            && LegacyCallIds.hasRepeatedExecution(
+                allMembers.stream().mapToLong(Member::branchId).toArray(),
+                allMembers.stream()
+                    .filter(member -> member.vote() != Vote.READ_ONLY)
+                    .mapToLong(Member::branchId)
+                    .toArray(),
+                receiptedExecutionKeys));
   }
 
   void markMembersComplete() {

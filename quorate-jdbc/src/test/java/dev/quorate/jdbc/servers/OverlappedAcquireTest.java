@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
@@ -122,8 +123,9 @@ final class OverlappedAcquireTest extends EngineTest {
     wrapped.runInTransaction(
         transaction,
         connection -> {
-          try (TransactionContext.Scope ignored =
-              TransactionContext.join(transaction.getContext().getHeaderValue())) {
+          try (OutgoingCall call = transaction.getContext().beginCall();
+              TransactionContext.Scope scope = TransactionContext.join(call.getHeaderValue())) {
+            call.recordReceipt(scope.createReceipt());
             connection.setAutoCommit(false);
             executeSql(connection, "UPDATE stock SET quantity = 0 WHERE id = 3");
             connection.rollback();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
@@ -428,9 +429,10 @@ final class UndoneReadTest extends UndecidedWriteTest {
 
   private static ConnectionAction asParticipant(ConnectionAction action) {
     return connection -> {
-      try (TransactionContext.Scope ignored =
-          TransactionContext.join(TransactionContext.getCurrent().getHeaderValue())) {
+      try (OutgoingCall call = TransactionContext.getCurrent().beginCall();
+          TransactionContext.Scope scope = TransactionContext.join(call.getHeaderValue())) {
         action.runAction(connection);
+        call.recordReceipt(scope.createReceipt());
       }
     };
   }

@@ -46,7 +46,11 @@ public final class HttpServerAutoConfiguration {
         QuorateClient client, QuorateProperties properties) {
       return registerFilter(
           new TransactionFilter(
-              client, properties.createListedHosts(), properties.joinIncomingRequests()),
+              client,
+              properties.createListedHosts(),
+              new RequestTargets(
+                  properties.gateway().removedPrefixes(), properties.gateway().addedPrefixes()),
+              properties.joinIncomingRequests()),
           FILTER_ORDER);
     }
 

@@ -3,6 +3,7 @@ package dev.quorate.spring.http;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.spring.internal.remote.IncomingCall;
+import dev.quorate.spring.internal.remote.RemoteCall;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
@@ -13,6 +14,8 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.springframework.util.ClassUtils;
 
 /**
@@ -22,24 +25,22 @@ import org.springframework.util.ClassUtils;
  */
 @SuppressWarnings("MissingOverride") // Servlet 6.1 added overloads of sendRedirect.
 final class ParticipantResponse extends HttpServletResponseWrapper {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ParticipantResponse.class);
   private static final boolean IS_TOMCAT_PRESENT =
       ClassUtils.isPresent(
           "org.apache.catalina.Context", ParticipantResponse.class.getClassLoader());
 
   private final IncomingCall call;
-  private final CallRedirects redirects;
   private final DeferredBody body = new DeferredBody();
   private final BodyStream stream = new BodyStream();
   private @Nullable PrintWriter writer;
-  private @Nullable String redirectLocation;
   private boolean isClosed;
   private boolean isAsynchronous;
   private volatile boolean isDeferring = true;
 
-  ParticipantResponse(HttpServletResponse response, IncomingCall call, CallRedirects redirects) {
+  ParticipantResponse(HttpServletResponse response, IncomingCall call) {
     super(hideFromTomcat(response));
     this.call = call;
-    this.redirects = redirects;
   }
 
   IncomingCall getCall() {
@@ -59,19 +60,20 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
   void sendResponse() throws IOException {
     try {
       flushWriter();
+      boolean isRedirect = RemoteCall.isRedirect(getStatus());
+      if (isRedirect) {
+        replaceRedirect();
+      }
       prepareHeaders(getStatus());
       long byteCount = body.getByteCount();
       // The container would have ignored a length that the handler declared after a flush.
-      if ((byteCount > 0 || redirectLocation != null) && containsHeader("Content-Length")) {
+      if ((byteCount > 0 || isRedirect) && containsHeader("Content-Length")) {
         setContentLengthLong(byteCount);
       }
-      if (redirectLocation != null) {
-        super.sendRedirect(redirectLocation);
-      } else if (byteCount > 0) {
+      if (byteCount > 0) {
         body.writeTo(super.getOutputStream());
       }
     } finally {
-      redirectLocation = null;
       body.discardBytes();
     }
   }
@@ -134,7 +136,6 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
   @Override
   public void sendRedirect(String location) {
     sendRedirect(location, SC_FOUND, true);
-    redirectLocation = location;
   }
 
   public void sendRedirect(String location, int status) {
@@ -165,21 +166,22 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
 
   private void prepareHeaders(int status) {
     call.waitForPendingWork();
-    boolean isFailed = call.prepareResponse(status);
-    if (redirects.refuseUnsafeRedirect(this)) {
-      redirectLocation = null;
-      isFailed = call.prepareResponse(getStatus());
-    }
-    if (isFailed) {
+    if (call.prepareResponse(status)) {
       setHeader(TransactionContext.ROLLBACK_ONLY_HEADER, "true");
     }
-    String receipt = call.createReceipt();
-    if (receipt != null) {
-      setHeader(TransactionContext.RECEIPT_HEADER, receipt);
-      redirects.forwardReceipt(this, receipt);
-      redirectLocation = redirectLocation == null ? null : getHeader("Location");
-    }
+    setHeader(TransactionContext.RECEIPT_HEADER, call.createReceipt());
     isDeferring = false;
+  }
+
+  /**
+   * A caller without the starter, or of release 0.3, would follow it with the transaction header.
+   */
+  private void replaceRedirect() {
+    LOGGER.warn(
+        "Transaction {} rolls back, because a handler or filter redirects its call. Call the final URL, or make that call from a NOT_SUPPORTED method",
+        call.getContext());
+    call.markRollbackOnly("a participant responded with a redirect");
+    setStatus(call.isJoined() ? SC_INTERNAL_SERVER_ERROR : SC_FORBIDDEN);
   }
 
   private void flushWriter() {
@@ -195,7 +197,6 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
     flushWriter();
     isClosed = false;
     writer = wasClosed ? null : writer;
-    redirectLocation = null;
     try {
       body.discardBytes();
     } catch (IOException failure) {

@@ -54,7 +54,7 @@ public final class TransactionCapability implements Capability {
         if (call == null) {
           return client.execute(request, options);
         }
-        Response response = client.execute(addHeader(request, call), options);
+        Response response = client.execute(addHeader(request, call), disableRedirects(options));
         recordResponse(call, response);
         return observeBody(request, response, call);
       }
@@ -69,7 +69,9 @@ public final class TransactionCapability implements Capability {
       return call == null
           ? client.execute(request, options, requestContext)
           : call.sendAsync(
-              () -> client.execute(addHeader(request, call), options, requestContext),
+              () ->
+                  client.execute(
+                      addHeader(request, call), disableRedirects(options), requestContext),
               response -> {
                 recordResponse(call, response);
                 return observeBody(request, response, call);
@@ -135,6 +137,15 @@ public final class TransactionCapability implements Capability {
 
   private static @Nullable String getAuthority(String url) {
     return URI.create(url).getRawAuthority();
+  }
+
+  private static Request.Options disableRedirects(Request.Options options) {
+    return new Request.Options(
+        options.connectTimeout(),
+        options.connectTimeoutUnit(),
+        options.readTimeout(),
+        options.readTimeoutUnit(),
+        /* followRedirects= */ false);
   }
 
   private static Request addHeader(Request request, RemoteCall call) {

@@ -6,6 +6,7 @@ import dev.quorate.spring.internal.remote.RemoteCall;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Publisher;
+import org.springframework.util.function.SingletonSupplier;
 import org.springframework.web.reactive.function.client.ClientRequest;
 import org.springframework.web.reactive.function.client.ClientResponse;
 import org.springframework.web.reactive.function.client.ExchangeFilterFunction;
@@ -33,6 +34,7 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
       TransactionExchangeFilter::observeResponse;
 
   private final ParticipantHosts hosts;
+  private final Supplier<WebClientRedirects> redirects;
 
   private record SubscriberBinding(Supplier<TransactionContext.Scope> binding) {}
 
@@ -42,7 +44,13 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
   }
 
   TransactionExchangeFilter(ParticipantHosts hosts) {
+    this(hosts, () -> WebClientRedirects.UNKNOWN_CONNECTOR);
+  }
+
+  private TransactionExchangeFilter(
+      ParticipantHosts hosts, Supplier<WebClientRedirects> redirects) {
     this.hosts = hosts;
+    this.redirects = redirects;
   }
 
   /** Adds a filter to {@code builder}, unless it has one. */
@@ -54,10 +62,33 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
     return new BuilderProxies<>(
             WebClient.Builder.class,
             WebClient.class,
-            target ->
-                target.filters(
-                    filters -> ClientFilters.insertFirst(filters, this, RESPONSE_OBSERVER)))
+            // The argument of apply is Spring's builder, even if target is a proxy.
+            target -> target.apply(this::insertFilters),
+            TransactionExchangeFilter::resolveConnector)
         .wrapBuilder(builder);
+  }
+
+  /**
+   * The connector is read at the first call, unless {@link #resolveConnector} has done so at the
+   * build.
+   */
+  private void insertFilters(WebClient.Builder builder) {
+    TransactionExchangeFilter filter =
+        new TransactionExchangeFilter(
+            hosts, SingletonSupplier.of(() -> WebClientRedirects.prepareConnector(builder)));
+    builder.filters(filters -> ClientFilters.insertFirst(filters, filter, RESPONSE_OBSERVER));
+  }
+
+  /** The builder of {@code client} may get another connector afterwards. */
+  private static void resolveConnector(WebClient client) {
+    client
+        .mutate()
+        .filters(
+            filters -> {
+              if (filters.get(0) instanceof TransactionExchangeFilter filter) {
+                var unused = filter.redirects.get();
+              }
+            });
   }
 
   @Override
@@ -78,9 +109,9 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
     }
   }
 
-  private static Mono<ClientResponse> exchangeInTransaction(
+  private Mono<ClientResponse> exchangeInTransaction(
       ClientRequest request, ExchangeFunction next, RemoteCall call) {
-    return Mono.defer(() -> next.exchange(addHeaders(request, call)))
+    return Mono.defer(() -> next.exchange(addHeaders(disableRedirects(request, call), call)))
         .flatMap(response -> PrefetchedBodies.prefetchBody(response, call))
         .doOnNext(
             response ->
@@ -88,6 +119,13 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
                     response.statusCode().value(), response.headers().asHttpHeaders()::getFirst))
         .doOnTerminate(call::close)
         .doOnCancel(call::close);
+  }
+
+  private ClientRequest disableRedirects(ClientRequest request, RemoteCall call) {
+    WebClientRedirects connector = redirects.get();
+    return ClientRequest.from(request)
+        .httpRequest(transportRequest -> connector.disableRedirects(transportRequest, call))
+        .build();
   }
 
   private static ClientRequest addHeaders(ClientRequest request, RemoteCall call) {

@@ -7,6 +7,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.IncomingCall;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
+import dev.quorate.spring.internal.remote.RemoteCall;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -16,6 +17,8 @@ import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Verifies a request's transaction header, reports its failure to the caller, and clears the thread
@@ -23,15 +26,19 @@ import java.io.IOException;
  */
 final class TransactionFilter extends HttpFilter {
   private static final long serialVersionUID = 1;
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionFilter.class);
   private static final String RESPONSE_ATTRIBUTE = ParticipantResponse.class.getName();
 
   private final transient QuorateClient client;
   private final transient ParticipantHosts hosts;
+  private final transient RequestTargets targets;
   private final boolean joinsRequests;
 
-  TransactionFilter(QuorateClient client, ParticipantHosts hosts, boolean joinsRequests) {
+  TransactionFilter(
+      QuorateClient client, ParticipantHosts hosts, RequestTargets targets, boolean joinsRequests) {
     this.client = client;
     this.hosts = hosts;
+    this.targets = targets;
     this.joinsRequests = joinsRequests;
   }
 
@@ -64,11 +71,12 @@ final class TransactionFilter extends HttpFilter {
       try {
         IncomingCall call = new IncomingCall(client, header);
         hosts.attachToContext(call.getContext());
-        request.setAttribute(
-            RESPONSE_ATTRIBUTE,
-            new ParticipantResponse(response, call, new CallRedirects(request, call, hosts)));
+        verifyTarget(request, call);
+        request.setAttribute(RESPONSE_ATTRIBUTE, new ParticipantResponse(response, call));
         CallablePropagation.registerInterceptor(request);
       } catch (IllegalArgumentException malformedHeader) {
+        // Spring Boot omits the message from the response by default.
+        LOGGER.warn("A call is refused: {}", malformedHeader.getMessage());
         refuseHeader(response, HttpServletResponse.SC_BAD_REQUEST, malformedHeader);
         return;
       } catch (QuorateException failure) {
@@ -91,6 +99,19 @@ final class TransactionFilter extends HttpFilter {
       } else {
         chain.doFilter(request, response);
       }
+    }
+  }
+
+  private void verifyTarget(HttpServletRequest request, IncomingCall call) {
+    if (!targets.isOriginalRequest(request)) {
+      LOGGER.warn(
+          "Transaction {} rolls back, because its call {} {} arrived as {} {}. If a gateway changes the prefix, set quorate.gateway.removed-prefixes or quorate.gateway.added-prefixes",
+          call.getContext(),
+          request.getHeader(RemoteCall.REQUEST_METHOD_HEADER),
+          request.getHeader(RemoteCall.REQUEST_PATH_HEADER),
+          request.getMethod(),
+          request.getRequestURI());
+      call.markRollbackOnly("a proxy changed the method or path of a call; see quorate.gateway");
     }
   }
 

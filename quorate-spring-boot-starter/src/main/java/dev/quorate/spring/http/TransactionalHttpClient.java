@@ -55,10 +55,11 @@ public final class TransactionalHttpClient extends HttpClient {
       throws IOException, InterruptedException {
     try (RemoteCall call = beginCall(request)) {
       if (call == null) {
-        return delegate.send(request, handler);
+        return selectClient(request).send(request, handler);
       }
       HttpResponse<T> response =
-          delegate.send(addHeader(request, call), ObservedBodies.observeHandler(handler, call));
+          JdkRedirects.getNonRedirectingClient(delegate)
+              .send(addHeader(request, call), ObservedBodies.observeHandler(handler, call));
       return recordResponse(call, response);
     }
   }
@@ -74,13 +75,14 @@ public final class TransactionalHttpClient extends HttpClient {
       HttpRequest request, BodyHandler<T> handler, @Nullable PushPromiseHandler<T> pushHandler) {
     RemoteCall call = beginCall(request);
     return call == null
-        ? delegate.sendAsync(request, handler, pushHandler)
+        ? selectClient(request).sendAsync(request, handler, pushHandler)
         : call.sendAsync(
             () ->
-                delegate.sendAsync(
-                    addHeader(request, call),
-                    ObservedBodies.observeHandler(handler, call),
-                    pushHandler),
+                JdkRedirects.getNonRedirectingClient(delegate)
+                    .sendAsync(
+                        addHeader(request, call),
+                        ObservedBodies.observeHandler(handler, call),
+                        pushHandler),
             response -> recordResponse(call, response));
   }
 
@@ -153,6 +155,13 @@ public final class TransactionalHttpClient extends HttpClient {
   private @Nullable Object invokeLifecycleMethod(String name, Object... arguments) {
     Method method = ClassUtils.getMethodIfAvailable(HttpClient.class, name, (Class<?>[]) null);
     return method == null ? null : ReflectionUtils.invokeMethod(method, delegate, arguments);
+  }
+
+  /** A client in an outer layer may have made {@code request} a call to a participant. */
+  private HttpClient selectClient(HttpRequest request) {
+    return request.headers().firstValue(TransactionContext.TRANSACTION_ID_HEADER).isPresent()
+        ? JdkRedirects.getNonRedirectingClient(delegate)
+        : delegate;
   }
 
   private @Nullable RemoteCall beginCall(HttpRequest request) {

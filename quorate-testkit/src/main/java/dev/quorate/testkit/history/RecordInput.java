@@ -60,4 +60,12 @@ public final class RecordInput {
     }
     return new LongImmutableList(values);
   }
+
+  public String readAscii() {
+    char[] characters = new char[readCount()];
+    for (int index = 0; index < characters.length; index++) {
+      characters[index] = (char) readInt();
+    }
+    return new String(characters);
+  }
 }

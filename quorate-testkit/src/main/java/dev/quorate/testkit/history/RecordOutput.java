@@ -51,6 +51,14 @@ public final class RecordOutput {
     return this;
   }
 
+  public RecordOutput writeAscii(String text) {
+    writeLong(text.length());
+    for (int index = 0; index < text.length(); index++) {
+      writeLong(text.charAt(index));
+    }
+    return this;
+  }
+
   public int getSize() {
     return size;
   }

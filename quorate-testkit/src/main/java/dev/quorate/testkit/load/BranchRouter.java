@@ -1,5 +1,6 @@
 package dev.quorate.testkit.load;
 
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.participant.BranchCall;
@@ -28,8 +29,12 @@ final class BranchRouter {
     void handleResult(int branchIndex, int instanceIndex, BranchResult result);
   }
 
-  /** Calls a responsive instance, if there is one, and another only if the branch did not run. */
-  void routeCall(BranchCall call, long deadlineUs, ResultHandler handler) {
+  /**
+   * Calls a responsive instance, if there is one, and another only if the branch did not run.
+   * {@code outgoingCall} gets the receipt before {@code handler} runs.
+   */
+  void routeCall(
+      BranchCall call, OutgoingCall outgoingCall, long deadlineUs, ResultHandler handler) {
     int[] instanceIndexes = instanceIndexesByDatabase[call.write().databaseIndex()];
     int position = Math.floorMod(HashCommon.mix(call.transactionId()), instanceIndexes.length);
     for (int skipCount = 0;
@@ -37,7 +42,8 @@ final class BranchRouter {
         skipCount++) {
       position = (position + 1) % instanceIndexes.length;
     }
-    callInstance(instanceIndexes, position, instanceIndexes.length, call, deadlineUs, handler);
+    callInstance(
+        instanceIndexes, position, instanceIndexes.length, call, outgoingCall, deadlineUs, handler);
   }
 
   private void callInstance(
@@ -45,6 +51,7 @@ final class BranchRouter {
       int position,
       int remainingAttemptCount,
       BranchCall call,
+      OutgoingCall outgoingCall,
       long deadlineUs,
       ResultHandler handler) {
     int instanceIndex = instanceIndexes[position % instanceIndexes.length];
@@ -52,16 +59,18 @@ final class BranchRouter {
         instanceIndex,
         call,
         deadlineUs,
-        result -> {
+        (result, receipt) -> {
           if (result == BranchResult.UNREACHABLE && remainingAttemptCount > 1) {
             callInstance(
                 instanceIndexes,
                 position + 1,
                 remainingAttemptCount - 1,
                 call,
+                outgoingCall,
                 deadlineUs,
                 handler);
           } else {
+            outgoingCall.recordReceipt(receipt);
             handler.handleResult(call.branchIndex(), instanceIndex, result);
           }
         });

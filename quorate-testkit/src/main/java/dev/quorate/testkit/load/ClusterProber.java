@@ -3,6 +3,7 @@ package dev.quorate.testkit.load;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.testkit.history.BranchResult;
@@ -105,14 +106,15 @@ record ClusterProber(
         .thenCompose(
             transaction -> {
               CompletableFuture<BranchResult> result = new CompletableFuture<>();
+              OutgoingCall outgoingCall = transaction.getContext().beginCall();
               router.routeCall(
                   new BranchCall(
                       transaction.getId(),
-                      transaction.getContext().getSignature(),
-                      PROBE_TIMEOUT.toMillis(),
+                      outgoingCall.getHeaderValue(),
                       BranchCall.PROBE_BRANCH_INDEX,
                       write,
                       0),
+                  outgoingCall,
                   HistoryClock.getTimeUs() + TimeUnit.MICROSECONDS.convert(PROBE_TIMEOUT),
                   (_, _, branchResult) -> result.complete(branchResult));
               return result.thenCompose(

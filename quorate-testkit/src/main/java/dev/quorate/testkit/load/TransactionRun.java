@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.internal.core.ClientEnvironment;
 import dev.quorate.testkit.history.BranchRecord;
@@ -152,15 +153,15 @@ final class TransactionRun implements BranchRouter.ResultHandler {
 
   private void callBranch(int branchIndex) {
     TransactionPlan.PlannedBranch branch = branches[branchIndex];
+    OutgoingCall outgoingCall = requireNonNull(transaction).getContext().beginCall();
     BranchCall call =
         new BranchCall(
             transactionId,
-            requireNonNull(transaction).getContext().getSignature(),
-            requireNonNull(transaction).getContext().getRemainingTime().toMillis(),
+            outgoingCall.getHeaderValue(),
             branchIndex,
             branch.write(),
             branch.localCommitDelayUs());
-    environment.router().routeCall(call, responseDeadlineUs, this);
+    environment.router().routeCall(call, outgoingCall, responseDeadlineUs, this);
   }
 
   @Override

@@ -1,23 +1,20 @@
 package dev.quorate.testkit.participant;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.RecordInput;
 import dev.quorate.testkit.history.RecordOutput;
-import java.time.Duration;
 
 /**
  * A request to run one branch.
  *
- * @param remainingMs the time until the transaction expires, as a transaction header carries it
+ * @param transactionHeader the header value of the caller's {@code OutgoingCall}
  * @param branchIndex the branch's position in its transaction, or {@link #PROBE_BRANCH_INDEX}
  * @param localCommitDelayUs the delay immediately before the local commit
  */
 public record BranchCall(
     long transactionId,
-    long signature,
-    long remainingMs,
+    String transactionHeader,
     int branchIndex,
     BranchWrite write,
     long localCommitDelayUs) {
@@ -29,16 +26,11 @@ public record BranchCall(
   }
 
   public TransactionContext createContext() {
-    return TransactionContext.fromHeader(
-        new TransactionHeader(transactionId, signature, Duration.ofMillis(remainingMs)));
+    return TransactionContext.fromHeader(transactionHeader);
   }
 
   public void encode(RecordOutput output) {
-    output
-        .writeLong(transactionId)
-        .writeLong(signature)
-        .writeLong(remainingMs)
-        .writeLong(branchIndex);
+    output.writeLong(transactionId).writeAscii(transactionHeader).writeLong(branchIndex);
     write.encode(output);
     output.writeLong(localCommitDelayUs);
   }
@@ -46,8 +38,7 @@ public record BranchCall(
   public static BranchCall decode(RecordInput input) {
     return new BranchCall(
         input.readLong(),
-        input.readLong(),
-        input.readLong(),
+        input.readAscii(),
         input.readInt(),
         BranchWrite.decode(input),
         input.readLong());

@@ -2,7 +2,6 @@ package dev.quorate.testkit.participant;
 
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.HistoryClock;
-import java.util.function.Consumer;
 
 /** Carries branch calls to instances, in process or over sockets. It is thread-safe. */
 public interface BranchCaller {
@@ -15,6 +14,5 @@ public interface BranchCaller {
    *
    * @param deadlineUs the {@link HistoryClock} time after which the caller needs no response
    */
-  void callBranch(
-      int instanceIndex, BranchCall call, long deadlineUs, Consumer<BranchResult> callback);
+  void callBranch(int instanceIndex, BranchCall call, long deadlineUs, BranchCallback callback);
 }

@@ -14,8 +14,6 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
-import dev.quorate.client.internal.participant.FutureWaits;
-import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.Timeouts;
@@ -47,7 +45,6 @@ final class BranchHandle implements Branch {
   private volatile boolean isMember;
   private volatile boolean isRollbackRequested;
   private volatile boolean isEnded;
-  private volatile CompletableFuture<?> rollbackResult = CompletableFuture.completedFuture(true);
 
   /** Includes repetitions. Only the event loop uses it. */
   private int acquireSendCount;
@@ -56,21 +53,11 @@ final class BranchHandle implements Branch {
   private long admissionNanos = -1;
 
   BranchHandle(Dispatcher dispatcher, ResourceHandle resource, TransactionContext context) {
-    this(
-        dispatcher,
-        resource,
-        context,
-        CallReceipts.forContext(context)
-            .createBranchId(dispatcher.getEnvironment().nextRandomLong()));
-  }
-
-  private BranchHandle(
-      Dispatcher dispatcher, ResourceHandle resource, TransactionContext context, long branchId) {
     this.dispatcher = dispatcher;
     this.resource = resource;
     this.context = context;
     receipts = CallReceipts.forContext(context);
-    this.branchId = branchId;
+    branchId = receipts.createBranchId(dispatcher.getEnvironment().nextRandomLong());
   }
 
   ResourceRoute getResource() {
@@ -169,9 +156,6 @@ final class BranchHandle implements Branch {
     // Read in this order: an acquire is sent before it stops being outstanding.
     if (isAcquireOutstanding || isAcquireSent) {
       dispatcher.submit(new VoteCall(dispatcher, this, WireConversions.convertVote(vote)));
-    }
-    if (vote == BranchVote.FAILED && !isMember) {
-      waitForRollback();
     }
   }
 
@@ -299,36 +283,7 @@ final class BranchHandle implements Branch {
       return call.getResult();
     }
     isAcquireOutstanding = true;
-    if (!receipts.needsMarkers() || BranchIds.isMarker(branchId)) {
-      return call.submitTo(dispatcher);
-    }
-    // The markers are members before this branch can write (R13).
-    var unused =
-        receipts
-            .enlistMarkers(this::enlistMarker)
-            .whenComplete(
-                (ignored, failure) -> {
-                  if (failure == null) {
-                    var unusedResult = call.submitTo(dispatcher);
-                  } else {
-                    call.handleFailure(
-                        failure.getCause() instanceof QuorateException cause
-                            ? cause
-                            : new QuorateException(
-                                ErrorCode.CLOSED, "A marker branch failed: " + failure));
-                  }
-                });
-    return call.getResult();
-  }
-
-  private CompletableFuture<?> enlistMarker(long markerId) {
-    BranchHandle marker = new BranchHandle(dispatcher, resource, context, markerId);
-    // Only a LockRequest declares its marks; undeclared marks would match every indexed read.
-    return marker
-        .acquireAsync(
-            new LockRequest(List.of(), List.of(), List.of(), List.of()),
-            dispatcher.getConfig().lockWait())
-        .whenComplete((ignored, failure) -> marker.vote(BranchVote.READ_ONLY));
+    return call.submitTo(dispatcher);
   }
 
   private @Nullable QuorateException findLocalRefusal(AcquireCall<?> call) {
@@ -349,19 +304,6 @@ final class BranchHandle implements Branch {
     isEnded = true;
   }
 
-  /**
-   * A commit does not wait for a branch that is no member. Unless a receipt reports the failure, it
-   * must therefore be logged before the service can respond (R2).
-   */
-  private void waitForRollback() {
-    if (!receipts.reachesInitiator() && !dispatcher.getEnvironment().isEventLoopThread()) {
-      FutureWaits.joinResult(
-          rollbackResult
-              .handle((ignored, failure) -> true)
-              .completeOnTimeout(false, dispatcher.getRequestTimeoutNanos(), TimeUnit.NANOSECONDS));
-    }
-  }
-
   private void requestRollbackOnce() {
     if (!isRollbackRequested) {
       var unused = requestRollback();
@@ -371,15 +313,9 @@ final class BranchHandle implements Branch {
   private CompletableFuture<Void> requestRollback() {
     isRollbackRequested = true;
     context.markRollbackOnly();
-    CompletableFuture<Void> result =
-        DecideCall.createBackgroundRollback(
-                dispatcher,
-                context,
-                RollbackCause.BRANCH_FAILED,
-                context.getRemainingTime().toMillis())
-            .setFailure(getResource().id(), context.getRollbackReason())
-            .submitTo(dispatcher);
-    rollbackResult = result;
-    return result;
+    return DecideCall.createBackgroundRollback(
+            dispatcher, context, RollbackCause.BRANCH_FAILED, context.getRemainingTime().toMillis())
+        .setFailure(getResource().id(), context.getRollbackReason())
+        .submitTo(dispatcher);
   }
 }

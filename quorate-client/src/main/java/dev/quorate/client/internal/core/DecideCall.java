@@ -13,8 +13,6 @@ import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
-import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -34,8 +32,7 @@ final class DecideCall extends FutureCall<Void> {
   private boolean isLate;
   private long failedResourceId;
   private String rollbackReason = "";
-  private OptionalInt receiptedBranchCount = OptionalInt.empty();
-  private List<Long> receiptedExecutionKeys = List.of();
+  private int receiptedBranchCount;
   private boolean isAlwaysAdmitted;
   private Runnable commitListener = () -> {};
 
@@ -74,12 +71,8 @@ final class DecideCall extends FutureCall<Void> {
   }
 
   /** Makes the commit conditional on the sum of the calls' receipts (R13). */
-  void setReceiptedBranchCount(OptionalInt receiptedBranchCount) {
+  void setReceiptedBranchCount(int receiptedBranchCount) {
     this.receiptedBranchCount = receiptedBranchCount;
-  }
-
-  void setReceiptedExecutionKeys(List<Long> receiptedExecutionKeys) {
-    this.receiptedExecutionKeys = receiptedExecutionKeys;
   }
 
   /** Runs {@code commitListener} before the result completes, if the outcome is a commit. */
@@ -146,9 +139,9 @@ final class DecideCall extends FutureCall<Void> {
           .setRollbackReason(rollbackReason);
     } else {
       request.setInitiatorToken(initiatorToken);
-      receiptedBranchCount.ifPresent(request::setReceiptedBranchCount);
-      request.setListsExecutions(receiptedBranchCount.isPresent());
-      receiptedExecutionKeys.forEach(request::addReceiptedExecutionKeys);
+      request.setReceiptedBranchCount(receiptedBranchCount);
+      // The empty list refuses what a repeated callee of release 0.3 writes without a receipt.
+      request.setListsExecutions(true);
     }
     frame.addRequest(RequestBatch.DECIDES_FIELD_NUMBER, request.build());
   }

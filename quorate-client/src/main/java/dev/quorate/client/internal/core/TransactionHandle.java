@@ -153,7 +153,6 @@ final class TransactionHandle implements GlobalTransaction {
         new DecideCall(
             dispatcher, context, cause, expectedOutcome, dispatcher.getRequestTimeoutNanos());
     call.setReceiptedBranchCount(receipts.getCalleeBranchCount());
-    call.setReceiptedExecutionKeys(receipts.listExecutionKeys());
     if (cause != null) {
       var unused =
           call.getResult()

@@ -1,11 +1,11 @@
 package dev.quorate.client.internal.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
@@ -14,8 +14,6 @@ import dev.quorate.protocol.wire.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,25 +74,23 @@ class ThreadBindingTest {
   }
 
   @Test
-  void failureOfNonMemberWaitsForTheLoggedRollback() throws IOException {
-    try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
+  void failureOfNonMemberReachesTheInitiatorWithoutTheHomeGroup() {
+    try (GlobalTransaction transaction = client.begin(TIMEOUT);
+        OutgoingCall call = transaction.getContext().beginCall()) {
+      TransactionContext callee = TransactionContext.fromHeader(call.getHeaderValue());
       Branch branch =
           client
               .openResource(
                   new ResourceName("stock"),
                   batch -> CompletableFuture.completedFuture(PhaseTwoReport.ALL_APPLIED))
-              .openBranch(TransactionContext.fromHeader(transaction.getContext().getHeaderValue()));
+              .openBranch(callee);
       node.script.rollbackStatus = null;
 
-      CompletableFuture<Void> vote =
-          CompletableFuture.runAsync(
-              () -> branch.vote(BranchVote.FAILED), ThreadBindingTest::startThread);
+      branch.vote(BranchVote.FAILED);
+      call.recordReceipt(callee.createReceipt());
 
-      assertThatThrownBy(() -> vote.get(300, TimeUnit.MILLISECONDS))
-          .isInstanceOf(TimeoutException.class);
+      assertThat(transaction.getContext().isRollbackOnly()).isTrue();
       node.script.rollbackStatus = Status.ROLLED_BACK;
-      node.closeConnections();
-      assertThat(vote).succeedsWithin(TIMEOUT.dividedBy(2));
     }
   }
 

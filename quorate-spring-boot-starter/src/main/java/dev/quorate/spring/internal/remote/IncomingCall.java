@@ -10,7 +10,6 @@ import dev.quorate.spring.internal.context.TransactionOutcome;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import java.net.HttpURLConnection;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.transaction.IllegalTransactionStateException;
@@ -50,9 +49,9 @@ public final class IncomingCall {
     return isJoined;
   }
 
-  /** Follows {@link #prepareResponse}. Returns null if the caller expects no receipt. */
-  public @Nullable String createReceipt() {
-    return receipts.isReceiptExpected() ? context.createReceipt() : null;
+  /** Follows {@link #prepareResponse}. */
+  public String createReceipt() {
+    return context.createReceipt();
   }
 
   /** Binds the transaction, once the server's authentication has admitted the request. */

@@ -11,15 +11,27 @@ import org.springframework.util.PatternMatchUtils;
 /**
  * Decides which hosts get the transaction header, which is a credential. A pattern is a host or
  * {@code host:port}, in which {@code *} matches any text. The longest matching pattern applies.
+ *
+ * @param transportPatterns the request classes that the application declares to follow no redirect
  */
-public record ParticipantHosts(List<String> participantPatterns, List<String> externalPatterns) {
+public record ParticipantHosts(
+    List<String> participantPatterns,
+    List<String> externalPatterns,
+    List<String> transportPatterns) {
   /**
    * For a client that the application has enlisted by itself. It stands for the lists that are
    * attached to each context, or else for those of the running applications.
    */
   public static final ParticipantHosts OF_CONTEXT = new ParticipantHosts(List.of("*"), List.of());
 
+  /** For a client that begins no call. */
+  public static final ParticipantHosts ALL_EXTERNAL = new ParticipantHosts(List.of(), List.of("*"));
+
   private static final List<ParticipantHosts> APPLICATION_HOSTS = new CopyOnWriteArrayList<>();
+
+  public ParticipantHosts(List<String> participantPatterns, List<String> externalPatterns) {
+    this(participantPatterns, externalPatterns, List.of());
+  }
 
   /** Makes these lists apply to contexts that have none, until the result is closed. */
   public AutoCloseable registerForApplication() {
@@ -35,17 +47,12 @@ public record ParticipantHosts(List<String> participantPatterns, List<String> ex
     }
   }
 
-  /** Like {@link #isParticipant}, but false for a host that no pattern matches. */
-  public boolean isListedParticipant(String authority) {
-    String address = authority.toLowerCase(Locale.ROOT);
-    return findLongestMatch(participantPatterns, address)
-        > findLongestMatch(externalPatterns, address);
-  }
-
   /** Returns null if {@code context} is null or {@code authority} is not that of a participant. */
   public @Nullable RemoteCall beginCall(
       @Nullable TransactionContext context, @Nullable String authority) {
-    return context != null && isParticipant(context, authority) ? new RemoteCall(context) : null;
+    return context != null && isParticipant(context, authority)
+        ? new RemoteCall(context, resolveHosts(context).transportPatterns)
+        : null;
   }
 
   /**
@@ -54,12 +61,8 @@ public record ParticipantHosts(List<String> participantPatterns, List<String> ex
    * @throws IllegalTransactionStateException if no pattern matches, because a participant without
    *     the header would commit by itself; {@code context} is then rollback-only
    */
-  @SuppressWarnings("ReferenceEquality")
   public boolean isParticipant(TransactionContext context, @Nullable String authority) {
-    ParticipantHosts hosts =
-        this == OF_CONTEXT
-            ? context.getAttachment(ParticipantHosts.class, ParticipantHosts::mergeApplicationHosts)
-            : this;
+    ParticipantHosts hosts = resolveHosts(context);
     String address =
         authority == null
             ? ""
@@ -75,10 +78,18 @@ public record ParticipantHosts(List<String> participantPatterns, List<String> ex
     return participantLength > externalLength;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private ParticipantHosts resolveHosts(TransactionContext context) {
+    return this == OF_CONTEXT
+        ? context.getAttachment(ParticipantHosts.class, ParticipantHosts::mergeApplicationHosts)
+        : this;
+  }
+
   private static ParticipantHosts mergeApplicationHosts() {
     return new ParticipantHosts(
         APPLICATION_HOSTS.stream().flatMap(hosts -> hosts.participantPatterns.stream()).toList(),
-        APPLICATION_HOSTS.stream().flatMap(hosts -> hosts.externalPatterns.stream()).toList());
+        APPLICATION_HOSTS.stream().flatMap(hosts -> hosts.externalPatterns.stream()).toList(),
+        APPLICATION_HOSTS.stream().flatMap(hosts -> hosts.transportPatterns.stream()).toList());
   }
 
   private static int findLongestMatch(List<String> patterns, String address) {

@@ -3,7 +3,9 @@ package dev.quorate.spring.internal.remote;
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.PendingWork;
+import java.net.HttpURLConnection;
 import java.net.URI;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,20 +15,29 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.springframework.transaction.IllegalTransactionStateException;
+import org.springframework.util.PatternMatchUtils;
 
 /** One call to a participant. It decides which results prevent the commit. */
 public final class RemoteCall implements AutoCloseable {
-  /** Request headers with which a participant detects that a redirect has changed the request. */
+  /** Request headers with which a participant detects that a proxy has changed the request. */
   public static final String REQUEST_METHOD_HEADER = "Quorate-Request-Method";
 
   public static final String REQUEST_PATH_HEADER = "Quorate-Request-Path";
 
   private static final Set<String> OPEN_HEADER_VALUES = ConcurrentHashMap.newKeySet();
 
+  /** The requests of Spring's test support reach no network. */
+  private static final String[] MOCK_TRANSPORT_PATTERNS = {
+    "org.springframework.mock.*", "org.springframework.test.*"
+  };
+
+  private static final int MIN_REDIRECT_STATUS = 300;
   private static final int MIN_CLIENT_ERROR_STATUS = 400;
   private static final int MIN_SERVER_ERROR_STATUS = 500;
 
   private final TransactionContext context;
+  private final List<String> transportPatterns;
   private final OutgoingCall call;
   private final PendingWork work;
   private final String headerValue;
@@ -34,6 +45,11 @@ public final class RemoteCall implements AutoCloseable {
   private volatile @Nullable Runnable clientErrorRecorder;
 
   public RemoteCall(TransactionContext context) {
+    this(context, List.of());
+  }
+
+  RemoteCall(TransactionContext context, List<String> transportPatterns) {
+    this.transportPatterns = transportPatterns;
     this.context = context;
     call = context.beginCall();
     work = PendingWork.beginWork(context);
@@ -47,6 +63,30 @@ public final class RemoteCall implements AutoCloseable {
 
   static boolean isServerError(int httpStatus) {
     return httpStatus >= MIN_SERVER_ERROR_STATUS;
+  }
+
+  public static boolean isRedirect(int httpStatus) {
+    return httpStatus >= MIN_REDIRECT_STATUS
+        && httpStatus < MIN_CLIENT_ERROR_STATUS
+        && httpStatus != HttpURLConnection.HTTP_NOT_MODIFIED;
+  }
+
+  /**
+   * For a transport whose redirects the starter cannot turn off.
+   *
+   * @throws IllegalTransactionStateException unless the application has declared {@code
+   *     requestClass}
+   */
+  public void requireDeclaredTransport(Class<?> requestClass) {
+    String className = requestClass.getName();
+    if (!PatternMatchUtils.simpleMatch(MOCK_TRANSPORT_PATTERNS, className)
+        && transportPatterns.stream()
+            .noneMatch(pattern -> PatternMatchUtils.simpleMatch(pattern, className))) {
+      context.markRollbackOnly("a call through a transport that may follow redirects");
+      throw new IllegalTransactionStateException(
+          "Transaction %s calls a participant through a transport that may follow a redirect, and send the transaction header to its target. Use one of Spring's request factories or connectors directly, or turn the transport's redirects off and add %s to quorate.non-redirecting-transports"
+              .formatted(context, className));
+    }
   }
 
   public String getHeaderValue() {
@@ -96,7 +136,10 @@ public final class RemoteCall implements AutoCloseable {
   public void recordResponse(
       int httpStatus, boolean hasRollbackOnlyHeader, @Nullable String receipt) {
     clientErrorRecorder = null;
-    if (hasRollbackOnlyHeader || isServerError(httpStatus)) {
+    if (isRedirect(httpStatus)) {
+      context.markRollbackOnly(
+          "a call to a participant was redirected with HTTP status " + httpStatus);
+    } else if (hasRollbackOnlyHeader || isServerError(httpStatus)) {
       context.markRollbackOnly(
           isServerError(httpStatus)
               ? "a call to a participant failed with HTTP status " + httpStatus

@@ -7,6 +7,7 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.Catalog;
@@ -14,6 +15,7 @@ import dev.quorate.testkit.history.DeliveryRecord;
 import dev.quorate.testkit.history.StripedRecordWriter;
 import dev.quorate.testkit.participant.BatchingExecutor;
 import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCallback;
 import dev.quorate.testkit.participant.BranchFailures;
 import dev.quorate.testkit.participant.ClientFactory;
 import dev.quorate.testkit.participant.InstanceFaults;
@@ -26,7 +28,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,15 +88,15 @@ final class MemoryInstance {
     return state == State.RUNNING;
   }
 
-  void callBranch(BranchCall call, Consumer<BranchResult> callback) {
+  void callBranch(BranchCall call, BranchCallback callback) {
     eventLoop.execute(() -> startBranch(call, callback));
   }
 
-  private void startBranch(BranchCall call, Consumer<BranchResult> callback) {
+  private void startBranch(BranchCall call, BranchCallback callback) {
     switch (state) {
       case RUNNING -> acquireLocks(call, callback);
       case PAUSED -> runStep(() -> startBranch(call, callback));
-      case KILLED -> callback.accept(BranchResult.UNREACHABLE);
+      case KILLED -> callback.handleFailure(BranchResult.UNREACHABLE);
     }
   }
 
@@ -141,20 +142,21 @@ final class MemoryInstance {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback receives every failure.
-  private void acquireLocks(BranchCall call, Consumer<BranchResult> callback) {
+  private void acquireLocks(BranchCall call, BranchCallback callback) {
     if (faults.isDatabaseUnreachable()) {
-      callback.accept(BranchResult.FAILED);
+      callback.handleFailure(BranchResult.FAILED);
       return;
     }
     TableLocks locks = environment.tableLocks().get(call.write().tableIndex());
-    Branch branch = resource.openBranch(call.createContext());
+    TransactionContext context = call.createContext();
+    Branch branch = resource.openBranch(context);
     CompletableFuture<AcquireResult> grant =
         branch.acquireAsync(locks.createRequest(call), LOCK_WAIT);
     grant.whenComplete(
         (_, failure) ->
             scheduleStep(
                 failure == null ? call.localCommitDelayUs() + faults.getCommitDelayUs() : 0,
-                () -> finishBranch(call, branch, failure, callback)));
+                () -> finishBranch(call, context, branch, failure, callback)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -168,11 +170,12 @@ final class MemoryInstance {
 
   private void finishBranch(
       BranchCall call,
+      TransactionContext context,
       Branch branch,
       @Nullable Throwable acquireFailure,
-      Consumer<BranchResult> callback) {
+      BranchCallback callback) {
     if (state == State.KILLED) {
-      callback.accept(BranchResult.NO_RESPONSE);
+      callback.handleFailure(BranchResult.NO_RESPONSE);
       return;
     }
     BranchResult result;
@@ -187,7 +190,7 @@ final class MemoryInstance {
               : database.commitBranch(call, branch.getBranchId());
     }
     branch.vote(selectVote(call, result));
-    callback.accept(result);
+    callback.handleResponse(result, context.createReceipt());
   }
 
   private static BranchVote selectVote(BranchCall call, BranchResult result) {

@@ -2,11 +2,11 @@ package dev.quorate.testkit.participant.memory;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DeliveryRecord;
 import dev.quorate.testkit.history.StripedRecordWriter;
 import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCallback;
 import dev.quorate.testkit.participant.BranchCaller;
 import dev.quorate.testkit.participant.ClientFactory;
 import dev.quorate.testkit.participant.InstanceFaults;
@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,7 +86,7 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
   /** The client's own timeouts and the end of a pause bound a call, so it needs no deadline. */
   @Override
   public void callBranch(
-      int instanceIndex, BranchCall call, long deadlineUs, Consumer<BranchResult> callback) {
+      int instanceIndex, BranchCall call, long deadlineUs, BranchCallback callback) {
     instances.get(instanceIndex).callBranch(call, callback);
   }
 

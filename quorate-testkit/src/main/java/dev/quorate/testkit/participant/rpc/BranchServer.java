@@ -1,8 +1,8 @@
 package dev.quorate.testkit.participant.rpc;
 
-import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.RecordInput;
 import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCallback;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,7 +10,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
-import java.util.function.Consumer;
 
 /** Accepts branch calls for the instances of one process. It has no authentication. */
 public final class BranchServer implements AutoCloseable {
@@ -18,7 +17,7 @@ public final class BranchServer implements AutoCloseable {
   @FunctionalInterface
   public interface Handler {
     /** Starts {@code call} without blocking, and runs {@code callback} once, on any thread. */
-    void startBranch(int instanceIndex, BranchCall call, Consumer<BranchResult> callback);
+    void startBranch(int instanceIndex, BranchCall call, BranchCallback callback);
   }
 
   private final EventLoopGroup eventLoops = Transport.startEventLoops("branch-server", 1);
@@ -68,7 +67,9 @@ public final class BranchServer implements AutoCloseable {
       handler.startBranch(
           frame.readInt(),
           BranchCall.decode(frame),
-          result -> responses.sendMessage(output -> output.writeLong(callId).writeEnum(result)));
+          (result, receipt) ->
+              responses.sendMessage(
+                  output -> output.writeLong(callId).writeEnum(result).writeAscii(receipt)));
     }
   }
 }

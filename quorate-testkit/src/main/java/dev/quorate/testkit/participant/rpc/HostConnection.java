@@ -4,6 +4,7 @@ import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.history.RecordInput;
 import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCallback;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -17,7 +18,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one service host. It reconnects by itself and never repeats a call. */
@@ -26,7 +26,7 @@ final class HostConnection {
   private static final long MAX_SILENCE_US = 400_000;
   private static final int CONNECT_TIMEOUT_MS = 1_000;
 
-  private record PendingCall(long deadlineUs, Consumer<BranchResult> callback) {}
+  private record PendingCall(long deadlineUs, BranchCallback callback) {}
 
   private final EventLoop eventLoop;
   private final InetSocketAddress address;
@@ -56,8 +56,7 @@ final class HostConnection {
     return isResponsive;
   }
 
-  void callBranch(
-      int instanceIndex, BranchCall call, long deadlineUs, Consumer<BranchResult> callback) {
+  void callBranch(int instanceIndex, BranchCall call, long deadlineUs, BranchCallback callback) {
     FrameBatcher batcher;
     long callId;
     synchronized (this) {
@@ -68,7 +67,7 @@ final class HostConnection {
       }
     }
     if (batcher == null) {
-      callback.accept(BranchResult.UNREACHABLE);
+      callback.handleFailure(BranchResult.UNREACHABLE);
     } else {
       batcher.sendMessage(output -> call.encode(output.writeLong(callId).writeLong(instanceIndex)));
     }
@@ -134,8 +133,9 @@ final class HostConnection {
     while (frame.hasRemaining()) {
       PendingCall call = removeCall(frame.readLong());
       BranchResult result = frame.readEnum(BranchResult.CONSTANTS);
+      String receipt = frame.readAscii();
       if (call != null) {
-        call.callback().accept(result);
+        call.callback().handleResponse(result, receipt);
       }
     }
   }
@@ -156,6 +156,6 @@ final class HostConnection {
         }
       }
     }
-    expiredCalls.forEach(call -> call.callback().accept(BranchResult.NO_RESPONSE));
+    expiredCalls.forEach(call -> call.callback().handleFailure(BranchResult.NO_RESPONSE));
   }
 }

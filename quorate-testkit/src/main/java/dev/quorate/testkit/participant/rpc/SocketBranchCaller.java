@@ -3,13 +3,13 @@ package dev.quorate.testkit.participant.rpc;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCallback;
 import dev.quorate.testkit.participant.BranchCaller;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the instances of {@link BranchServer}s. An instance without an address is unreachable. */
@@ -45,10 +45,10 @@ public final class SocketBranchCaller implements BranchCaller, AutoCloseable {
 
   @Override
   public void callBranch(
-      int instanceIndex, BranchCall call, long deadlineUs, Consumer<BranchResult> callback) {
+      int instanceIndex, BranchCall call, long deadlineUs, BranchCallback callback) {
     HostConnection connection = connectionsByInstance.get(instanceIndex);
     if (connection == null) {
-      callback.accept(BranchResult.UNREACHABLE);
+      callback.handleFailure(BranchResult.UNREACHABLE);
     } else {
       connection.callBranch(instanceIndex, call, deadlineUs, callback);
     }

@@ -9,6 +9,7 @@ import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DeliveryRecord;
 import dev.quorate.testkit.history.RecordWriter;
 import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCallback;
 import dev.quorate.testkit.participant.ClientFactory;
 import dev.quorate.testkit.participant.InstanceFaults;
 import dev.quorate.testkit.participant.ParticipantHost;
@@ -26,7 +27,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.sql.DataSource;
 
@@ -167,10 +167,10 @@ public final class ServiceHost implements ParticipantHost {
     return pool;
   }
 
-  private void startBranch(int instanceIndex, BranchCall call, Consumer<BranchResult> callback) {
+  private void startBranch(int instanceIndex, BranchCall call, BranchCallback callback) {
     SqlInstance instance = instances.get(instanceIndex);
     if (instance == null) {
-      callback.accept(BranchResult.UNREACHABLE);
+      callback.handleFailure(BranchResult.UNREACHABLE);
     } else {
       instance.startBranch(call, callback);
     }

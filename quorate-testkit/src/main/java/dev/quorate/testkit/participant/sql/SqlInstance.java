@@ -4,6 +4,7 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.QuorateDataSource;
@@ -14,6 +15,7 @@ import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DeliveryRecord;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCallback;
 import dev.quorate.testkit.participant.ClientFactory;
 import dev.quorate.testkit.participant.InstanceFaults;
 import dev.quorate.testkit.participant.RecordingPhaseTwoHandler;
@@ -103,17 +105,22 @@ final class SqlInstance implements AutoCloseable {
   }
 
   /** Runs {@code call} as one local transaction on a virtual thread. */
-  void startBranch(BranchCall call, Consumer<BranchResult> callback) {
-    threads.execute(() -> callback.accept(runBranch(call)));
+  void startBranch(BranchCall call, BranchCallback callback) {
+    threads.execute(
+        () -> {
+          TransactionContext context = call.createContext();
+          BranchResult result = runBranch(call, context);
+          callback.handleResponse(result, context.createReceipt());
+        });
   }
 
-  private BranchResult runBranch(BranchCall call) {
+  private BranchResult runBranch(BranchCall call, TransactionContext context) {
     if (isAudited) {
       BRANCH_CONTEXT.set(AuditContext.forBranch(call));
     }
     TableStatements table = tables.get(call.write().tableIndex());
     long commitDelayUs = call.localCommitDelayUs() + faults.getCommitDelayUs();
-    try (var _ = call.createContext().bind();
+    try (var _ = context.bind();
         Connection connection = dataSource.getConnection()) {
       if (call.write().rows().size() == 1 && commitDelayUs == 0 && !call.isProbe()) {
         connection.setAutoCommit(true);

@@ -3,7 +3,9 @@ package dev.quorate.testkit.simulation.service;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.TransactionHeader;
@@ -21,6 +23,7 @@ final class BranchRun {
   record Response(boolean isSucceeded, boolean isRollbackOnly) {}
 
   private static final int MAX_BARRIER_WAIT_MS = 300;
+  private static final Duration CALLEE_TIMEOUT = Duration.ofMillis(Limits.MAX_TIMEOUT_MS);
 
   private final ServiceInstance.Session session;
   private final Scheduler scheduler;
@@ -31,12 +34,13 @@ final class BranchRun {
   private final boolean isRequired;
   private final Consumer<Response> responder;
   private boolean isMember;
+  private boolean isReadOnly;
 
   BranchRun(
       ServiceInstance.Session session,
       Scheduler scheduler,
       History history,
-      GlobalTransaction transaction,
+      TransactionContext context,
       List<Change> changes,
       boolean isRequired,
       Consumer<Response> responder) {
@@ -46,17 +50,35 @@ final class BranchRun {
     this.changes = changes;
     this.isRequired = isRequired;
     this.responder = responder;
-    context = createCalleeContext(transaction);
+    this.context = context;
     branch = session.resource().openBranch(context);
   }
 
   /** The result has the longest timeout, because a context expires by the real clock. */
-  static TransactionContext createCalleeContext(GlobalTransaction transaction) {
+  static TransactionContext createCalleeContext(OutgoingCall call) {
+    TransactionHeader header = TransactionHeader.parseValue(call.getHeaderValue());
     return TransactionContext.fromHeader(
         new TransactionHeader(
-            transaction.getId(),
-            transaction.getContext().getSignature(),
-            Duration.ofMillis(Limits.MAX_TIMEOUT_MS)));
+            header.transactionId(), header.signature(), CALLEE_TIMEOUT, header.callId()));
+  }
+
+  /** Returns the context of a repeated request, whose receipt reaches no caller. */
+  static TransactionContext createDuplicateContext(GlobalTransaction transaction) {
+    return TransactionContext.fromHeader(
+        new TransactionHeader(
+            transaction.getId(), transaction.getContext().getSignature(), CALLEE_TIMEOUT));
+  }
+
+  /**
+   * Returns a receipt that counts this branch unless it has voted READ_ONLY, even before its vote
+   * or after its failure. So it is the home group that must wait for the vote and obey it (R2).
+   */
+  String createOptimisticReceipt() {
+    CallReceipts receipts = CallReceipts.forContext(context);
+    if (!isReadOnly && !receipts.hasPreparedBranches()) {
+      receipts.recordPreparedBranch();
+    }
+    return receipts.formatReceipt();
   }
 
   boolean isMember() {
@@ -215,6 +237,7 @@ final class BranchRun {
   }
 
   private void endBranch(BranchVote vote) {
+    isReadOnly = vote == BranchVote.READ_ONLY;
     branch.vote(vote);
     session.votedBranches().add(branch);
     responder.accept(new Response(vote != BranchVote.FAILED, context.isRollbackOnly()));

@@ -3,6 +3,8 @@ package dev.quorate.testkit.simulation.service;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutgoingCall;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.testkit.simulation.invariant.InvariantViolation;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
@@ -123,7 +125,9 @@ public final class OverloadTrial {
 
     private void callBranch(GlobalTransaction transaction, int branchIndex) {
       ServiceInstance.Session callee = callees.get(branchIndex);
-      Branch branch = callee.resource().openBranch(BranchRun.createCalleeContext(transaction));
+      OutgoingCall call = transaction.getContext().beginCall();
+      TransactionContext context = BranchRun.createCalleeContext(call);
+      Branch branch = callee.resource().openBranch(context);
       LockKey key = LockKey.inNamespace("overload").addInteger(transaction.getId()).build();
       callee
           .process()
@@ -132,9 +136,7 @@ public final class OverloadTrial {
               (_, failure) -> {
                 callee.process().consumeCpu(failure == null ? getBranchCostNanos(callee) : 0);
                 branch.vote(failure == null ? BranchVote.READ_ONLY : BranchVote.FAILED);
-                if (failure != null) {
-                  transaction.getContext().markRollbackOnly();
-                }
+                call.recordReceipt(context.createReceipt());
                 if (failure == null && branchIndex + 1 < BRANCH_COUNT) {
                   callBranch(transaction, branchIndex + 1);
                 } else {

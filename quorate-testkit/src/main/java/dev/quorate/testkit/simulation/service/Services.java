@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.testkit.simulation.invariant.Change;
 import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.Observation;
@@ -87,14 +88,14 @@ public final class Services {
 
   /** Starts a branch in a random instance. Returns null, and never responds, if that is down. */
   @Nullable BranchRun callBranch(
-      GlobalTransaction transaction, boolean isRequired, Consumer<BranchRun.Response> responder) {
+      TransactionContext context, boolean isRequired, Consumer<BranchRun.Response> responder) {
     ServiceInstance.Session callee = scheduler.drawElement(instances).findSession();
     if (callee == null) {
       return null;
     }
     List<Change> changes = drawChanges(callee.database());
     BranchRun branch =
-        new BranchRun(callee, scheduler, history, transaction, changes, isRequired, responder);
+        new BranchRun(callee, scheduler, history, context, changes, isRequired, responder);
     callee
         .process()
         .schedule(
@@ -114,7 +115,7 @@ public final class Services {
                 callee,
                 scheduler,
                 history,
-                transaction,
+                BranchRun.createDuplicateContext(transaction),
                 drawChanges(callee.database()),
                 /* isRequired= */ false,
                 response -> {});

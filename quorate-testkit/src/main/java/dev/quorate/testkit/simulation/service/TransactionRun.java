@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateException;
 import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.Observation;
@@ -76,7 +77,7 @@ final class TransactionRun {
     BranchCall call = new BranchCall();
     call.branch =
         services.callBranch(
-            transaction,
+            BranchRun.createCalleeContext(call.outgoingCall),
             /* isRequired= */ true,
             response -> session.process().execute(() -> call.complete(response)));
     session
@@ -93,7 +94,8 @@ final class TransactionRun {
       return;
     }
     if (scheduler.drawChance(0.08)) {
-      services.callBranch(transaction, /* isRequired= */ false, response -> {});
+      services.callBranch(
+          BranchRun.createDuplicateContext(transaction), /* isRequired= */ false, response -> {});
     }
     if (scheduler.drawChance(0.1)) {
       rollBack();
@@ -129,6 +131,7 @@ final class TransactionRun {
 
   /** A call to another service, which ends with its first response or its timeout. */
   private final class BranchCall {
+    private final OutgoingCall outgoingCall = transaction.getContext().beginCall();
     private @Nullable BranchRun branch;
     private boolean isComplete;
 
@@ -138,14 +141,15 @@ final class TransactionRun {
       }
       isComplete = true;
       // R2 covers a swallowed failure of a member, or one that the response reports.
-      if (response.isSucceeded()) {
-        scheduleNextStep();
-      } else if (branch != null && branch.isMember() && scheduler.drawChance(0.5)) {
+      if (branch != null
+          && (response.isSucceeded() || (branch.isMember() && scheduler.drawChance(0.5)))) {
+        outgoingCall.recordReceipt(branch.createOptimisticReceipt());
         scheduleNextStep();
       } else if (response.isRollbackOnly() && scheduler.drawChance(0.5)) {
-        transaction.getContext().markRollbackOnly();
+        outgoingCall.close();
         scheduleNextStep();
       } else {
+        outgoingCall.close();
         rollBack();
       }
     }

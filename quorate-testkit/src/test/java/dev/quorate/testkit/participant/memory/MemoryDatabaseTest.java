@@ -112,8 +112,7 @@ class MemoryDatabaseTest {
     return database.commitBranch(
         new BranchCall(
             transactionId,
-            /* signature= */ 0,
-            5_000,
+            /* transactionHeader= */ "",
             0,
             new BranchWrite(0, 0, statement, operand, LongList.of(ROW)),
             0),

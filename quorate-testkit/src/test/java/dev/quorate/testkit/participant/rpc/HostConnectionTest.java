@@ -6,6 +6,7 @@ import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCallback;
 import dev.quorate.testkit.workload.Statement;
 import io.netty.channel.EventLoopGroup;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,8 +27,7 @@ class HostConnectionTest {
   private static final BranchCall CALL =
       new BranchCall(
           42,
-          Long.MIN_VALUE,
-          5_000,
+          "header",
           1,
           new BranchWrite(2, 3, Statement.COUNTER_DELTA, -5, LongList.of(9, 4)),
           70);
@@ -85,16 +84,17 @@ class HostConnectionTest {
     assertThat(connection.isResponsive()).isFalse();
   }
 
-  private void startBranch(int instanceIndex, BranchCall call, Consumer<BranchResult> callback) {
+  private void startBranch(int instanceIndex, BranchCall call, BranchCallback callback) {
     receivedCalls.add(call);
     if (instanceIndex == ANSWERING_INSTANCE) {
-      callback.accept(BranchResult.REJECTED);
+      callback.handleFailure(BranchResult.REJECTED);
     }
   }
 
   private CompletableFuture<BranchResult> callBranch(int instanceIndex, long deadlineUs) {
     CompletableFuture<BranchResult> result = new CompletableFuture<>();
-    connection.callBranch(instanceIndex, CALL, deadlineUs, result::complete);
+    connection.callBranch(
+        instanceIndex, CALL, deadlineUs, (branchResult, _) -> result.complete(branchResult));
     return result;
   }
 }

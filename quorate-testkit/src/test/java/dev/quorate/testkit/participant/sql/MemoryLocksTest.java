@@ -8,6 +8,7 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.LockRequest;
 import dev.quorate.client.Mark;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.protocol.MarkHashes;
@@ -16,6 +17,7 @@ import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCallback;
 import dev.quorate.testkit.participant.ParticipantSettings;
 import dev.quorate.testkit.participant.memory.MemoryParticipants;
 import dev.quorate.testkit.participant.memory.TableLocks;
@@ -33,7 +35,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,26 +125,29 @@ class MemoryLocksTest {
 
   private static BranchCall createCall(
       int branchIndex, Statement statement, long operand, LongList rows) {
-    return new BranchCall(0, 0, 0, branchIndex, new BranchWrite(0, 0, statement, operand, rows), 0);
+    return new BranchCall(0, "", branchIndex, new BranchWrite(0, 0, statement, operand, rows), 0);
   }
 
   private void runBranch(
       QuorateClient initiator,
       BranchCall call,
-      BiConsumer<BranchCall, Consumer<BranchResult>> participant) {
+      BiConsumer<BranchCall, BranchCallback> participant) {
     requests.clear();
     votes.clear();
     GlobalTransaction transaction = initiator.beginAsync(TIMEOUT).join();
     CompletableFuture<BranchResult> result = new CompletableFuture<>();
+    OutgoingCall outgoingCall = transaction.getContext().beginCall();
     participant.accept(
         new BranchCall(
             transaction.getId(),
-            transaction.getContext().getSignature(),
-            TIMEOUT.toMillis(),
+            outgoingCall.getHeaderValue(),
             call.branchIndex(),
             call.write(),
             0),
-        result::complete);
+        (branchResult, receipt) -> {
+          outgoingCall.recordReceipt(receipt);
+          result.complete(branchResult);
+        });
     assertThat(result).succeedsWithin(TIMEOUT).isEqualTo(BranchResult.SUCCEEDED);
     transaction.commit();
   }
