@@ -23,8 +23,27 @@ public interface QuorateClient extends AutoCloseable {
     return NettyRuntime.connectStandalone(config);
   }
 
-  /** Returns the id that {@code quorate init} gave the cluster. */
+  /**
+   * Like {@link #connect}, but if no seed answers within the connect timeout, returns a client that
+   * keeps trying. Until it succeeds, requests fail with {@link ErrorCode#UNAVAILABLE}, while a
+   * wrapped database serves local queries. Wrong seeds then no longer stop a service's startup.
+   */
+  static QuorateClient connectOrDefer(ClientConfig config) {
+    return NettyRuntime.connectOrDefer(config);
+  }
+
+  /**
+   * Returns the id that {@code quorate init} gave the cluster.
+   *
+   * @throws QuorateException if a client of {@link #connectOrDefer} does not know it yet
+   */
   String getClusterId();
+
+  /**
+   * Gives a client that does not know its cluster yet the id that a database has stored. It then
+   * connects to no other cluster. Any other client ignores the call.
+   */
+  default void expectClusterId(String clusterId) {}
 
   /**
    * Returns the cluster's format version, 3 or 4, without blocking. It never decreases. The client

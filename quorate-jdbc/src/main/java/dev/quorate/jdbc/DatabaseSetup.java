@@ -64,6 +64,7 @@ record DatabaseSetup(
         DurabilityCheck.checkDatabase(connection, dialect, name);
       }
       provider.getServerInspector().checkReplicationFormat(connection);
+      ResourceTable.supplyClusterId(connection, dialect, client);
       guard = new DatabaseGuard(client, name, UndoTable.NAME, dialect, connection.getMetaData());
       if (options.checksDurability()) {
         guard.monitorDurability(pool, dialect);
@@ -90,7 +91,7 @@ record DatabaseSetup(
     try (Session session = sessions.openSession()) {
       catalog.getVerifiedSchema(session);
       resourceTable.verifyResource(session);
-      guard.verifySession(session);
+      guard.verifyAtStartup(session);
       return new DatabaseSetup(
           sessions,
           guard,

@@ -1,5 +1,6 @@
 package dev.quorate.spring;
 
+import dev.quorate.client.ClientConfig;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.tcc.BranchAction;
 import dev.quorate.client.tcc.TccParticipant;
@@ -69,7 +70,10 @@ public final class QuorateAutoConfiguration {
         environment.getProperty(
             "spring.application.name",
             Objects.requireNonNullElse(properties.resourceName(), "spring"));
-    return QuorateClient.connect(properties.createClientConfig(clientName));
+    ClientConfig config = properties.createClientConfig(clientName);
+    return properties.startWithoutCoordinator()
+        ? QuorateClient.connectOrDefer(config)
+        : QuorateClient.connect(config);
   }
 
   /** Without a proxy creator, as with {@code spring.aop.auto=false}, no advice would apply. */

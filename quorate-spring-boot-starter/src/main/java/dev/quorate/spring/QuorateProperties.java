@@ -19,6 +19,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * The {@code quorate.*} properties, which docs/spring.md describes. An unknown one is an error.
  *
  * @param clientFile a {@code client.toml}, instead of {@code seeds}, {@code tls} and {@code client}
+ * @param startWithoutCoordinator whether the service starts, and serves queries, if no seed answers
  * @param timeout the default timeout of global transactions
  * @param resourceName the name of the only, or primary, data source
  * @param dataSource the settings of that data source
@@ -40,6 +41,7 @@ public record QuorateProperties(
     @Nullable Tls tls,
     @Nullable Client client,
     @Nullable File clientFile,
+    boolean startWithoutCoordinator,
     @DefaultValue("30s") Duration timeout,
     @Nullable String resourceName,
     @Nullable DataSourceProperties dataSource,

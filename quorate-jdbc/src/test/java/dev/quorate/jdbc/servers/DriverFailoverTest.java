@@ -250,6 +250,19 @@ final class DriverFailoverTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listProducts")
+  void queryThatTheDriverWouldSendToAReplicaIsRefused(Engine engine) throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase(engine, "replication://$1,$1", "");
+        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      assertThat(queryString(connection, "SELECT balance FROM wallet")).isEqualTo("100");
+      connection.setReadOnly(true);
+
+      assertThatThrownBy(() -> queryString(connection, "SELECT balance FROM wallet"))
+          .hasMessageContaining("wrapReplica");
+    }
+  }
+
   /** The new session has the URL's database, not the one that SQL has selected. */
   @Test
   void writeAfterLossOfTheDefaultDatabaseFails() throws Exception {

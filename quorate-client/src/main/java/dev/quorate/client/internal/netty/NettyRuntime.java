@@ -6,6 +6,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.internal.core.ClientCore;
+import dev.quorate.client.internal.core.DeferredClient;
 import dev.quorate.protocol.TcpOptions;
 import dev.quorate.protocol.Timeouts;
 import io.netty.bootstrap.Bootstrap;
@@ -110,6 +111,26 @@ public final class NettyRuntime implements ClientRuntime {
     } catch (RuntimeException e) {
       runtime.startShutdown();
       throw e;
+    }
+  }
+
+  /** Implements {@link QuorateClient#connectOrDefer}. */
+  public static QuorateClient connectOrDefer(ClientConfig config) {
+    try {
+      return connectStandalone(config);
+    } catch (QuorateException failure) {
+      if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+        throw failure;
+      }
+      NettyRuntime runtime = new NettyRuntime(1);
+      DeferredClient deferred =
+          new DeferredClient(
+              config,
+              runtime.createEnvironment(config),
+              NEXT_CLIENT_INDEX.getAndIncrement(),
+              failure);
+      var unused = deferred.getTermination().thenRun(runtime::startShutdown);
+      return deferred.startDiscovery();
     }
   }
 

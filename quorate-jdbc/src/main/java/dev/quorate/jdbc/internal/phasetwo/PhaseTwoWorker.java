@@ -72,7 +72,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
   public void verifyDatabase() throws SQLException {
     phaseTwoSession.runAction(
         session -> {
-          guard.verifySession(session);
+          guard.verifyAtStartup(session);
           return true;
         });
   }

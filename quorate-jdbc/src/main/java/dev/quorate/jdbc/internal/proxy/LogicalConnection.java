@@ -98,6 +98,10 @@ public final class LogicalConnection extends JdbcProxy {
     return isClosed;
   }
 
+  boolean isReadOnly() {
+    return isReadOnly;
+  }
+
   boolean isAutoCommit() {
     return isAutoCommit;
   }

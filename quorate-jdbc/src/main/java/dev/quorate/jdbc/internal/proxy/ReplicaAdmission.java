@@ -23,6 +23,10 @@ final class ReplicaAdmission {
     } else if (routing == Routing.REPLICA_PER_TRANSACTION && connection.isAutoCommit()) {
       throw SqlErrors.createRefusal(
           "autocommit mode on a read replica's connection whose server a pooler or the driver can change. Use a read-only transaction, or connect directly to the replica");
+    } else if (connection.isReadOnly()
+        && connection.getParticipant().guard().routesReadsToReplica()) {
+      throw SqlErrors.createRefusal(
+          "a read-only connection of a replication:// URL, which the driver moves to a replica. Give the replicas their own pool, and wrap it with wrapReplica");
     }
   }
 

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.session;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.client.DatabaseIdentity;
+import dev.quorate.client.DatabaseIdentity.Role;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.QuorateClient;
@@ -18,11 +19,14 @@ import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.sql.SQLTransientException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets an instance write only to the database that its resource is bound to. A pool's connections
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * change is identified again in each transaction that writes. Thread-safe.
  */
 public final class DatabaseGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DatabaseGuard.class);
+
   /** A claim is refused if a checkpoint is stored and logged while it is in transit. */
   private static final int MAX_CLAIM_ATTEMPT_COUNT = 3;
 
@@ -45,6 +51,7 @@ public final class DatabaseGuard {
   private final Dialect dialect;
   private final boolean hasUndoTable;
   private final boolean isReplica;
+  private final boolean routesReadsToReplica;
   private final @Nullable SequenceRebase sequenceRebase;
   private final ServerInspector inspector;
   private final CheckpointTable checkpoints;
@@ -69,6 +76,7 @@ public final class DatabaseGuard {
     this.resourceName = resourceName;
     this.dialect = dialect;
     isReplica = false;
+    routesReadsToReplica = hasReplicationUrl(database);
     hasUndoTable = tableName.equals(UndoTable.NAME);
     contentName = dialect.getHomeSchema() + "." + tableName + " in ";
 
@@ -88,6 +96,7 @@ public final class DatabaseGuard {
     resourceName = primary.resourceName;
     dialect = primary.dialect;
     isReplica = true;
+    routesReadsToReplica = false;
     hasUndoTable = primary.hasUndoTable;
     contentName = primary.contentName;
     inspector = primary.inspector;
@@ -120,6 +129,33 @@ public final class DatabaseGuard {
     if (!isAccepted(session.getConnectionForSettings())) {
       verifyConnection(session.getConnection());
     }
+  }
+
+  /**
+   * Like {@link #verifySession}. If the coordinator does not answer, it leaves the claim of a
+   * primary that has a checkpoint to the first write or batch, so that the instance can serve
+   * queries.
+   */
+  public void verifyAtStartup(Session session) throws SQLException {
+    try {
+      verifySession(session);
+    } catch (SQLTransientException failure) {
+      if (!(failure.getCause() instanceof QuorateException refusal)
+          || refusal.getCode() != ErrorCode.UNAVAILABLE
+          || checkpoints.readCheckpoint(session.getConnection()) == 0
+          || inspector.readRole(session.getConnection()) != Role.PRIMARY) {
+        throw failure;
+      }
+      LOGGER.warn(
+          "Resource {} serves only queries until the coordinator confirms its database: {}",
+          resourceName,
+          failure.getMessage());
+    }
+  }
+
+  /** Returns whether the driver moves a read-only connection to a replica. */
+  public boolean routesReadsToReplica() {
+    return routesReadsToReplica;
   }
 
   /** Fails unless {@code connection} reaches the bound database, or one that may take over. */
@@ -228,6 +264,14 @@ public final class DatabaseGuard {
 
   public boolean isReadOnlyFailure(SQLException failure) {
     return inspector.isReadOnlyFailure(failure);
+  }
+
+  /** Connector/J reports the URL of the current host, so only its connection's type shows that. */
+  private static boolean hasReplicationUrl(DatabaseMetaData database) throws SQLException {
+    Class<?> connectionType = database.getConnection().unwrap(Connection.class).getClass();
+    return String.valueOf(database.getURL()).matches("(?s)jdbc:[^/]*:replication://.*")
+        || Arrays.stream(connectionType.getInterfaces())
+            .anyMatch(type -> type.getName().equals("com.mysql.cj.jdbc.ha.ReplicationConnection"));
   }
 
   private boolean mayChangeServer(Connection connection) throws SQLException {

@@ -1,14 +1,19 @@
 package dev.quorate.jdbc.internal.undo;
 
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.QuorateException;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
+import java.sql.SQLTransientException;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** The one row of {@code quorate_resource}: the database's identity and its fencing term. */
@@ -29,6 +34,29 @@ public final class ResourceTable {
     sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
     selectSql = "SELECT resource_name, cluster_id, term FROM " + sqlName + " WHERE id = 1";
     lockSql = selectSql + dialect.getSharedLockingClause();
+  }
+
+  /** Passes the stored cluster id to a {@code client} that has not discovered its cluster. */
+  public static void supplyClusterId(Connection connection, Dialect dialect, QuorateClient client)
+      throws SQLException {
+    try {
+      client.getClusterId();
+    } catch (QuorateException notConnected) {
+      TableName table = new TableName(dialect.getHomeSchema(), NAME);
+      List<String> clusterIds =
+          dialect.loadTable(connection, table).isEmpty()
+              ? List.of()
+              : Queries.queryStrings(
+                  connection,
+                  "SELECT cluster_id FROM " + dialect.quoteTable(table) + " WHERE id = 1");
+      if (clusterIds.isEmpty()) {
+        throw new SQLTransientException(
+            "The first start on a database needs the coordinator. " + notConnected.getMessage(),
+            "55000",
+            notConnected);
+      }
+      client.expectClusterId(clusterIds.get(0));
+    }
   }
 
   /**
