@@ -9,6 +9,8 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import dev.quorate.testdatabases.DatabaseProduct;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -115,6 +117,26 @@ class ReadOnlyDataSourceTest {
     assertThatThrownBy(() -> transactions.runGlobal(copy)).hasStackTraceContaining("undone");
   }
 
+  @Test
+  void localQueryOnReplicaReturnsNoUndecidedValue() throws Exception {
+    var laterProxy =
+        (LazyConnectionDataSourceProxy)
+            processBean(new LazyConnectionDataSourceProxy(application.getBean(DataSource.class)));
+    laterProxy.setReadOnlyDataSource(replicaPool);
+    GlobalTransaction writer = prepareWrite();
+    try {
+      for (DataSource source : List.of(proxy, laterProxy)) {
+        assertThatThrownBy(() -> queryReadOnly(source, READ))
+            .hasFieldOrPropertyWithValue("SQLState", "40001");
+      }
+    } finally {
+      writer.rollback();
+    }
+    Applications.waitForPhaseTwo(bare.getDataSource());
+
+    assertThat(queryReadOnly(proxy, READ)).isEqualTo(10);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -210,6 +232,31 @@ class ReadOnlyDataSourceTest {
 
     assertThatThrownBy(() -> processBean(new LazyConnectionDataSourceProxy(router)))
         .hasMessageContaining("set replica-of");
+  }
+
+  @Test
+  void serviceThatStartsWithoutCoordinatorServesQueries(@TempDir Path directory) throws Exception {
+    try (var service = Applications.startWithEntryTable(LazyService.class, directory, "deferred")) {
+      DataSource source = service.getBean(DataSource.class);
+      service
+          .getBean(Transactions.class)
+          .runGlobal(() -> Applications.insertEntry(source, "committed"));
+      Applications.waitForPhaseTwo(source);
+    }
+
+    try (var silentNode = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        var service =
+            Applications.startWithEntryTable(
+                LazyService.class,
+                directory,
+                "deferred",
+                "quorate.seeds=127.0.0.1:" + silentNode.getLocalPort(),
+                "quorate.client.connect-timeout=100ms",
+                "quorate.start-without-coordinator=true")) {
+      DataSource source = service.getBean(DataSource.class);
+      assertThat(Applications.readSettledEntries(source)).containsExactly("committed");
+      assertThat(queryReadOnly(source, "SELECT length(name) FROM entry")).isEqualTo(9);
+    }
   }
 
   private static void assertReplicaServesOnlyLocalReads(ConfigurableApplicationContext service)

@@ -1,0 +1,142 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.servers.StockService.assertUnreadable;
+import static dev.quorate.jdbc.servers.StockService.readQuantity;
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.server.EmbeddedCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Outages at an instance's start, and around the switch to format version 4. */
+class OutageStartupTest {
+  @TempDir Path directory;
+
+  private ScratchDatabase database;
+
+  @BeforeEach
+  void createDatabase() throws Exception {
+    database = new ScratchDatabase(Engine.SQLITE);
+    StockService.createStock(database.getUrl());
+  }
+
+  @AfterEach
+  void dropDatabase() throws Exception {
+    database.close();
+  }
+
+  @Test
+  void onlyAUsedDatabaseIsWrappedWithoutItsCoordinator() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, 1);
+        ScratchDatabase unused = new ScratchDatabase(Engine.SQLITE)) {
+      try (StockService first = startService(connectClient(cluster), database)) {
+        first.prepareUpdate(1, 7);
+        createWait()
+            .until(
+                () ->
+                    database
+                        .queryRows("SELECT resource_name FROM quorate_checkpoint")
+                        .contains(database.getName()));
+      }
+      ClientConfig config = createConfig(cluster).setRequestTimeout(Duration.ofMillis(100)).build();
+      QuorateClient usedClient = QuorateClient.connect(config);
+      QuorateClient unusedClient = QuorateClient.connect(config);
+      cluster.killNode(1);
+
+      try (StockService service = startService(usedClient, database)) {
+        assertThat(readQuantity(service.dataSource, 2)).isEqualTo(10);
+        assertUnreadable(service.dataSource, 1);
+      }
+      assertThatThrownBy(() -> startService(unusedClient, unused))
+          .hasMessageContaining("did not answer");
+      assertThatThrownBy(() -> startService(deferClient(cluster), unused))
+          .hasMessageContaining("first start on a database");
+    }
+  }
+
+  @Test
+  void deferredClientRefusesAnotherClusterThanThatOfItsDatabase() throws Exception {
+    try (EmbeddedCluster otherCluster = EmbeddedCluster.start(directory, 1, 1);
+        StockService writer = startService(TestCluster.connectClient(), database)) {
+      writer.prepareUpdate(1, 7);
+      otherCluster.killNode(1);
+      try (StockService service = startService(deferClient(otherCluster), database)) {
+        otherCluster.startNode(1);
+
+        createWait()
+            .untilAsserted(
+                () ->
+                    assertThatThrownBy(service::beginTransaction)
+                        .hasMessageContaining("The seeds belong to cluster"));
+        assertUnreadable(service.dataSource, 1);
+        try (TransactionContext.Scope ignored = writer.beginTransaction().getContext().bind();
+            Connection connection = service.dataSource.getConnection()) {
+          assertThatThrownBy(() -> Queries.executeSql(connection, "DELETE FROM stock WHERE id = 2"))
+              .hasMessageContaining("not connected yet");
+        }
+        assertThat(readQuantity(service.dataSource, 2)).isEqualTo(10);
+      }
+    }
+  }
+
+  @Test
+  void recordsHaveHashesOnlyAfterTheFormatSwitch() throws Exception {
+    try (EmbeddedCluster cluster =
+            EmbeddedCluster.startAtFormatVersion(directory, 1, 1, FormatVersions.V3);
+        StockService service = startService(connectClient(cluster), database)) {
+      GlobalTransaction earlier = service.prepareUpdate(1, 7);
+      assertThat(database.queryRows("SELECT hex(substr(payload, 1, 1)) FROM quorate_undo"))
+          .containsExactly("02");
+      service.withholdCheckReplies();
+      assertUnreadable(service.dataSource, 3);
+
+      cluster.enableFormatVersion(FormatVersions.V4);
+      createWait().until(() -> service.client.getFormatVersion() == FormatVersions.V4);
+      earlier.rollback();
+      createWait().until(() -> database.queryRows("SELECT 1 FROM quorate_undo").isEmpty());
+      service.prepareUpdate(2, 7);
+
+      assertThat(readQuantity(service.dataSource, 1)).isEqualTo(10);
+      assertUnreadable(service.dataSource, 2);
+    }
+  }
+
+  private static StockService startService(QuorateClient client, ScratchDatabase target)
+      throws SQLException {
+    return new StockService(
+        client,
+        target.getName(),
+        target.getUrl(),
+        StockService.createOptions().setLockWaitTimeout(Duration.ofSeconds(5)));
+  }
+
+  private static QuorateClient connectClient(EmbeddedCluster cluster) {
+    return QuorateClient.connect(createConfig(cluster).build());
+  }
+
+  private static QuorateClient deferClient(EmbeddedCluster cluster) {
+    return QuorateClient.connectOrDefer(
+        createConfig(cluster).setConnectTimeout(Duration.ofSeconds(1)).build());
+  }
+
+  private static ClientConfig.Builder createConfig(EmbeddedCluster cluster) {
+    return ClientConfig.builder()
+        .setSeeds(cluster.getSeeds())
+        .setBeginTimeout(TestCluster.TIMEOUT)
+        .setRequestTimeout(TestCluster.TIMEOUT);
+  }
+}
