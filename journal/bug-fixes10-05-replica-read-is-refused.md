@@ -13,3 +13,5 @@ rejected: a later write uses the same connection. The same check closes a lead o
 The database now refuses its writes (bug-replica-accepts-select-into.md).
 
 **Test.** `LifecycleTest.transactionAwareProxyUsesTheGuardOfItsTarget`, `replicaIsReadableAfterReadOnlyTransaction` and `unwrappedReplicaRefusesWrites`
+
+Closed in release 0.4: a global transaction runs no statement on that connection. See [outage-reads.md](outage-reads.md#replicas).

@@ -12,3 +12,5 @@
 The second accepted `COPY` and `EXPLAIN ANALYZE CREATE TABLE` (fixes17/04), which now need a read-only pool too. `SELECT ... INTO` and functions that write followed later (bug-replica-accepts-select-into.md).
 
 **Test.** `LifecycleTest.unwrappedReplicaRefusesWrites` and `replicaIsReadableAfterReadOnlyTransaction`
+
+Closed in release 0.4: a global transaction runs no statement on that connection. See [outage-reads.md](outage-reads.md#replicas).

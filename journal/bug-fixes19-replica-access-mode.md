@@ -10,3 +10,5 @@
 | fixes19/05 | A prepared `SELECT *` fails once after `ADD COLUMN` | PostgreSQL's driver prepares again only outside a transaction | The transaction around an autocommit statement uses the driver's autosave |
 
 **Test.** In `ReplicaWriteTest`: `statementThatCanLeaveReadOnlyModeIsRefused` (01 and 03), `poolGetsWritableSessionAfterUnfinishedStream` (04) and `preparedQuerySurvivesNewColumn` (05)
+
+Closed in release 0.4: a global transaction runs no statement on that connection. See [outage-reads.md](outage-reads.md#replicas).

@@ -9,3 +9,5 @@
 **Fix.** Either is accepted as a single statement. `DISCARD ALL`, which 603b6500 had put into a transaction where it fails, runs outside one again.
 
 **Test.** `ReplicaWriteTest.sqlEndsTheTransactionThatItBegins`
+
+Closed in release 0.4: a global transaction runs no statement on that connection. See [outage-reads.md](outage-reads.md#replicas).

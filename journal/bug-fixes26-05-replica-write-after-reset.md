@@ -9,3 +9,5 @@
 **Fix.** `ReplicaStatements` refuses both forms, also with a comment or a string prefix, which the first pattern missed (fixes31/05). It reads the statement's text, so it misses a reset in a routine's body or with a computed name.
 
 **Test.** `ReplicaWriteTest.scriptThatEndsTheReadOnlyTransactionIsRefused`. `resetByComputedNameLeavesNoWrite` is expected to fail.
+
+Closed in release 0.4: a global transaction runs no statement on that connection. See [outage-reads.md](outage-reads.md#replicas).

@@ -32,3 +32,5 @@ It reads the driver's transaction state instead of the server's warnings. A stan
 Those two cannot make an active local transaction read-only, so a query with a function is refused in one that precedes the global transaction, unless the pool is read-only.
 
 **Test.** `LifecycleTest.unwrappedReplicaRefusesSelectInto` and `ReplicaWriteTest`
+
+Closed in release 0.4: a global transaction runs no statement on that connection. See [outage-reads.md](outage-reads.md#replicas).

@@ -1,0 +1,13 @@
+# Tests that changed with wrapped replicas
+
+A global transaction no longer runs any statement on an unwrapped or a replica's connection. The replacements are in `ReadOnlyDataSourceTest`.
+They run on PostgreSQL or SQLite only, because the refusal no longer depends on the product or the SQL. `ReadReplicaTest#globalTransactionUsesThePrimaryOrIsRefused` covers all three servers.
+
+| Removed test | Reason | Replacement |
+|---|---|---|
+| `ReplicaWriteTest#resetByComputedNameLeavesNoWrite` (expected to fail), `#functionWritesOnlyOutsideGlobalTransaction`, `#routineDoesNotWriteInAutoCommitModeOnPostgresql`, `#procedureOfReadOnlyPoolDoesNotWrite`, `#statementThatCanLeaveReadOnlyModeIsRefused`, `#scriptThatEndsTheReadOnlyTransactionIsRefused`; `LifecycleTest#unwrappedReplicaRefusesWrites`, `#unwrappedReplicaRefusesSelectInto` | They expected particular refusals on a connection that is no longer used. The "replica" of `ReplicaWriteTest` was an unrelated database, which is now refused | `writeOnReadOnlyConnectionDoesNotSurviveTheRollback`, `unwrappedConnectionOfRouterIsRefused` |
+| `ReplicaWriteTest#functionDoesNotWriteInEarlierLocalTransaction`; `LifecycleTest#replicaIsReadableAfterReadOnlyTransaction` | They needed unvalidated reads in a global transaction | `replicaConnectionThatPrecedesTheGlobalTransactionIsRefused`, `readOnlyConnectionReachesTheReplicaOnlyOutsideGlobalTransactions` |
+| `ReplicaWriteTest#sqlEndsTheTransactionThatItBegins`, `#transactionThatSqlBeginsStaysOpen`, `#poolGetsWritableSessionAfterUnfinishedStream`, `#transactionThatSqlBeginsKeepsItsIsolationLevelWithoutWarnings`, `#preparedQuerySurvivesNewColumn` | They checked side effects of the forced read-only mode, which is removed | None |
+
+The first draft of `CoordinatorOutageTest` failed, because it let no writer fail. A restart of all nodes rolls undecided transactions back (R12).
+The writer now accepts a rollback, and the test also checks that every value that was read belongs to a committed transaction.
