@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.ReadMode;
 import dev.quorate.jdbc.internal.transaction.RequestReads;
 import dev.quorate.testdatabases.DatabaseProduct;
 import jakarta.persistence.CascadeType;
@@ -78,6 +79,10 @@ class CachedEntityTest {
 
   interface Bookings extends JpaRepository<Booking, String> {
     void removeByIdIn(List<String> ids);
+
+    void removeByIdLike(String pattern);
+
+    List<Booking> findByIdLike(String pattern);
   }
 
   @Entity(name = "note")
@@ -297,6 +302,27 @@ class CachedEntityTest {
   }
 
   @Test
+  void omittedDeletionOfARangeFailsInTheDefaultMode() {
+    deleteBookingUndecided();
+    try (ReadMode.Scope ignored = ReadMode.DECIDED.openScope()) {
+      assertLocalCommitFails(() -> bookings.removeByIdLike(id));
+    }
+  }
+
+  @Test
+  void globalTransactionAfterARangeThatMissedAnEntityRollsBack() throws Exception {
+    deleteBookingUndecided();
+    runRequest(
+        () -> {
+          application.getBean(Audits.class).save(new Audit());
+          try (ReadMode.Scope ignored = ReadMode.DECIDED.openScope()) {
+            assertThat(bookings.findByIdLike(id)).isEmpty();
+          }
+          transactions.assertRollback(cancellation::rollback);
+        });
+  }
+
+  @Test
   void omittedWriteOfBeforeCommitCallbackFails() {
     assertLocalCommitFails(
         () -> {
@@ -352,6 +378,12 @@ class CachedEntityTest {
     assertThat(request).isNotDone();
     cancellation.rollback();
     request.get();
+  }
+
+  private void deleteBookingUndecided() {
+    try (TransactionContext.Scope ignored = cancellation.getContext().bind()) {
+      application.getBean(JdbcTemplate.class).update("DELETE FROM booking WHERE id = ?", id);
+    }
   }
 
   private void assertLocalCommitFails(Runnable write) {

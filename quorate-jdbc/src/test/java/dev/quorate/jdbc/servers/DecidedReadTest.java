@@ -238,7 +238,7 @@ final class DecidedReadTest extends UndecidedWriteTest {
         beginWriter(
             "UPDATE product SET quantity = quantity - 1, sold = sold + 1 WHERE id = 1 AND quantity >= 1");
     try (Connection connection = openConnection()) {
-      for (String predicate : List.of("id = 1", "slug = 'pen'", "id > 0")) {
+      for (String predicate : List.of("id = 1", "slug = 'pen'", "category = 5", "id > 0")) {
         assertThat(queryString(connection, "SELECT quantity FROM product WHERE " + predicate))
             .isEqualTo("99");
       }
@@ -258,6 +258,19 @@ final class DecidedReadTest extends UndecidedWriteTest {
       reader.join();
     }
     assertThat(values).containsExactly("11", "12", "13");
+  }
+
+  @Test
+  void ownRollbackOfADebitIsNotRead() throws Exception {
+    createProduct();
+    for (int attempt = 0; attempt < 5; attempt++) {
+      beginWriter("UPDATE product SET quantity = quantity - 1 WHERE id = 1 AND quantity >= 1")
+          .rollback();
+      try (Connection connection = openConnection()) {
+        assertThat(queryString(connection, "SELECT quantity FROM product WHERE id = 1"))
+            .isEqualTo("100");
+      }
+    }
   }
 
   @Test
@@ -492,8 +505,9 @@ final class DecidedReadTest extends UndecidedWriteTest {
 
   private void createProduct() throws SQLException {
     database.execute(
-        "CREATE TABLE product (id INT PRIMARY KEY, slug VARCHAR(9) UNIQUE, quantity INT, sold INT)",
-        "INSERT INTO product VALUES (1, 'pen', 100, 0)");
+        "CREATE TABLE product (id INT PRIMARY KEY, slug VARCHAR(9) UNIQUE, quantity INT, sold INT, category INT)",
+        "CREATE INDEX product_category ON product (category)",
+        "INSERT INTO product VALUES (1, 'pen', 100, 0, 5)");
   }
 
   private void assertResultAfterUndo(String write, String query, String... expected)

@@ -27,23 +27,23 @@ final class DecidedQuery {
   private final ReadPlan plan;
   private final Command command;
   private final Supplier<ValidatedStep> stepFactory;
-  private final boolean hasSessionEffect;
+  private final boolean hasSideEffect;
   private final boolean isFirstStatement;
   private final QueryWait wait;
   private Fetch fetch = Fetch.AS_REQUESTED;
   private int waitCount;
 
-  /** With {@code hasSessionEffect}, a second run would not start from the same session state. */
+  /** With {@code hasSideEffect}, the query can run again only after a rollback. */
   DecidedQuery(
       StatementRouter router,
       ReadPlan plan,
       Command command,
-      boolean hasSessionEffect,
+      boolean hasSideEffect,
       Supplier<ValidatedStep> stepFactory) {
     this.plan = plan;
     this.command = command;
     this.stepFactory = stepFactory;
-    this.hasSessionEffect = hasSessionEffect;
+    this.hasSideEffect = hasSideEffect;
     connection = router.connection();
     holder = connection.getHolder();
     transaction = connection.getTransaction();
@@ -61,6 +61,7 @@ final class DecidedQuery {
     QueryKeys parameterKeys = QueryKeys.computeForParameters(plan, command.parameters(), holder);
     while (true) {
       Fetch previousFetch = fetch;
+      transaction.resumeTransaction();
       QueryRun run = new QueryRun(connection, stepFactory.get(), command, parameterKeys, fetch);
       run.executeQuery();
       try {
@@ -86,7 +87,7 @@ final class DecidedQuery {
     if (status != ReadStatus.VALID
         && fetch == Fetch.AS_REQUESTED
         && run.isStreamedRange()
-        && !hasSessionEffect) {
+        && !hasSideEffect) {
       fetch = run.measureStream();
       discardRun(run);
       return false;
@@ -171,11 +172,11 @@ final class DecidedQuery {
 
   /** Returns whether the transaction, if any, can be rolled back and replayed up to the query. */
   private boolean canRestart() {
-    return connection.isAutoCommit() ? !hasSessionEffect : transaction.getLog().isRecording();
+    return connection.isAutoCommit() ? !hasSideEffect : transaction.getLog().isRecording();
   }
 
   private boolean canRepeatInPlace() {
-    return !hasSessionEffect && holder.hasStatementSnapshots();
+    return !hasSideEffect && holder.hasStatementSnapshots();
   }
 
   /** Returns whether later statements must read the same snapshot. */

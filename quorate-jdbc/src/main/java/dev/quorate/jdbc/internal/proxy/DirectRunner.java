@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.proxy.StatementRouter.Execution;
 import dev.quorate.jdbc.internal.proxy.ValidatedStep.Comparison;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.reads.ValidationLevel;
+import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
@@ -220,10 +221,12 @@ record DirectRunner(
     LogicalConnection connection = getConnection();
     Command command = commands.get(0);
     SessionEffects effects = planned.calls().sessionEffects();
-    boolean hasSessionEffect =
+    boolean hasSideEffect =
         effects.hasKind(SessionEffects.Kind.CHANGES_STATE)
             || effects.hasKind(SessionEffects.Kind.CHANGES_SESSION_LOCK)
-            || effects.hasKind(SessionEffects.Kind.CALLS_UNKNOWN_CODE);
+            || effects.hasKind(SessionEffects.Kind.CALLS_UNKNOWN_CODE)
+            || plan.writesThroughStoredCode()
+            || DiagnosticCalls.mayContain(command.sql(), "pg_notify");
     Supplier<ValidatedStep> stepFactory =
         () -> {
           DirectStep step = createStep(Access.READ, isInTransaction());
@@ -232,8 +235,7 @@ record DirectRunner(
           }
           return new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
         };
-    QueryRun run =
-        new DecidedQuery(router, plan, command, hasSessionEffect, stepFactory).runQuery();
+    QueryRun run = new DecidedQuery(router, plan, command, hasSideEffect, stepFactory).runQuery();
     RecentQueries recentQueries = connection.getParticipant().recentQueries();
     if (run.isDecided()) {
       recentQueries.addDecidedQuery(getHolder(), plan, command, run.getRead());

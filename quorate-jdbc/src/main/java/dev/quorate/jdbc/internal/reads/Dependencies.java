@@ -25,6 +25,7 @@ final class Dependencies {
   private SessionEffects sessionEffects = SessionEffects.NONE;
   private boolean hasWritingCall;
   private boolean hasIndirectRead;
+  private boolean hasIndirectWrite;
   private @Nullable RoutineVersions routineVersions;
   private final Set<LockKey> additionKeys = new HashSet<>();
   private final Set<ReadKey> legacyDebitKeys = new HashSet<>();
@@ -59,6 +60,15 @@ final class Dependencies {
   /** Returns whether a view or a routine may read a table. */
   boolean hasIndirectRead() {
     return hasIndirectRead || unknownCause != null;
+  }
+
+  /** Returns whether a routine may write a table, even an excluded one. */
+  boolean hasIndirectWrite() {
+    return hasIndirectWrite;
+  }
+
+  void recordIndirectWrite() {
+    hasIndirectWrite = true;
   }
 
   void recordIndirectRead() {

@@ -146,6 +146,9 @@ final class IndirectAccess {
     reads.addSessionEffects(
         SessionEffects.findBodyEffects(
             requireNonNull(body.text()), resolver.dialect().getSyntax()));
+    if (!effects.writtenRelations().isEmpty()) {
+      reads.recordIndirectWrite();
+    }
     for (RelationName name : effects.readRelations()) {
       reads.recordIndirectRead();
       addRead(name, body.schemas());

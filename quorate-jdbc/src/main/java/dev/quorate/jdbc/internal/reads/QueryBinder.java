@@ -37,6 +37,7 @@ final class QueryBinder {
   private final List<SourceRead> reads = new ArrayList<>();
   private @Nullable ResultBinder resultBinder;
   private boolean hasMissingTable;
+  private boolean isAggregatedBySubquery;
 
   /**
    * Binds {@code structure}.
@@ -76,6 +77,11 @@ final class QueryBinder {
     return flow.findConstants(new BoundColumn(source.scope, source.sourceIndex, columnIndex));
   }
 
+  /** Returns whether a subquery of the select list may aggregate the query's rows. */
+  boolean isAggregatedBySubquery() {
+    return isAggregatedBySubquery;
+  }
+
   /** Returns where the result has a column of {@code source}, or null. */
   @Nullable ResultColumn findResultColumn(SourceRead source, int columnIndex) {
     return resultBinder == null
@@ -101,7 +107,8 @@ final class QueryBinder {
       }
     }
     if (isOutermost && returnsRows) {
-      resultBinder = new ResultBinder(scope, joins, flow, hasNestedAggregate(block, scope));
+      isAggregatedBySubquery = hasNestedAggregate(block, scope);
+      resultBinder = new ResultBinder(scope, joins, flow, isAggregatedBySubquery);
     }
     for (int index = 0; index < tables.size(); index++) {
       Table table = tables.get(index);

@@ -26,8 +26,7 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
   /** Which of the writers that can affect the result the keys match. */
   public enum Coverage {
     ALL_WRITERS,
-    ALL_BUT_DEBITS,
-    /** A writer may have removed a row from a range. */
+    /** A debit may have changed a row, or a writer may have removed one from a range. */
     RETURNED_ROWS,
     /** The result depends on rows that it does not identify. */
     PARTIAL
@@ -87,20 +86,18 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
     Set<ReadKey> keys = new HashSet<>();
     List<Source> sources = plan.getRowKeyPlan().sources();
     boolean isPartial = plan.hasUnknownReads();
-    boolean hasRange = plan.usesStoredCode(); // A later write verifies the definitions.
-    boolean hasDebits = false;
+    boolean omitsWriters = plan.usesStoredCode(); // A later write verifies the definitions.
+
     boolean needsRows = false;
     for (TableRead read : plan.listQueryReads()) {
       boolean isDebited = !read.table().getPolicy().debitedColumns().isEmpty();
-      hasDebits |= isDebited;
+      omitsWriters |= isDebited;
       // A debit that also adds to another column marks the row's index values, but not its lock.
-      if (isDebited && sources.size() == 1 && isUniqueLookup(read, sources.get(0))) {
+      int lookupIndex = isDebited ? findSecondaryLookup(read, sources) : -1;
+      if (lookupIndex >= 0) {
         needsRows = true;
-        if (returnedRows != null
-            && returnedRows.get(0).hasRows()
-            && plan.listQueryReads().size() == 1
-            && computation.isLimitedTo(read, 1)) {
-          returnedRows.get(0).addKeysTo(keys, computation);
+        if (returnedRows != null && returnedRows.get(lookupIndex).hasRows()) {
+          returnedRows.get(lookupIndex).addKeysTo(keys, computation);
           continue;
         }
       }
@@ -126,24 +123,33 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
         needsRows = true;
         keys.add(read.table().getMarkFormat().getTableKey());
       }
-      hasRange = true;
+      omitsWriters = true;
       isPartial |= !isReturned;
     }
     keys.addAll(computation.getKeys().getKeys());
-    Coverage keyedCoverage = hasDebits ? Coverage.ALL_BUT_DEBITS : Coverage.ALL_WRITERS;
+
     return new QueryKeys(
         keys,
-        isPartial ? Coverage.PARTIAL : hasRange ? Coverage.RETURNED_ROWS : keyedCoverage,
+        isPartial ? Coverage.PARTIAL : omitsWriters ? Coverage.RETURNED_ROWS : Coverage.ALL_WRITERS,
         needsRows && returnedRows == null);
   }
 
-  private static boolean isUniqueLookup(TableRead read, Source source) {
-    return source.read().equals(read)
-        && !source.isMatchedByLabel()
-        && source.index() != null
-        && source.index().getKind() == MarkedIndex.Kind.ROW_KEY
-        && !read.alternatives().isEmpty()
-        && read.alternatives().get(0).get(0).index().getKind() == MarkedIndex.Kind.UNIQUE;
+  /** Returns the index of the source of {@code read}, or -1 unless it seeks a secondary index. */
+  private static int findSecondaryLookup(TableRead read, List<Source> sources) {
+    if (read.alternatives().isEmpty()
+        || read.alternatives().get(0).stream()
+            .allMatch(lookup -> lookup.index().getKind() == MarkedIndex.Kind.ROW_KEY)) {
+      return -1;
+    }
+    for (int index = 0; index < sources.size(); index++) {
+      Source source = sources.get(index);
+      if (source.read().equals(read)
+          && !source.isMatchedByLabel()
+          && sources.stream().filter(other -> other.read().equals(read)).count() == 1) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   /** The index values of the rows that a result has of one source. */

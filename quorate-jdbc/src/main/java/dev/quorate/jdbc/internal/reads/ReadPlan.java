@@ -139,6 +139,10 @@ public final class ReadPlan {
     return reads.others.getSessionEffects();
   }
 
+  public boolean writesThroughStoredCode() {
+    return reads.others.hasIndirectWrite();
+  }
+
   public boolean readsThroughStoredCode() {
     return reads.others.hasIndirectRead();
   }

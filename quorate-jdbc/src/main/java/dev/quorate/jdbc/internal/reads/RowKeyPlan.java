@@ -69,8 +69,10 @@ record RowKeyPlan(List<Source> sources, @Nullable String extendedSql, int hidden
       String sql, Dialect dialect, QueryBinder binder, List<SourceRead> outermost)
       throws SQLException {
     int listEnd =
-        Projections.findSelectListEnd(
-            sql, dialect.getSyntax(), outermost.get(0).scope().getBlock());
+        binder.isAggregatedBySubquery()
+            ? -1
+            : Projections.findSelectListEnd(
+                sql, dialect.getSyntax(), outermost.get(0).scope().getBlock());
     boolean hasOuterJoin =
         outermost.get(0).scope().getBlock().joins().stream()
             .anyMatch(join -> join.type() != JoinType.INNER);

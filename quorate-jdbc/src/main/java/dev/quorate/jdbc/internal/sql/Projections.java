@@ -19,6 +19,8 @@ public final class Projections {
         tokens.isKeyword(0, "SELECT", "WITH")
             && block.output().returnsEveryRow()
             && fromIndex < tokens.size()
+            && !SelectionParser.hasAggregate(
+                tokens.sliceFrom(tokens.findKeyword(fromIndex, "ORDER")))
             && !tokens.isKeyword(fromIndex - 1, "SELECT")
             && tokens.findKeyword(0, "DISTINCT", "DISTINCTROW") > fromIndex;
     return isProjection ? tokens.getToken(fromIndex - 1).endOffset() : -1;

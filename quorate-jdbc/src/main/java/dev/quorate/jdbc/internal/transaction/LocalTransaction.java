@@ -107,7 +107,8 @@ public final class LocalTransaction {
     isSuspended = needsSnapshot;
   }
 
-  private void resumeTransaction() throws SQLException {
+  /** Replays the log after {@link #suspendForReplay}, and aborts the transaction if that fails. */
+  public void resumeTransaction() throws SQLException {
     if (!isSuspended) {
       return;
     }

@@ -108,7 +108,7 @@ public final class QueryWait {
     if (status != ReadStatus.UNDECIDED) {
       return SqlErrors.createSerializationFailure(
           "its query may have read a write that was undone, and cannot be repeated because of an"
-              + " open result or an effect on the session"
+              + " open result or a side effect"
               + remedy,
           null);
     } else if (getRemainingNanos() > 0) {
