@@ -26,3 +26,5 @@ which the writers need. That stalls a service during a flash sale, against the b
 it cannot serve an open transaction or a streamed result, and every read would still fail without the coordinator.
 
 **Test.** `ReadKnownIssueTest` is expected to fail.
+
+Closed in release 0.4, except for provisional results: [local queries return only decided rows](decided-reads.md).

@@ -18,3 +18,5 @@ and as for a write, neither is a scan whose result is too large to compare (fixe
 
 **Test.** `CachedEntityTest.globalTransactionThatFindsUndoneEntityRollsBack`; its control is `transactionsThatUseCommittedEntityCommit`.
 `globalTransactionThatFindsUndoneEntityOfLargeScanRollsBack` is expected to fail.
+
+Closed in release 0.4, except for provisional results: [local queries return only decided rows](decided-reads.md).

@@ -24,3 +24,5 @@ A bean that extends `SimpleJpaRepository` was missed too (fixes31/03); its trans
 
 **Test.** `CachedEntityTest.omittedWriteOfRepositoryFails`, `omittedWriteOfDerivedQueryFails`, `excludedEntityNeitherCausesNorPreventsTheValidation` and `unchangedSaveOfEntityOfRequestFails`; for fixes31, `omittedWriteOfBeforeCommitCallbackFails` and `omittedWriteThatCascadesFromExcludedEntityFails`.
 `omittedWriteOfRepositoryClassFails` covers a repository class, and `omittedWriteWithoutSaveFails` is expected to fail.
+
+Closed in release 0.4, except for provisional results: [local queries return only decided rows](decided-reads.md).

@@ -39,3 +39,5 @@ Each rule has a test in `ReadKnownIssueTest` that is expected to fail. [A narrow
 **Limit.** On another thread and connection, the save makes the same calls as one of a legitimately computed value. A rule must refuse both, or else the read; see [K16](bug-K16-plain-read-sees-undone-write.md).
 
 **Test.** `EarlierReadTest`, `RequestReadTest`, the seeded `ReadAfterRollbackTest.randomCopiesBesideRollbacksEqualTheOracle`, `ReadAfterRollbackTest.otherThreadCannotSaveUndoneValueInALaterTransaction`, and `undoThatLeavesTheEarlierResultUnchangedFailsNoWrite` against needless failures.
+
+Closed in release 0.4, except for provisional results: [local queries return only decided rows](decided-reads.md).

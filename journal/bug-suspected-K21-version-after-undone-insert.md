@@ -18,3 +18,5 @@ delete and an insert. A key that is never used twice avoids it.
 
 **Test.** The script `suspected/known-K21` has the case of one thread.
 `SessionKnownIssueTest#saveOfUndoneInsertOnAnotherThreadMatchesNoLaterRow` is expected to fail.
+
+Closed in release 0.4, except for provisional results: [local queries return only decided rows](decided-reads.md).
