@@ -151,6 +151,21 @@ class DatabaseValidationTest {
   }
 
   @Test
+  void queryIsRepeatedAfterAnUndoThatKeepsTheBarrierCount() throws Exception {
+    writer.prepareUpdate(1, 7);
+    writer.close();
+    database.execute("INSERT INTO quorate_undo VALUES (1, 1, 1, NULL)");
+    readIdleRow();
+    reader.queries.runAfterNext(
+        () -> {
+          database.execute("DELETE FROM quorate_undo WHERE payload IS NULL");
+          applyUndo();
+        });
+
+    assertThat(readQuantity(reader.dataSource, 1)).isEqualTo(10);
+  }
+
+  @Test
   void queryIsRepeatedAfterAnUndoBetweenTheSummaryAndTheListing() throws Exception {
     GlobalTransaction transaction = writer.prepareUpdate(1, 7);
     writer.close();
