@@ -320,6 +320,34 @@ class ScopeTest {
   }
 
   @Test
+  void declaredMethodAcceptsCallerThatHasLostItsTransaction() {
+    Entries entries = application.getBean(Entries.class);
+
+    transactions.runAndRollBack(
+        () -> {
+          Thread writer = new Thread(() -> entries.insertDeclared("local"));
+          writer.start();
+          writer.join();
+        });
+
+    assertThat(readEntries()).containsExactly("local");
+  }
+
+  @Test
+  void plainCallbackRunsInTheScopeOfItsCallerUnlessWrapped() {
+    List<Runnable> callbacks = new ArrayList<>();
+    TransactionContext.runLocal(
+        () -> {
+          callbacks.add(() -> insertEntry("plain"));
+          callbacks.add(TransactionContext.wrap(() -> insertEntry("wrapped")));
+        });
+
+    transactions.runAndRollBack(() -> callbacks.forEach(Runnable::run));
+
+    assertThat(readEntries()).containsExactly("wrapped");
+  }
+
+  @Test
   void openCircuitBreakerRollsBackDespiteFallback() {
     application
         .getBean(CircuitBreakerRegistry.class)
