@@ -105,8 +105,8 @@ final class PhaseTwoTimings {
         startNanos = System.nanoTime();
         transaction.rollback();
       }
-      // The thread's next statement waits until the undo has released its locks.
-      new SqlClient(connection).executeQuery("SELECT 1");
+      // A read of a written key waits until the undo has released its locks.
+      new SqlClient(connection).executeQuery("SELECT id FROM account WHERE id IN (-1, 0)");
       long elapsedNanos = System.nanoTime() - startNanos;
       SqlClient after = new SqlClient(connection);
       after.executeQuery(AUDIT_QUERY);
