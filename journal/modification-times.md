@@ -23,3 +23,5 @@ transaction has debited later. A trigger that only a name had made acceptable pa
 a trigger that was added after the write.
 
 **Tests.** `ModificationTimeTest`, `OwnRowTriggerTest`, and `TriggerTimeTest`, which covers `SYSDATE()`.
+
+[Testing](testing-refusals.md) later added more forms of triggers, and restored the exception for creation times.

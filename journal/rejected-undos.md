@@ -1,6 +1,6 @@
 # Undos that the server would reject
 
-Five cases still parked or repeated an undo without any outside write.
+Five cases still parked or repeated an undo without any outside write. [Testing](testing-refusals.md) later changed the rules for time checks and for batches.
 
 ## A check that is not immutable
 

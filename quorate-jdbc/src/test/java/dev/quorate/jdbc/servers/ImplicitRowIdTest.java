@@ -45,6 +45,12 @@ final class ImplicitRowIdTest extends EngineTest {
             "SELECT sku FROM product ORDER BY \"_ROWID_\"",
             "SELECT p.oid FROM depot JOIN product AS p",
             "SELECT (SELECT max(rowid) FROM product) FROM depot",
+            "WITH ids AS (SELECT rowid AS id FROM product) SELECT id FROM ids",
+            "WITH ids (id) AS (SELECT p.rowid FROM main.product p) SELECT id FROM ids",
+            "WITH one AS (SELECT 1) SELECT rowid FROM product",
+            "SELECT id FROM (SELECT [p].rowid id FROM \"product\" [p])",
+            "SELECT (SELECT p.rowid FROM depot) FROM product p",
+            "SELECT sku AS oid FROM product ORDER BY product.oid",
             "SELECT id FROM numbered")) {
       assertThatThrownBy(() -> queryLocally(sql), "%s", sql)
           .isInstanceOf(SQLFeatureNotSupportedException.class)
@@ -70,6 +76,8 @@ final class ImplicitRowIdTest extends EngineTest {
             "SELECT oid FROM line JOIN product",
             "SELECT d.rowid FROM depot d JOIN product",
             "SELECT 1 AS oid FROM product WHERE sku <> 'rowid'",
+            "SELECT d.id oid FROM depot d JOIN product ORDER BY oid",
+            "WITH ids AS (SELECT rowid AS id FROM depot) SELECT id FROM ids JOIN product",
             "SELECT (SELECT rowid FROM depot) FROM product",
             "SELECT /* quorate:unvalidated */ rowid FROM product")) {
       assertThat(queryLocally(sql)).as(sql).containsExactly("1");

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a declaration or the schema lets an undo leave a later time, and never a column's name. */
 @EnumSource(names = "POSTGRESQL")
@@ -58,6 +59,17 @@ final class ModificationTimeTest extends EngineTest {
           true | IF (NEW IS DISTINCT FROM OLD AND NEW.quantity IS DISTINCT FROM OLD.quantity) THEN NEW.updated_at := now(); END IF; RETURN NEW;
           true | IF NEW IS NOT DISTINCT FROM OLD THEN RETURN NEW; END IF; NEW.updated_at = now(); RETURN NEW;
           true | IF TG_OP = 'INSERT' THEN NULL; ELSIF TG_OP = 'UPDATE' THEN NEW.updated_at = now(); END IF; RETURN NEW;
+          true | NEW.updated_at = GREATEST(now(), OLD.updated_at + interval '1 microsecond'); RETURN NEW;
+          true | NEW.updated_at = CASE WHEN NEW IS DISTINCT FROM OLD THEN now() ELSE OLD.updated_at END; RETURN NEW;
+          true | NEW.updated_at = (CASE WHEN TG_OP = 'UPDATE' AND OLD.updated_at >= now() THEN OLD.updated_at + interval '1 millisecond' ELSE now() END); RETURN NEW;
+          true | NEW.updated_at = CURRENT_DATE; RETURN NEW;
+          true | SELECT now() INTO NEW.updated_at; RETURN NEW;
+          true | IF TG_OP <> 'INSERT' THEN NEW.updated_at = now(); END IF; RETURN NEW;
+          true | IF TG_OP = 'INSERT' OR NEW *<> OLD THEN NEW.updated_at = now(); END IF; RETURN NEW;
+          true | IF NEW.updated_at <= OLD.updated_at THEN NEW.updated_at = now(); END IF; RETURN NEW;
+          true | IF NEW IS NOT DISTINCT FROM OLD THEN RETURN OLD; END IF; NEW.updated_at = now(); RETURN NEW;
+          true | IF NEW IS DISTINCT FROM OLD THEN NEW.updated_at = now(); RETURN NEW; END IF; RETURN OLD;
+          true | DECLARE _new record; BEGIN _new := NEW; _new."updated_at" = NOW(); RETURN _new; END;
           true | IF TG_OP IN ('INSERT', 'UPDATE') THEN NEW.updated_at = now(); END IF; RETURN NEW;
           """)
   void triggerThatAssignsTheClockIsADeclaration(String condition, String statements)
@@ -70,13 +82,16 @@ final class ModificationTimeTest extends EngineTest {
     assertRestoredWithLaterTime("item");
   }
 
-  @Test
-  void timeIsRestoredIfTheTriggerKeepsAnAssignedOne() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "IF NEW.updated_at IS NULL OR NEW.updated_at = OLD.updated_at THEN NEW.updated_at = now(); END IF;",
+        "IF NEW IS DISTINCT FROM OLD AND (NEW.updated_at IS NULL OR NEW.updated_at = OLD.updated_at) THEN NEW.updated_at = now(); END IF;",
+        "NEW.updated_at = COALESCE(NULLIF(NEW.updated_at, OLD.updated_at), now());"
+      })
+  void timeIsRestoredIfTheTriggerKeepsAnAssignedOne(String statement) throws SQLException {
     createTable("item");
-    createTrigger(
-        "item",
-        "true",
-        "IF NEW.updated_at IS NULL OR NEW.updated_at = OLD.updated_at THEN NEW.updated_at = now(); END IF; RETURN NEW;");
+    createTrigger("item", "true", statement + " RETURN NEW;");
 
     wrapped.assertUndone("item", "UPDATE item SET quantity = 0");
   }
@@ -88,6 +103,8 @@ final class ModificationTimeTest extends EngineTest {
       textBlock =
           """
           true | NEW.updated_at = now() + interval '1 day'; RETURN NEW;
+          true | NEW.updated_at = GREATEST(now(), OLD.updated_at + interval '30 days'); RETURN NEW;
+          true | NEW.updated_at = CASE WHEN NEW.quantity > 0 THEN now() ELSE NEW.updated_at END; RETURN NEW;
           NEW.quantity > 0 | NEW.updated_at = now(); RETURN NEW;
           true | IF NEW.quantity > OLD.quantity THEN NEW.updated_at = now(); END IF; RETURN NEW;
           true | IF NEW.quantity <> NEW.id THEN NEW.updated_at = now(); END IF; RETURN NEW;
@@ -104,6 +121,36 @@ final class ModificationTimeTest extends EngineTest {
 
     rollBackUpdate("declared");
     assertRestoredWithLaterTime("declared");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "IF NEW IS DISTINCT FROM OLD THEN RETURN OLD; END IF; RETURN NEW;",
+        "IF NEW IS DISTINCT FROM OLD THEN NEW.updated_at = now(); END IF; RETURN OLD;",
+        "IF NEW <> OLD THEN IF NEW.quantity = 0 THEN RETURN NEW; END IF; RETURN OLD; END IF; RETURN NEW;",
+        "IF NEW <> OLD THEN IF NEW.quantity = 0 THEN RETURN NEW; ELSE RETURN OLD; END IF; END IF;"
+      })
+  void triggerThatMayDiscardAChangeIsRefused(String statements) throws SQLException {
+    createTable("item");
+    createTrigger("item", "true", statements);
+
+    wrapped.assertRefused("item", "UPDATE item SET quantity = 0", "not declared safe");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "IF NEW.updated_at IS NULL THEN NEW.updated_at = now(); END IF;",
+        "NEW.updated_at = COALESCE(NEW.updated_at, now());",
+        "NEW.created_at = now();"
+      })
+  void timeOfAnEventNeedsADeclaration(String statement) throws SQLException {
+    createTable("item");
+    database.execute("ALTER TABLE item ADD created_at TIMESTAMP");
+    createTrigger("item", "true", statement + " RETURN NEW;");
+
+    wrapped.assertRefused("item", "UPDATE item SET quantity = 0", "addModificationTime");
   }
 
   private void rollBackUpdate(String table) throws SQLException {

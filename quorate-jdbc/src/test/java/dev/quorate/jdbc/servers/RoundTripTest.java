@@ -8,12 +8,14 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -116,6 +118,42 @@ class RoundTripTest {
         assertThat(Collections.min(roundTripCounts)).as(query).isOne();
         assertThat(Collections.min(checkCounts)).as(query).isOne();
       }
+    }
+  }
+
+  @Test
+  void publicationAndTimeZoneChecksTakeNoRoundTrip() throws Exception {
+    Engine engine = Engine.POSTGRESQL;
+    try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
+        WrappedDatabase wrapped = wrapDatabase(engine, counter, pool -> {})) {
+      wrapped
+          .getDatabase()
+          .execute(
+              "CREATE TABLE line (id INT PRIMARY KEY)",
+              "ALTER TABLE stock ADD counted_on DATE CHECK (counted_on <= CURRENT_DATE)");
+      AtomicInteger lastId = new AtomicInteger();
+      ConnectionAction batch =
+          connection -> {
+            try (PreparedStatement insert =
+                connection.prepareStatement("INSERT INTO line VALUES (?)")) {
+              for (int index = 0; index < 4; index++) {
+                insert.setInt(1, lastId.incrementAndGet());
+                insert.addBatch();
+              }
+              insert.executeBatch();
+            }
+          };
+      ConnectionAction twoBatches =
+          connection -> {
+            batch.runAction(connection);
+            batch.runAction(connection);
+          };
+
+      assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
+          .isEqualTo(BORROW_COUNT + CHECKPOINT_COUNT + 3);
+      // A further batch also took two in release 0.3, which did not check publications.
+      assertThat(countRoundTrips(wrapped, counter, false, twoBatches))
+          .isEqualTo(countRoundTrips(wrapped, counter, false, batch) + 2);
     }
   }
 

@@ -57,7 +57,10 @@ final class DriverBatches {
       throws SQLException {
     String deleteCondition = WriteExecutor.findDeleteCondition(capture, table, writes.get(0));
     if (deleteCondition != null) {
-      capture.getSession().getDefinitionLocks().addAssertion(table.getMetadata(), deleteCondition);
+      capture
+          .getSession()
+          .getWrittenTables()
+          .addCommitCondition(table.getMetadata(), deleteCondition);
     }
     writes.get(0).markApplicationWrite();
     capture.markWritten(); // A driver may continue after an entry that fails.

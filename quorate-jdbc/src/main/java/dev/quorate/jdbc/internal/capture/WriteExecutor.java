@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.capture;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.ImageFormat;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.TriggerEffects;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ValidityCondition;
@@ -233,7 +234,8 @@ final class WriteExecutor {
    * RETURNING omits the changes of AFTER triggers, which need a statement of their own for them.
    */
   static boolean returnsFinalRows(Table table) {
-    return !table.hasTriggers() || table.getPolicy().triggers().onlyAssignColumns();
+    TriggerEffects triggers = table.getPolicy().triggers();
+    return !table.hasTriggers() || (triggers.onlyAssignColumns() && !triggers.assignAfterWrite());
   }
 
   /** Returns the condition that {@code write} must verify if its undo may delete rows, or null. */

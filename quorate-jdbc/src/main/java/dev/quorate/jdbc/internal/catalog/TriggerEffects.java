@@ -31,6 +31,7 @@ import java.util.Set;
  * @param assignVaryingDataOnInsert whether an insert's other values may depend on the time or the
  *     session
  * @param timeColumns all modification times of the table, in lower case
+ * @param assignAfterWrite whether RETURNING omits their assignments, as on SQLite
  */
 public record TriggerEffects(
     Set<Integer> assignedColumns,
@@ -40,7 +41,8 @@ public record TriggerEffects(
     boolean areDeterministic,
     Set<Integer> modificationTimes,
     boolean assignVaryingDataOnInsert,
-    Set<String> timeColumns) {
+    Set<String> timeColumns,
+    boolean assignAfterWrite) {
 
   static TriggerEffects inspectTriggers(
       Connection connection, Dialect dialect, TableMetadata table, Declarations declarations)
@@ -92,7 +94,8 @@ public record TriggerEffects(
         areDeterministic,
         modificationTimes,
         !varyingColumns.isEmpty(),
-        timeColumns);
+        timeColumns,
+        dialect.getSingleWriter().isPresent());
   }
 
   /** Returns the modification times that are declared or that the schema defines, in lower case. */
@@ -108,7 +111,8 @@ public record TriggerEffects(
       String name = column.name().toLowerCase(Locale.ROOT);
       if (column.hasTrait(Column.Trait.AUTO_UPDATED)
           || declarations.isModificationTime(table.name(), name)
-          || (column.hasTrait(Column.Trait.TIMESTAMP) && clockColumns.contains(name))) {
+          // A trigger that overwrites a creation time is more likely a mistake than a declaration.
+          || (clockColumns.contains(name) && !name.contains("creat"))) {
         names.add(name);
       }
     }
@@ -120,11 +124,10 @@ public record TriggerEffects(
       throws SQLException {
     SqlEffects effects = SqlEffects.findStaticEffects(body, dialect.getSyntax());
     StoredCode storedCode = dialect.getStoredCode();
-    if (effects == null
-        || storedCode == null
-        || effects.mayWrite()
-        || !effects.readRelations().isEmpty()) {
+    if (effects == null || effects.mayWrite() || !effects.readRelations().isEmpty()) {
       return false;
+    } else if (storedCode == null) {
+      return effects.calls().stream().allMatch(call -> call.name().text().equalsIgnoreCase("if"));
     }
     List<String> names = new ArrayList<>();
     for (Call call : effects.calls()) {

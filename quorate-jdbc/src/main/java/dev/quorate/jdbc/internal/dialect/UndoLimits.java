@@ -10,17 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param uncertainConstraints the constraints or columns for which only a trial shows that an
  *     existing row can be written again
  * @param mutableChecks the checks whose result for one row can change, each with its cause
+ * @param usesTimeZone whether a check may depend on the session's time zone
  * @param deleteProblem why the server rejects every DELETE, or null
  * @param deleteCondition SQL that is false once {@code deleteProblem} may be outdated, or null
  */
 public record UndoLimits(
     List<String> uncertainConstraints,
     Map<String, String> mutableChecks,
+    boolean usesTimeZone,
     @Nullable String deleteProblem,
     @Nullable String deleteCondition) {
   public static final UndoLimits NONE = new UndoLimits(List.of());
 
   public UndoLimits(List<String> uncertainConstraints) {
-    this(uncertainConstraints, Map.of(), null, null);
+    this(uncertainConstraints, Map.of(), false, null, null);
   }
 }

@@ -92,6 +92,7 @@ final class TriggerTimes {
     Object time = planned == null ? null : planned.getValue(timeIndex);
     if (planned == null
         || time == null
+        || !table.getColumn(timeIndex).hasTrait(Trait.TIMESTAMP)
         || Parameters.UNKNOWN_VALUE.equals(time)
         || !isValidSessionTime(time)) {
       return null;

@@ -3,6 +3,8 @@ package dev.quorate.jdbc.internal.phasetwo;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
+import dev.quorate.jdbc.internal.dialect.postgresql.PostgresqlTimeZone;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.dialect.support.UnixTimes;
 import dev.quorate.jdbc.internal.session.Session;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives the writes of phase two the time zone of the application's pool, in which MariaDB and MySQL
  * evaluate generated columns, constraints, triggers and {@code ON UPDATE}. Otherwise the session is
- * in UTC, where each TIMESTAMP has exactly one local time.
+ * in UTC, where each TIMESTAMP has exactly one local time. On PostgreSQL, it applies the zone in
+ * which the branch has evaluated its checks.
  */
 final class WriteTimeZone implements AutoCloseable {
   static final String UTC = "+00:00";
@@ -28,26 +31,37 @@ final class WriteTimeZone implements AutoCloseable {
 
   private final Session session;
   private final @Nullable String timeZone;
+  private final String previousZone;
 
   /** Without a {@code recordedZone}, it uses the zone of this data source's pool. */
   WriteTimeZone(Session session, @Nullable String recordedZone) throws SQLException {
     this.session = session;
     String zone = recordedZone == null ? session.getDialect().getWriteTimeZone() : recordedZone;
-    timeZone = UTC.equals(zone) ? null : zone;
+    previousZone =
+        zone != null && isPostgresql(session)
+            ? PostgresqlTimeZone.readTimeZone(session.getConnectionForSettings())
+            : UTC;
+    timeZone = previousZone.equals(zone) ? null : zone;
     if (timeZone != null) {
       setTimeZone(session, timeZone);
     }
   }
 
   static void setTimeZone(Session session, String timeZone) throws SQLException {
-    session.executeSql("SET time_zone = ?", timeZone);
+    session.executeSql(
+        isPostgresql(session) ? "SELECT set_config('TimeZone', ?, true)" : "SET time_zone = ?",
+        timeZone);
+  }
+
+  private static boolean isPostgresql(Session session) {
+    return session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL;
   }
 
   /** Returns {@code statements}, in which each operation with an ambiguous time runs in UTC. */
   List<List<RowOperation>> wrapAmbiguousOperations(List<List<RowOperation>> statements)
       throws SQLException {
     String zone = timeZone;
-    if (zone == null) {
+    if (zone == null || isPostgresql(session)) {
       return statements;
     }
     Set<Long> ambiguousTimes =
@@ -73,7 +87,7 @@ final class WriteTimeZone implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     if (timeZone != null) {
-      setTimeZone(session, UTC);
+      setTimeZone(session, previousZone);
     }
   }
 

@@ -50,7 +50,7 @@ final class RowIdCheck {
                 candidate -> tables.stream().anyMatch(other -> declaresColumn(other, candidate)));
         if (name != null) {
           throw SqlErrors.createRefusal(
-              "%s of %s, because the undo of a delete can change that implicit id; use the table's key, or give it an INTEGER PRIMARY KEY"
+              "%s of %s, because the undo of a delete can change that implicit id; use the table's key, give it an INTEGER PRIMARY KEY, or accept changed ids with /* quorate:unvalidated */"
                   .formatted(name, table));
         }
       }

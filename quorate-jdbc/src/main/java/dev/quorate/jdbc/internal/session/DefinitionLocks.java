@@ -255,7 +255,7 @@ public final class DefinitionLocks {
   /**
    * Makes the next round trip fail as for a changed {@code table} unless {@code condition} holds.
    */
-  public void addAssertion(TableMetadata table, String condition) throws SQLException {
+  void addAssertion(TableMetadata table, String condition) throws SQLException {
     Assertion assertion =
         session.getDialect().getAssertion().replaceFailureText(ValidityCondition.FAILURE_TEXT);
     session.addLeadingStatement(

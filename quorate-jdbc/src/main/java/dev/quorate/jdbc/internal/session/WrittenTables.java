@@ -31,6 +31,7 @@ public final class WrittenTables {
   private static final class Entry {
     final TableMetadata table;
     boolean affectsChildRows;
+    @Nullable String commitCondition;
 
     Entry(TableMetadata table) {
       this.table = table;
@@ -60,6 +61,11 @@ public final class WrittenTables {
     if (table.version() != null) {
       getEntry(table).affectsChildRows = true;
     }
+  }
+
+  /** Makes the undo insert fail as for a changed {@code table} unless {@code condition} holds. */
+  public void addCommitCondition(TableMetadata table, String condition) {
+    getEntry(table).commitCondition = condition;
   }
 
   /** Returns whether checks alone can verify {@code table}, without a query of the catalog. */
@@ -149,6 +155,9 @@ public final class WrittenTables {
     for (Entry entry : entries) {
       if (!session.getDefinitionLocks().isVerified(entry.table)) {
         verifyCondition(entry.table, outsideReader);
+      }
+      if (entry.commitCondition != null) {
+        session.getDefinitionLocks().addAssertion(entry.table, entry.commitCondition);
       }
     }
   }

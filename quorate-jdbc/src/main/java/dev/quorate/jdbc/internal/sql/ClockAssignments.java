@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -21,15 +20,20 @@ import java.util.stream.IntStream;
 public final class ClockAssignments {
   private static final Pattern CLOCK =
       Pattern.compile(
-          "now|sysdate|localtimestamp|(current|utc|clock|statement|transaction)_timestamp");
+          "now|sysdate|timeofday|unixepoch|localtime(stamp)?|current_date|(current|utc|unix|clock|statement|transaction)_timestamp");
 
-  /** The words that change only the type, the zone or the precision of a time. */
+  /** The words that convert a time, or choose between it and the column's own value. */
   private static final Pattern CONVERSION =
       Pattern.compile(
-          "as|at|cast|convert_tz|date_trunc|datetime|pg_catalog|text|time|timestamp(tz)?|timezone|with(out)?|zone|[(),.:]");
+          """
+          as|at|bigint|cast|convert_tz|date(_part|_trunc|time)?|epoch|extract|floor|from|int(eger)?|pg_catalog|round|\
+          strftime|text|time|timestamp(tz)?|timezone|with(out)?|zone|\
+          case|coalesce|else|end|greatest|i?if|ifnull|nullif|then|when|[(),.:*]\
+          """);
 
   private static final Pattern COMPARISON =
-      Pattern.compile("(.+?) (?:is (?:not )?distinct from|< = >|< >|! =|=) (.+)");
+      Pattern.compile(
+          "(.+?) (?:is (?:not )?distinct from|< = >|(?:\\* )?(?:< >|=)|! =|is(?: not)?) (.+)");
 
   /** Which updates run a branch. */
   private enum Condition {
@@ -44,18 +48,25 @@ public final class ClockAssignments {
 
   private final Tokens tokens;
   private final Deque<Block> blocks = new ArrayDeque<>();
-  private final Set<String> clockColumns = new HashSet<>();
-  private final Set<String> otherColumns = new HashSet<>();
+  private final String column;
+  private boolean assignsClock;
+  private boolean assignsOtherValue;
   private boolean mayHaveExited;
 
-  private ClockAssignments(Tokens tokens) {
+  private ClockAssignments(Tokens tokens, String column) {
     this.tokens = tokens;
+    this.column = column;
   }
 
   /** Returns those columns of the trigger {@code body}, in lower case. */
   public static Set<String> findColumns(String body, SqlSyntax syntax) {
     try {
-      return new ClockAssignments(Lexer.tokenize(body, syntax)).scanBody();
+      Tokens tokens = TriggerBody.tokenizeBody(body, syntax);
+      return IntStream.range(0, tokens.size() - 2)
+          .filter(index -> TriggerBody.isAssignment(tokens, index))
+          .mapToObj(index -> getText(tokens, index + 2))
+          .filter(column -> new ClockAssignments(tokens, column).scanBody())
+          .collect(Collectors.toSet());
     } catch (SQLException malformed) {
       return Set.of();
     }
@@ -70,12 +81,11 @@ public final class ClockAssignments {
         .replace(" . *", "");
   }
 
-  private Set<String> scanBody() {
+  private boolean scanBody() {
     for (int index = 0; index < tokens.size(); ) {
       index = scanStatement(index);
     }
-    clockColumns.removeAll(otherColumns);
-    return clockColumns;
+    return assignsClock && !assignsOtherValue;
   }
 
   /** Returns the index at which the scan continues. */
@@ -83,8 +93,16 @@ public final class ClockAssignments {
     if (TriggerBody.isAssignment(tokens, index)) {
       int valueIndex = tokens.findIndex(index + 3, next -> !tokens.isSymbol(next, ":="));
       int endIndex = tokens.findSymbol(valueIndex, ",;");
-      addAssignment(getText(tokens, index + 2), tokens.slice(valueIndex, endIndex));
+      if (isOwnValue(tokens, index, column)) {
+        addAssignment(tokens.slice(valueIndex, endIndex));
+      }
       return endIndex;
+    } else if (tokens.isKeyword(index, "SELECT")) {
+      int endIndex = tokens.findSymbol(index, ";");
+      if (tokens.isKeyword(endIndex - 4, "INTO") && isOwnValue(tokens, endIndex - 3, column)) {
+        addAssignment(tokens.slice(index + 1, endIndex - 4));
+        return endIndex;
+      }
     } else if (tokens.isKeyword(index, "END") && tokens.isKeyword(index + 1, "IF")) {
       blocks.poll();
       return index + 2;
@@ -92,7 +110,8 @@ public final class ClockAssignments {
       int thenIndex = tokens.findKeyword(index, "THEN");
       if (tokens.findSymbol(index, ";") > thenIndex) { // Otherwise it is MySQL's function.
         beginBranch(
-            tokens.isKeyword(index, "IF"), classifyCondition(tokens.slice(index + 1, thenIndex)));
+            tokens.isKeyword(index, "IF"),
+            classifyCondition(tokens.slice(index + 1, thenIndex), column));
         return thenIndex;
       }
     } else if (tokens.isKeyword(index, "ELSE") && tokens.isSymbol(index - 1, ";")) {
@@ -125,50 +144,89 @@ public final class ClockAssignments {
     return blocks.stream().anyMatch(block -> block.branch == condition);
   }
 
-  private void addAssignment(String column, Tokens value) {
+  private void addAssignment(Tokens value) {
     if (isInside(Condition.NEVER) || normalizeCondition(value).equals("old . " + column)) {
       return;
     }
-    if (!isCurrentTime(value)) {
-      otherColumns.add(column);
+    if (!isCurrentTime(value, column)) {
+      assignsOtherValue = true;
     } else if (!mayHaveExited && !isInside(Condition.ON_VALUE)) {
-      clockColumns.add(column);
+      assignsClock = true;
     }
   }
 
-  private static boolean isCurrentTime(Tokens value) {
-    return value.containsMatch(
-            index -> value.isIdentifier(index) && matchesText(CLOCK, value, index))
-        && !value.containsMatch(
-            index ->
-                (value.isIdentifier(index) || value.hasType(index, Token.Type.SYMBOL))
-                    && !matchesText(CLOCK, value, index)
-                    && !matchesText(CONVERSION, value, index));
+  /** Returns whether {@code value} is the current time, or else the value of {@code column}. */
+  static boolean isCurrentTime(Tokens value, String column) {
+    boolean hasClock = false;
+    for (int index = 0; index < value.size(); index++) {
+      if (isOwnValue(value, index, column)) {
+        if (value.isKeyword(index - 2, "COALESCE", "IFNULL")) {
+          return false; // A time that is assigned only once is that of an event.
+        }
+        index = skipIncrement(value, index + 3) - 1;
+      } else if (value.isKeyword(index, "WHEN", "IF", "IIF")) {
+        boolean isFunction = !value.isKeyword(index, "WHEN");
+        int startIndex = Math.min(value.size(), index + (isFunction ? 2 : 1));
+        index =
+            isFunction ? value.findSymbol(startIndex, ",") : value.findKeyword(startIndex, "THEN");
+        Condition condition = classifyCondition(value.slice(startIndex, index), column);
+        if (condition == Condition.ON_VALUE || condition == Condition.NEVER) {
+          return false;
+        }
+      } else if (matchesText(CLOCK, value, index)) {
+        hasClock = true;
+      } else if (value.hasType(index, Token.Type.STRING)
+          ? getText(value, index)
+              .matches("[-+]?[\\d.]+ \\w+|(start|weekday) .*") // SQLite's modifiers.
+          : (value.isIdentifier(index) || value.hasType(index, Token.Type.SYMBOL))
+              && !matchesText(CONVERSION, value, index)) {
+        return false;
+      }
+    }
+    return hasClock;
   }
 
-  private static Condition classifyCondition(Tokens condition) {
+  private static boolean isOwnValue(Tokens value, int index, String column) {
+    return value.isKeyword(index, "NEW", "OLD")
+        && value.isSymbol(index + 1, ".")
+        && value.isIdentifier(index + 2)
+        && getText(value, index + 2).equals(column);
+  }
+
+  /** Skips the {@code + interval '1 microsecond'} that makes a time strictly increasing. */
+  private static int skipIncrement(Tokens value, int index) {
+    return value.isSymbol(index, "+")
+            && value.isKeyword(index + 1, "INTERVAL")
+            && value.hasType(index + 2, Token.Type.STRING)
+            && getText(value, index + 2).matches("1 ?([mu]s|(micro|milli)?seconds?)")
+        ? index + 3
+        : index;
+  }
+
+  private static Condition classifyCondition(Tokens condition, String column) {
     String text = normalizeCondition(condition);
-    if (text.matches("tg_op = \\w+")) {
-      return text.endsWith("update") ? Condition.ALWAYS : Condition.NEVER;
+    if (text.matches("tg_op (=|< >|! =) \\w+")) {
+      return text.endsWith("update") == text.startsWith("tg_op =")
+          ? Condition.ALWAYS
+          : Condition.NEVER;
     }
-    return Arrays.stream(text.split(" (and|or) ", -1))
-            .allMatch(operand -> isChangeTest(operand.replaceFirst("^(not )+", ""), text))
+    return Arrays.stream(text.replaceFirst("^tg_op = insert or ", "").split(" (and|or) ", -1))
+            .allMatch(operand -> isChangeTest(operand.replaceFirst("^(not )+", ""), text, column))
         ? Condition.ON_CHANGE
         : Condition.ON_VALUE;
   }
 
-  /**
-   * A test for NULL counts beside a comparison of the same column's old value in {@code condition}.
-   */
-  private static boolean isChangeTest(String operand, String condition) {
+  /** A test of {@code column} alone asks whether the statement has assigned a time itself. */
+  private static boolean isChangeTest(String operand, String condition, String column) {
     if (operand.startsWith("tg_op ")) {
       return condition.matches(".*\\btg_op (=|in( \\w+ ,)*) update\\b.*");
-    } else if (operand.matches("new \\. \\S+ is null")) {
-      return (condition + " ").contains("old . " + operand.split(" ", -1)[2] + " ")
-          && !condition.contains(" and ");
+    } else if (operand.equals("new . " + column + " is null")) {
+      return (condition + " ").contains("old . " + column + " ") && condition.contains(" or ");
     }
     Matcher comparison = COMPARISON.matcher(operand);
     return operand.startsWith("pg_trigger_depth ")
+        || operand.matches(
+            "%1$s [<>]( =)? (%1$s|%2$s)".formatted("(new|old) \\. " + Pattern.quote(column), CLOCK))
         || (comparison.matches()
             && comparison
                 .group(1)

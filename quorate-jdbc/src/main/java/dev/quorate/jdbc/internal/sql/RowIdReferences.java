@@ -28,7 +28,7 @@ public final class RowIdReferences {
       if (selectedIndex >= 0 && mayBelongToTable(tokens, index, tableName)) {
         index = selectedIndex;
       } else if (!isColumn.test(name)
-          && !tokens.isKeyword(index - 1, "AS")
+          && !isAlias(tokens, index)
           && !tokens.isSymbol(index - 1, ":@$")
           && !tokens.isSymbol(index + 1, ".")
           && mayBelongToTable(tokens, index, tableName)) {
@@ -36,6 +36,24 @@ public final class RowIdReferences {
       }
     }
     return null;
+  }
+
+  /** In ORDER BY, SQLite prefers the alias of a result column to the row id. */
+  private static boolean isAlias(Tokens tokens, int index) {
+    String name = tokens.getToken(index).text();
+    return definesAlias(tokens, index)
+        || (tokens.findIndex(tokens.findKeyword(0, "ORDER"), other -> other == index) == index
+            && (tokens.isKeyword(index - 1, "BY") || tokens.isSymbol(index - 1, ","))
+            && !tokens.isSymbol(index + 1, "+-*/%|&<>=")
+            && tokens.findIndex(
+                    0, other -> hasName(tokens, other, name) && definesAlias(tokens, other))
+                < index);
+  }
+
+  /** Matches {@code AS name} and {@code table.column name}. */
+  private static boolean definesAlias(Tokens tokens, int index) {
+    return tokens.isKeyword(index - 1, "AS")
+        || (tokens.isSymbol(index - 2, ".") && tokens.isIdentifier(index - 1));
   }
 
   /** Returns the index of the second id in {@code rowid IN (SELECT rowid FROM tableName}, or -1. */

@@ -34,10 +34,27 @@ public record TriggerBody(
       Pattern.compile(
           "@|(current|utc)_\\w+|localtime(stamp)?|(session_|system_)?user|next|previous|now|today|tomorrow|yesterday");
 
+  /** The start of a body, up to a statement at which NEW equals OLD. */
+  private static final Pattern UNCHANGED_ROW_PATH =
+      Pattern.compile(
+          """
+          begin if (new|old) ((is not distinct from|=) (?!\\1)(new|old) then|(is distinct from|< >|! =) (?!\\1)(new|old) then \
+          (?!.*\\b(if|elsif|elseif|case|else|begin|loop)\\b.*\\b(else|end if ;)$).*(else|return new ; end if ;))\
+          """);
+
+  /** The body that Hasura generates, which assigns a copy of NEW. Group 2 is the assignment. */
+  private static final Pattern ROW_COPY =
+      Pattern.compile(
+          "(?i)\\bDECLARE\\s+(\\w+)\\s+record;\\s*BEGIN\\s+\\1\\s*:?=\\s*NEW;\\s*\\1(\\.(?:(?!\\1)[^;])+;)\\s*RETURN\\s+\\1;");
+
+  static Tokens tokenizeBody(String body, SqlSyntax syntax) throws SQLException {
+    return Lexer.tokenize(ROW_COPY.matcher(body).replaceFirst("BEGIN NEW$2 RETURN NEW;"), syntax);
+  }
+
   /** Returns null if it may assign any column. */
   public static @Nullable TriggerBody parseBody(SqlBody body, SqlSyntax syntax) {
     try {
-      Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
+      Tokens tokens = tokenizeBody(Objects.requireNonNullElse(body.text(), ""), syntax);
       return tokens.size() == 0 || tokens.containsMatch(index -> mayReplaceRow(tokens, index))
           ? null
           : new TriggerBody(
@@ -56,7 +73,7 @@ public record TriggerBody(
   public static boolean isDeterministic(
       SqlBody body, SqlSyntax syntax, Set<String> timeColumns, boolean skipsInsertBranches)
       throws SQLException {
-    Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
+    Tokens tokens = tokenizeBody(Objects.requireNonNullElse(body.text(), ""), syntax);
     for (int index = 0; index < tokens.size(); index++) {
       String text = tokens.getToken(index).text().toLowerCase(Locale.ROOT);
       if (skipsInsertBranches && startsInsertBranch(tokens, index)) {
@@ -78,7 +95,7 @@ public record TriggerBody(
   /** Returns whether {@code body} may read one of the lower-case {@code columns} of OLD. */
   public static boolean readsOldValue(SqlBody body, SqlSyntax syntax, Set<String> columns)
       throws SQLException {
-    Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
+    Tokens tokens = tokenizeBody(Objects.requireNonNullElse(body.text(), ""), syntax);
     return !columns.isEmpty()
         && tokens.containsMatch(
             index ->
@@ -150,13 +167,12 @@ public record TriggerBody(
         && isTarget(tokens, index, index + 1);
   }
 
-  /** Matches the RETURN of {@code BEGIN IF NEW IS DISTINCT FROM OLD THEN ... ELSE RETURN OLD}. */
+  /** Matches a {@code RETURN OLD} that only an update without a change reaches. */
   private static boolean returnsEqualRow(Tokens tokens, int returnIndex) {
-    int thenIndex = tokens.findKeyword(0, "THEN");
     return tokens.isKeyword(returnIndex + 1, "OLD")
-        && tokens.findKeyword(thenIndex, "IF", "ELSIF", "ELSEIF", "CASE", "ELSE") == returnIndex - 1
-        && ClockAssignments.normalizeCondition(tokens.slice(0, thenIndex))
-            .matches("begin if (new is distinct from old|old is distinct from new)");
+        && UNCHANGED_ROW_PATH
+            .matcher(ClockAssignments.normalizeCondition(tokens.slice(0, returnIndex)))
+            .matches();
   }
 
   private static boolean rejectsRow(Tokens tokens, int index) {

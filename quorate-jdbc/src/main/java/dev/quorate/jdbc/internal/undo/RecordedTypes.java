@@ -1,12 +1,16 @@
 package dev.quorate.jdbc.internal.undo;
 
+import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.postgresql.PostgresqlTimeZone;
+import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.Change.ColumnTypes;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,7 +35,28 @@ public final class RecordedTypes {
   /** Stands in for a column, whose type is the time zone of the writer's pool. */
   private static final List<String> TIME_ZONE_MARKER = List.of("~time_zone");
 
+  /** The same for a PostgreSQL session. Release 0.3 ignores it, but would fail on the other. */
+  private static final List<String> CHECK_TIME_ZONE_MARKER = List.of("~check_time_zone");
+
   private RecordedTypes() {}
+
+  /** Returns the mark for {@link #findTimeZone}, if a check of a written table uses the zone. */
+  static List<Change> listCheckTimeZoneMarks(Session session, Schema schema, UndoRecord record)
+      throws SQLException {
+    for (List<Change> statement : record.statements()) {
+      for (Change change : statement) {
+        Table table = schema.findTable(() -> session, change.layout().table()).orElse(null);
+        if (table != null && table.getMetadata().undoLimits().usesTimeZone()) {
+          String zone = PostgresqlTimeZone.readTimeZone(session.getConnectionForSettings());
+          return List.of(
+              new ColumnTypes(
+                  new Layout(table.getName(), CHECK_TIME_ZONE_MARKER, 1),
+                  new Tuple(new Object[] {zone})));
+        }
+      }
+    }
+    return List.of();
+  }
 
   /** Returns the mark for {@link #findTimeZone}, if the server computes values of {@code rows}. */
   static List<Change> listTimeZoneMarks(Dialect dialect, List<WrittenRow> rows) {
@@ -59,7 +84,10 @@ public final class RecordedTypes {
   /** Returns the zone of the first branch that recorded one. */
   public static @Nullable String findTimeZone(UndoRecord record) {
     return record.listChanges(ColumnTypes.class).stream()
-        .filter(types -> types.layout().columns().equals(TIME_ZONE_MARKER))
+        .filter(
+            types ->
+                List.of(TIME_ZONE_MARKER, CHECK_TIME_ZONE_MARKER)
+                    .contains(types.layout().columns()))
         .map(types -> String.valueOf(types.key().getValue(0)))
         .findFirst()
         .orElse(null);

@@ -133,6 +133,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     additions.addAll(RecordedTypes.listTypes(rows));
     additions.addAll(RecordedTypes.listSafeTriggerMarks(rows));
     additions.addAll(RecordedTypes.listTimeZoneMarks(session.getDialect(), rows));
+    additions.addAll(RecordedTypes.listCheckTimeZoneMarks(session, schema, this));
     if (!additions.isEmpty()) {
       statements.add(additions);
     }

@@ -319,10 +319,9 @@ final class PostgresqlCatalog {
     List<String> checks = Queries.queryStrings(connection, CHECKS_SQL, oid);
     List<String> restoreConditions =
         new ArrayList<>(Queries.queryStrings(connection, RESTORE_CONDITIONS_SQL, oid, oid));
-    checks.stream()
-        .filter(PostgresqlUndoLimits::readsClock)
-        .map(PostgresqlUndoLimits::advanceClock)
-        .forEach(restoreConditions::add);
+    List<PostgresqlUndoLimits.MutableInput> mutableInputs =
+        PostgresqlUndoLimits.readMutableInputs(connection, oid);
+    restoreConditions.addAll(PostgresqlUndoLimits.listTimeConditions(mutableInputs));
     for (String check : restoreConditions) {
       Column violation = Column.createViolation(escapeQuestionMarks(check), PREDICATE_CODEC);
       columns.put(violation.name(), violation);
@@ -375,7 +374,7 @@ final class PostgresqlCatalog {
                 PostgresqlBodies.readUpdateTriggers(connection, oid),
                 PostgresqlBodies.readGuardedUpdateTriggers(connection, oid),
                 PostgresqlBodies.readOtherWriteBodies(connection, oid)),
-            PostgresqlUndoLimits.readLimits(connection, validity.tableOids())));
+            PostgresqlUndoLimits.readLimits(connection, validity.tableOids(), mutableInputs)));
   }
 
   /** Returns the column names of one index, and adds its expressions to {@code columns}. */

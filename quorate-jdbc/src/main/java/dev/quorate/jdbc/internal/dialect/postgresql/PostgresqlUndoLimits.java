@@ -74,36 +74,26 @@ final class PostgresqlUndoLimits {
           """
               .formatted(CONSTRAINT_SCOPE_SQL);
 
-  /** These are not immutable only because they accept every type. */
-  private static final Pattern CONCATENATION =
-      Pattern.compile("concat(_ws)?|textanycat|anytextcat|array_to_string");
-
-  /** Matches quoted text as group 1, or else the clock. */
-  private static final Pattern CLOCK =
+  /** These are not immutable only because they accept every type, or convert {@code money}. */
+  private static final Pattern CONVERSION =
       Pattern.compile(
-          "('[^']*'|\"[^\"]*\")|\\b(?:(?:now|(?:clock|statement|transaction)_timestamp)\\(\\)|CURRENT_(?:TIMESTAMP|DATE)|LOCALTIMESTAMP)(?:\\(\\d\\))?");
+          "concat(_ws)?|textanycat|anytextcat|array_to_(string|json)|format|to_jsonb?|jsonb?_build_(array|object)|pg_column_size|money|numeric");
 
-  /** The clock, and the casts, comparisons and sums of times. */
+  /** These depend on the clock, or on the time zone, which the undo takes from its branch. */
   private static final Pattern TIME_FUNCTION =
       Pattern.compile(
-          "now|(clock|statement|transaction)_timestamp|extract|(date|timestamp|timestamptz|interval)(_\\w+)?");
-
-  /** Selects a part of a time that repeats, so two instants do not bound those in between. */
-  private static final Pattern PERIODIC_PART =
-      Pattern.compile(
-          "(?i)(extract|date_part)\\((?!'?(year|epoch))|to_char|\\)::(time|text)\\b|\\bmod\\(| % ");
+          "now|(clock|statement|transaction)_timestamp|age|extract|time|(date|timestamp|timestamptz|interval)(_\\w+)?");
 
   /** A function or a keyword in a check. {@code isOwn} is false for a domain or a partition. */
-  private record MutableInput(
+  record MutableInput(
       String checkName, boolean isOwn, String expression, String name, boolean isBuiltIn) {
-    /** Row images show whether a table's own comparison with the clock will reject the row. */
     boolean isPermitted() {
-      return isBuiltIn
-          && (CONCATENATION.matcher(name).matches()
-              || (isOwn
-                  && TIME_FUNCTION.matcher(name).matches()
-                  && readsClock(expression)
-                  && !PERIODIC_PART.matcher(expression).find()));
+      return (isBuiltIn && CONVERSION.matcher(name).matches())
+          || (isEvaluatedInImage() && new ClockCheck(expression).isPredictable());
+    }
+
+    boolean isEvaluatedInImage() {
+      return isOwn && isBuiltIn && TIME_FUNCTION.matcher(name).matches();
     }
   }
 
@@ -160,18 +150,24 @@ final class PostgresqlUndoLimits {
     return " AND " + sql + " = " + Queries.queryString(connection, "SELECT " + sql);
   }
 
-  static UndoLimits readLimits(Connection connection, List<String> tableOids) throws SQLException {
+  static UndoLimits readLimits(
+      Connection connection, List<String> tableOids, List<MutableInput> inputs)
+      throws SQLException {
     // Read first, so that DDL before the next query makes the condition false.
     String deleteCondition = readPublicationCondition(connection, tableOids);
     String oid = tableOids.get(0);
     List<String> publications = Queries.queryStrings(connection, PUBLICATIONS_SQL, oid);
-    Map<String, String> mutableChecks = readMutableChecks(connection, oid);
+    Map<String, String> mutableChecks = new TreeMap<>();
+    inputs.stream()
+        .filter(input -> !input.isPermitted())
+        .forEach(input -> mutableChecks.putIfAbsent(input.checkName, input.name));
     Set<String> uncertainNames =
         new TreeSet<>(Queries.queryStrings(connection, UNCERTAIN_CONSTRAINTS_SQL, oid));
     uncertainNames.addAll(mutableChecks.keySet());
     return new UndoLimits(
         List.copyOf(uncertainNames),
         mutableChecks,
+        inputs.stream().anyMatch(MutableInput::isEvaluatedInImage),
         publications.isEmpty()
             ? null
             : "an undo deletes rows, which publication %s forbids with the table's REPLICA IDENTITY"
@@ -179,43 +175,29 @@ final class PostgresqlUndoLimits {
         deleteCondition);
   }
 
-  static boolean readsClock(String check) {
-    return CLOCK.matcher(check).results().anyMatch(match -> match.group(1) == null);
+  /** Returns what an old row must satisfy, in the branch's time zone, for a later undo. */
+  static List<String> listTimeConditions(List<MutableInput> inputs) {
+    return inputs.stream()
+        .filter(MutableInput::isEvaluatedInImage)
+        .map(MutableInput::expression)
+        .distinct()
+        .map(expression -> new ClockCheck(expression).formatCondition())
+        .toList();
   }
 
-  /** Returns {@code check} as an undo in 100 years would evaluate it. */
-  static String advanceClock(String check) {
-    return CLOCK
-        .matcher(check)
-        .replaceAll(
-            match ->
-                match.group(1) != null
-                    ? "$0"
-                    : match.group().equals("CURRENT_DATE")
-                        ? "($0 + 36500)"
-                        : "($0 + interval '100 years')");
-  }
-
-  private static Map<String, String> readMutableChecks(Connection connection, String oid)
+  static List<MutableInput> readMutableInputs(Connection connection, String oid)
       throws SQLException {
-    Map<String, String> causes = new TreeMap<>();
-    for (MutableInput input :
-        CatalogQueries.queryRows(
-            connection,
-            MUTABLE_INPUTS_SQL,
-            row ->
-                new MutableInput(
-                    row.getString(1),
-                    row.getBoolean(2),
-                    row.getString(3),
-                    row.getString(4),
-                    row.getBoolean(5)),
-            oid)) {
-      if (!input.isPermitted()) {
-        causes.putIfAbsent(input.checkName, input.name);
-      }
-    }
-    return causes;
+    return CatalogQueries.queryRows(
+        connection,
+        MUTABLE_INPUTS_SQL,
+        row ->
+            new MutableInput(
+                row.getString(1),
+                row.getBoolean(2),
+                row.getString(3),
+                row.getString(4),
+                row.getBoolean(5)),
+        oid);
   }
 
   /** No lock of a write blocks the DDL of a publication, so each insert evaluates this. */

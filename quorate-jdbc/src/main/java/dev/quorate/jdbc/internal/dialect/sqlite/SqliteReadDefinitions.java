@@ -8,11 +8,16 @@ import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.CatalogRows;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.sql.OwnRowUpdate;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link ReadDefinition} of a table or a view. */
@@ -54,15 +59,47 @@ final class SqliteReadDefinitions {
     parts.stream()
         .filter(part -> !part.hasBuiltInCollation)
         .forEach(part -> comparisons.remove(part.columnName));
-    List<SqlBody> triggers = readBodies(connection, "trigger", table);
+    List<SqlBody> triggers = new ArrayList<>();
+    List<SqlBody> updateTriggers = new ArrayList<>();
+    List<SqlBody> clockTriggers = new ArrayList<>();
+    for (SqlBody trigger : readBodies(connection, "trigger", table)) {
+      OwnRowUpdate update =
+          OwnRowUpdate.parseTrigger(
+              Objects.requireNonNullElse(trigger.text(), ""),
+              SqliteDialect.SYNTAX,
+              table.name(),
+              readKeys(connection, table));
+      SqlBody body = update == null ? trigger : new SqlBody(update.body(), trigger.schemas());
+      triggers.add(body);
+      if (update == null || update.firesOnUpdate()) {
+        updateTriggers.add(body);
+      }
+      if (update != null && update.firesOnUpdate()) {
+        clockTriggers.add(body);
+      }
+    }
     return new ReadDefinition(
         CatalogRows.listIndexColumns(parts, IndexPart::indexName, IndexPart::columnName),
         comparisons,
         readBodies(connection, "view", table),
         triggers,
-        triggers,
-        List.of(),
+        updateTriggers,
+        clockTriggers,
         List.of());
+  }
+
+  /** Returns the primary key and each name of the row id, in lower case. */
+  private static List<Set<String>> readKeys(Connection connection, TableName table)
+      throws SQLException {
+    String sql = "SELECT lower(name) FROM pragma_table_xinfo(?, 'main')";
+    List<String> columnNames = Queries.queryStrings(connection, sql, table.name());
+    return Stream.concat(
+            Stream.of(
+                Set.copyOf(Queries.queryStrings(connection, sql + " WHERE pk > 0", table.name()))),
+            Stream.of("rowid", "_rowid_", "oid")
+                .filter(name -> !columnNames.contains(name))
+                .map(Set::of))
+        .toList();
   }
 
   /** Only a column with numeric affinity converts text that is an integer. */
