@@ -1,5 +1,6 @@
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ServerAddress;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.Hello;
@@ -58,7 +59,8 @@ record BeginProbe(
     socket.connect(new InetSocketAddress(address.host(), address.port()), RECONNECT_DELAY_MS);
     Hello hello =
         Hello.newBuilder()
-            .setProtocolVersion(Framing.PROTOCOL_VERSION).setMaxFormatVersion(FormatVersions.LATEST)
+            .setProtocolVersion(Framing.PROTOCOL_VERSION)
+            .setMaxFormatVersion(FormatVersions.LATEST)
             .setPurpose(Hello.Purpose.CLIENT)
             .setGroupId(groupId)
             .build();

@@ -23,21 +23,29 @@ import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
  * sees a return value while Spring MVC selects the handler for it, and is never selected.
  */
 public final class ReturnValueCheck
-    implements WebMvcConfigurer, HandlerInterceptor, AsyncHandlerMethodReturnValueHandler {
+    implements HandlerInterceptor, AsyncHandlerMethodReturnValueHandler {
   private final AsyncHandlerValidator validator;
 
-  public ReturnValueCheck(AsyncHandlerValidator validator) {
+  private ReturnValueCheck(AsyncHandlerValidator validator) {
     this.validator = validator;
   }
 
-  @Override
-  public void addInterceptors(InterceptorRegistry registry) {
-    registry.addInterceptor(this);
-  }
+  /**
+   * The check itself is no bean, because applications inject all {@code HandlerInterceptor} beans.
+   */
+  public static WebMvcConfigurer createConfigurer(AsyncHandlerValidator validator) {
+    ReturnValueCheck check = new ReturnValueCheck(validator);
+    return new WebMvcConfigurer() {
+      @Override
+      public void addInterceptors(InterceptorRegistry registry) {
+        registry.addInterceptor(check);
+      }
 
-  @Override
-  public void addReturnValueHandlers(List<HandlerMethodReturnValueHandler> handlers) {
-    handlers.add(0, this);
+      @Override
+      public void addReturnValueHandlers(List<HandlerMethodReturnValueHandler> handlers) {
+        handlers.add(0, check);
+      }
+    };
   }
 
   @Override

@@ -125,8 +125,8 @@ public final class HttpServerAutoConfiguration {
     }
 
     @Bean
-    ReturnValueCheck quorateReturnValueCheck(AsyncHandlerValidator validator) {
-      return new ReturnValueCheck(validator);
+    WebMvcConfigurer quorateReturnValueCheck(AsyncHandlerValidator validator) {
+      return ReturnValueCheck.createConfigurer(validator);
     }
   }
 
