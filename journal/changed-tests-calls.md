@@ -13,6 +13,7 @@ so the workers report their transaction's exception, and the expected statuses a
 | `argumentFollowsTheOutcomeIfThreadWithoutContextCompletesIt` | Now `completionOnThreadWithoutScopeIsRefused`, with the same status |
 | `valueOfEarlierTransactionFollowsItsRollback` | It read a rolled-back value from a future, which is no longer possible. It asserts that |
 | `transactionThatOnlyWaitsForFuture…`, `transactionThatWaitsBehindSlowStage…`, `transactionBesideSlowStage…`, `futureThatIsCompletedAfterRollbackIsSent` | They keep their plain futures, in an `@IndependentResult` handler |
+| `commitWaitsForTheCallbackOfGrpcCall` | The callback is a `StreamObserver`, because a write in an unbound listener of a Guava future is now refused |
 | `resultOfJobFollowsTheOutcome` | The kinds `job`, `job-future` and `batch` differed only in how the deleted search reached the result |
 
 ## Receipts

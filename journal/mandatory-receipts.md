@@ -27,6 +27,9 @@ and up to 11 hexadecimal digits, which is that list's syntax, and must wait unti
 | Put the credential into a cookie, which the JDK's client drops for another host | Release 0.3 reads only the header, and transports differ |
 | Turn them off for each participant request, and refuse unknown request classes | Chosen. It needs private fields of Spring's requests; a missing field fails the call before it is sent |
 
+The first version replaced the factory in Spring's intercepting request. Spring 7 has that field too, but copies it before the interceptors run, so the header still leaked there. `RedirectTest` showed that
+under Spring Boot 4. The factory is now replaced in the execution, and an unknown execution is refused.
+
 The JDK's policy is fixed in the client, so participant calls use a cached copy. `HttpClient` has no getter for `localAddress`, which the copy loses.
 
 **Tests.** `RedirectTest`, `CallFaultTest`, `RepeatedCallTest`, `ReceiptTest`, `TransactionContextTest`. Apache's client, Jetty and OkHttp are not in the build, because Spring would select them for all other tests.

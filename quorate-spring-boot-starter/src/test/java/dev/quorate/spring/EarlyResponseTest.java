@@ -709,12 +709,24 @@ class EarlyResponseTest {
   @Test
   void commitWaitsForTheCallbackOfGrpcCall() throws Exception {
     afterResponse = () -> insertEntryAfterDelay(database, "callee");
+    StreamObserver<StringValue> callback =
+        new StreamObserver<>() {
+          @Override
+          public void onNext(StringValue message) {}
+
+          @Override
+          public void onError(Throwable failure) {}
+
+          @Override
+          public void onCompleted() {
+            insertEntryAfterDelay(database, "callback");
+          }
+        };
 
     transactions.runGlobal(
         () ->
-            ClientCalls.futureUnaryCall(
-                    channel.newCall(METHOD, CallOptions.DEFAULT), StringValue.of("grpc"))
-                .addListener(() -> insertEntryAfterDelay(database, "callback"), Runnable::run));
+            ClientCalls.asyncUnaryCall(
+                channel.newCall(METHOD, CallOptions.DEFAULT), StringValue.of("grpc"), callback));
 
     assertThat(readSettledEntries(database)).contains("callee", "callback");
   }

@@ -98,7 +98,7 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
       if (call == null) {
         return execution.execute(request, body);
       }
-      RestRedirects.disableRedirects(request, call);
+      RestRedirects.configureExecution(execution, call);
       addHeaders(request, call);
       ACTIVE_REQUEST.set(request);
       request.getAttributes().put(RemoteCall.class.getName(), call);

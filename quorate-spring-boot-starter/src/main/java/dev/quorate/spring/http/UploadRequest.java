@@ -5,9 +5,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.springframework.http.HttpHeaders;
+import org.springframework.http.HttpRequest;
 import org.springframework.http.StreamingHttpOutputMessage;
 import org.springframework.http.client.ClientHttpRequest;
+import org.springframework.http.client.ClientHttpRequestExecution;
 import org.springframework.http.client.ClientHttpRequestFactory;
 import org.springframework.http.client.ClientHttpRequestInterceptor;
 import org.springframework.http.client.ClientHttpResponse;
@@ -22,7 +25,7 @@ import org.springframework.web.client.ResourceAccessException;
 final class UploadRequest extends HttpRequestWrapper
     implements ClientHttpRequest, StreamingHttpOutputMessage {
   private final ClientHttpRequest bufferedRequest;
-  private final ClientHttpRequestFactory transport;
+  private ClientHttpRequestFactory transport;
   private final List<ClientHttpRequestInterceptor> interceptors;
   private final DeferredBody content = new DeferredBody();
 
@@ -46,6 +49,11 @@ final class UploadRequest extends HttpRequestWrapper
     this.bufferedRequest = bufferedRequest;
     this.transport = transport;
     this.interceptors = List.copyOf(interceptors);
+  }
+
+  /** Precedes {@link #execute}. */
+  void replaceTransport(UnaryOperator<ClientHttpRequestFactory> mapper) {
+    transport = mapper.apply(transport);
   }
 
   @Override
@@ -139,9 +147,27 @@ final class UploadRequest extends HttpRequestWrapper
         ? request.execute()
         : interceptors
             .get(interceptorIndex)
-            .intercept(
-                request,
-                new byte[0],
-                (sameRequest, emptyBody) -> executeRequest(request, interceptorIndex + 1));
+            .intercept(request, new byte[0], new Execution(request, interceptorIndex + 1));
+  }
+
+  /** Runs the remaining interceptors of a request that the transport has already created. */
+  final class Execution implements ClientHttpRequestExecution {
+    private final ClientHttpRequest request;
+    private final int interceptorIndex;
+
+    private Execution(ClientHttpRequest request, int interceptorIndex) {
+      this.request = request;
+      this.interceptorIndex = interceptorIndex;
+    }
+
+    ClientHttpRequest getTransportRequest() {
+      return request;
+    }
+
+    @Override
+    public ClientHttpResponse execute(HttpRequest sameRequest, byte[] emptyBody)
+        throws IOException {
+      return executeRequest(request, interceptorIndex);
+    }
   }
 }
