@@ -1,5 +1,6 @@
 package dev.quorate.cli;
 
+import dev.quorate.coordinator.GroupInspector.DeclarationsView;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.server.admin.ResourceAdmin;
 import dev.quorate.server.admin.ResourceStatus;
@@ -16,9 +17,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "resources",
-    description = "List, rebind and retire the cluster's databases.",
+    description = "List, show, rebind and retire the cluster's databases.",
     subcommands = {
       ResourcesCommand.ListResources.class,
+      ResourcesCommand.Show.class,
       ResourcesCommand.Rebind.class,
       ResourcesCommand.Retire.class
     })
@@ -49,6 +51,46 @@ final class ResourcesCommand {
                   "BACKLOG",
                   "CONFLICTS"));
       return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "show", description = "Show the declarations that a resource's instances use.")
+  static final class Show extends ReportingSubcommand {
+    @Mixin private final ClusterOptions cluster = new ClusterOptions();
+
+    @Parameters(index = "0", paramLabel = "RESOURCE", description = "The resource's name.")
+    private String resourceName = "";
+
+    @Override
+    public Integer call() throws IOException {
+      ResourceName name = new ResourceName(resourceName);
+      DeclarationsView view =
+          new ResourceAdmin(cluster.createAdminClient(), LEADER_TIMEOUT)
+              .findDeclarations(name)
+              .orElseThrow(
+                  () ->
+                      new IOException(
+                          "the cluster has no resource "
+                              + name
+                              + "; see 'quorate resources list'"));
+      printResult(view, () -> printView(view));
+      return ExitCode.OK;
+    }
+
+    private void printView(DeclarationsView view) {
+      if (view.version() == 0) {
+        getOutput().println("No declarations are logged; each instance uses its own.");
+      } else {
+        printLines("Declarations of version " + view.version(), view.declarations());
+      }
+      if (view.proposedDeclarations() instanceof List<String> proposed) {
+        printLines("Proposed, and waiting for unsettled transactions", proposed);
+      }
+    }
+
+    private void printLines(String title, List<String> lines) {
+      getOutput().println(title + (lines.isEmpty() ? ": none" : ":"));
+      lines.forEach(line -> getOutput().println("  " + line));
     }
   }
 

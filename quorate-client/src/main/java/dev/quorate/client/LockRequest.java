@@ -3,13 +3,28 @@ package dev.quorate.client;
 import dev.quorate.protocol.LockKey;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The keys and marks that a branch needs, and the completed reads to validate in the same round.
  * Any part may be empty. The collections are copied when the request is passed to a {@link Branch}.
+ *
+ * @param declarationsVersion that of the {@link LoggedDeclarations} from which the keys were
+ *     computed. If present, the request is declined under any other version, even with a wait, and
+ *     may be declined during a change if it has no wait
  */
 public record LockRequest(
     Collection<LockKey> writeKeys,
     Collection<LockKey> reservationKeys,
     Collection<Mark> marks,
-    List<ReadSet> reads) {}
+    List<ReadSet> reads,
+    OptionalLong declarationsVersion) {
+  /** Creates a request that is independent of the resource's declarations. */
+  public LockRequest(
+      Collection<LockKey> writeKeys,
+      Collection<LockKey> reservationKeys,
+      Collection<Mark> marks,
+      List<ReadSet> reads) {
+    this(writeKeys, reservationKeys, marks, reads, OptionalLong.empty());
+  }
+}

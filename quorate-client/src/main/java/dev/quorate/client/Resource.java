@@ -5,6 +5,7 @@ import dev.quorate.protocol.ResourceName;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A participant's handle of one database or other resource. It is thread-safe. */
@@ -53,6 +54,32 @@ public interface Resource extends AutoCloseable {
    * acquire or check, or 0, without blocking. A database with a lower one lacks commits.
    */
   long getMinCheckpoint();
+
+  /**
+   * Returns the declarations that this client has last received, without blocking. They are at
+   * least as recent as those under which any completed acquire or check was answered, or any batch
+   * was sent.
+   */
+  LoggedDeclarations getDeclarations();
+
+  /**
+   * Replaces the declarations of {@code expectedVersion} by {@code content}, at an instant at which
+   * no transaction holds a lock in the resource. It needs format version 4. Unless {@code maxWait}
+   * is zero, the group briefly defers the resource's new transactions to get such an instant.
+   *
+   * @return empty once {@link #getDeclarations} has another version, which may be that of another
+   *     caller; otherwise what has prevented the change for {@code maxWait}
+   */
+  CompletableFuture<Optional<String>> declareAsync(
+      long expectedVersion, String content, Duration maxWait);
+
+  /**
+   * Returns the transactions that hold a mark which one of {@code keys} matches, by a linearizable
+   * read. The result is absent if there are over 10,000, or if the leader is of release 0.3.
+   *
+   * @throws QuorateException if the resource group refuses or does not answer
+   */
+  Optional<List<Long>> listMarkHolders(Collection<ReadKey> keys);
 
   /**
    * Finds which of {@code keys} are held or reserved, and validates {@code reads}, for a caller

@@ -73,6 +73,9 @@ public interface GroupInspector {
       String attribution,
       Consumer<Boolean> onResult);
 
+  /** Returns null for an unknown resource. */
+  @Nullable DeclarationsView findDeclarations(ResourceName name);
+
   /** Binds a resource to the server with {@code serverId}. Repeat it until it is done. */
   ResourceChange rebindResource(ResourceName name, long serverId, long commandId);
 
@@ -153,4 +156,13 @@ public interface GroupInspector {
 
   record ResolutionView(
       String resourceName, long transactionId, UndoOrder.Mode mode, String attribution) {}
+
+  /**
+   * The logged declarations of a resource.
+   *
+   * @param version 0 if none are logged
+   * @param proposedDeclarations those of the oldest change that waits for transactions, if any
+   */
+  record DeclarationsView(
+      long version, List<String> declarations, @Nullable List<String> proposedDeclarations) {}
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.DecideRequest;
+import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.OutcomeRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -23,6 +24,7 @@ class TestClient implements ClientConnection {
   private final Map<Long, Reply> replies = new HashMap<>();
   private long nextRequestId;
   ReplyBatch lastFrame;
+  DeclarationSet declarations = DeclarationSet.getDefaultInstance();
 
   /** While set, each request gets the valid signature of its transaction. */
   boolean signsRequests = true;
@@ -99,6 +101,7 @@ class TestClient implements ClientConnection {
   @Override
   public void send(ReplyBatch batch) {
     lastFrame = batch;
+    batch.getDeclarationSetsMap().values().forEach(set -> declarations = set);
     batch.getRepliesList().forEach(reply -> recordReply(reply.getRequestId(), reply));
     batch.getSucceededRequestIdsList().forEach(id -> recordReply(id, Reply.getDefaultInstance()));
   }

@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -159,6 +160,14 @@ class OperatorCommandsTest {
           .isEqualTo("stock-1");
       client.claimDatabase(name, copy);
       assertThat(runOnCluster(1, "resources", "retire", name)).contains("stop its service");
+      assertThat(runOnCluster(0, "resources", "show", name)).contains("No declarations");
+      assertThat(runOnCluster(1, "resources", "show", "stock-2")).contains("no resource stock-2");
+      try (var resource =
+          client.openResource(
+              name, batch -> CompletableFuture.completedFuture(PhaseTwoReport.ALL_APPLIED))) {
+        resource.declareAsync(0, "excluded audit", TIMEOUT).join();
+      }
+      assertThat(runOnCluster(0, "resources", "show", name)).contains("  excluded audit");
       assertThat(runOnCluster(0, "resources", "list")).contains("stock-1");
     }
 

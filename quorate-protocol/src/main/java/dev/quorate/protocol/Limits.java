@@ -38,6 +38,12 @@ public final class Limits {
   /** How long a database claim waits for proof that the bound server is still in use. */
   public static final Duration TAKEOVER_DELAY = Duration.ofSeconds(2);
 
+  /** The encoded declarations of one resource. */
+  public static final int MAX_DECLARATION_BYTES = 256 << 10;
+
+  /** The transactions that a reply lists as the holders of marks. */
+  public static final int MAX_LISTED_HOLDER_COUNT = 10_000;
+
   private Limits() {}
 
   /** Describes the limit that an acquire or a check exceeds, or returns null. */

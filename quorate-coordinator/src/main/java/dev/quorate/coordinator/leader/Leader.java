@@ -114,6 +114,7 @@ public final class Leader {
             + handleEach(session, batch.getLockChecksList(), signed.lockCheckHandler)
             + handleEach(session, batch.getOrderReportsList(), resource::handleReport)
             + handleEach(session, batch.getPollsList(), resource::handlePoll)
+            + handleEach(session, batch.getDeclaresList(), resource::handleDeclare)
             + handleEach(session, batch.getLeaderChecksList(), resource::handleLeaderCheck)
             + handleEach(session, batch.getSignatureChecksList(), signed.signatureCheckHandler);
     batch.getAcknowledgedTransactionIdsList().forEach(home::handleAcknowledgement);

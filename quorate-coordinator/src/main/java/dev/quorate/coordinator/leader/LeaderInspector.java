@@ -18,6 +18,7 @@ import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.UndoOrder;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
@@ -188,6 +189,19 @@ final class LeaderInspector implements GroupInspector {
             .setAttribution(AlertLog.truncate(attribution))
             .build(),
         onResult);
+  }
+
+  @Override
+  public @Nullable DeclarationsView findDeclarations(ResourceName name) {
+    if (!(leader.resources.find(name.computeId()) instanceof AttachedResource resource)) {
+      return null;
+    }
+    DeclarationSet logged = resource.state.getDeclarations();
+    String proposed = resource.declarations.findProposedContent();
+    return new DeclarationsView(
+        logged.getVersion(),
+        logged.getContent().lines().toList(),
+        proposed == null ? null : proposed.lines().toList());
   }
 
   @Override

@@ -20,6 +20,7 @@ import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.wire.DeclareRequest;
 import dev.quorate.protocol.wire.LeaderCheckRequest;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.PollRequest;
@@ -62,6 +63,14 @@ final class ResourceLeader implements ResourceObserver {
     }
   }
 
+  void handleDeclare(ClientSession session, DeclareRequest declare) {
+    Request request = new Request(session, declare.getRequestId());
+    if (resources.authorize(request, declare.getResourceId()) instanceof AttachedResource resource
+        && resource.binder.checkServer(request)) {
+      resource.declarations.handleDeclare(request, declare);
+    }
+  }
+
   void handleLeaderCheck(ClientSession session, LeaderCheckRequest check) {
     Request request = new Request(session, check.getRequestId());
     context.runtime.runLinearizableRead(() -> request.reply(Status.OK));
@@ -97,7 +106,10 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   void flush() {
-    resources.getAll().forEach(resource -> resource.dependencies.flush(context.nowMs));
+    for (AttachedResource resource : resources.getAll()) {
+      resource.declarations.flush(locks);
+      resource.dependencies.flush(context.nowMs);
+    }
     priorityQueries.flush();
     waitMonitor.flush();
     deadlockDetector.flush();
@@ -149,6 +161,13 @@ final class ResourceLeader implements ResourceObserver {
   public void onPhaseTwoDone(Resource state, PhaseTwoDone result) {
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       resource.dispatcher.onApplied(result);
+    }
+  }
+
+  @Override
+  public void onDeclarationsChanged(Resource state) {
+    if (resources.find(state.getId()) instanceof AttachedResource resource) {
+      resource.declarations.publishDeclarations();
     }
   }
 }

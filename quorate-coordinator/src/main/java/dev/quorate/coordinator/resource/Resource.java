@@ -7,6 +7,7 @@ import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.coordinator.format.Conflict;
 import dev.quorate.coordinator.format.DatabaseBinding;
+import dev.quorate.coordinator.format.DeclarationChange;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.format.QueueProgress;
 import dev.quorate.coordinator.resource.AcquireOutcome.Answer;
@@ -15,6 +16,7 @@ import dev.quorate.coordinator.resource.Participation.Pending;
 import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -65,6 +67,7 @@ public final class Resource {
 
   private ResourceObserver observer = ResourceObserver.NONE;
   private DatabaseBinding binding = DatabaseBinding.getDefaultInstance();
+  private DeclarationSet declarations = DeclarationSet.getDefaultInstance();
   private long nextWaiterId;
   private @Nullable Long lastLossMs;
   private long pendingBranchCount;
@@ -274,6 +277,34 @@ public final class Resource {
     return id;
   }
 
+  public DeclarationSet getDeclarations() {
+    return declarations;
+  }
+
+  public void restoreDeclarations(DeclarationSet restored) {
+    declarations = restored;
+  }
+
+  /** Returns whether no branch of other declarations than {@code content} can hold a lock (D1). */
+  public boolean canDeclare(String content) {
+    return (open.isEmpty() && pending.isEmpty())
+        || (declarations.getVersion() != 0 && declarations.getContent().equals(content));
+  }
+
+  /** Ignores {@code change} if another change or a branch has preceded it in the log. */
+  public void changeDeclarations(DeclarationChange change) {
+    if (change.getExpectedVersion() == declarations.getVersion()
+        && canDeclare(change.getContent())) {
+      declarations =
+          DeclarationSet.newBuilder()
+              .setVersion(clock.getIndex())
+              .setPreviousVersion(declarations.getVersion())
+              .setContent(change.getContent())
+              .build();
+      observer.onDeclarationsChanged(this);
+    }
+  }
+
   public DatabaseBinding getBinding() {
     return binding;
   }
@@ -409,6 +440,7 @@ public final class Resource {
 
   public long estimateSizeBytes() {
     return HeapSizes.RESOURCE
+        + declarations.getContent().length()
         + HeapSizes.OPEN_PARTICIPATION * open.size()
         + locks.estimateHolderBytes()
         + queues.estimateSizeBytes()
@@ -418,7 +450,10 @@ public final class Resource {
 
   /** Estimates the bounded part of the size that even a resource with little work can have. */
   public long estimateOverheadBytes() {
-    return HeapSizes.RESOURCE + grantHistory.getRecentUndoBytes() + estimateUnusedQueueBytes();
+    return HeapSizes.RESOURCE
+        + grantHistory.getRecentUndoBytes()
+        + declarations.getContent().length()
+        + estimateUnusedQueueBytes();
   }
 
   private long estimateUnusedQueueBytes() {

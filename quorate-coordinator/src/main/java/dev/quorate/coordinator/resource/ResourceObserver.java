@@ -29,6 +29,9 @@ public interface ResourceObserver {
 
   default void onPhaseTwoDone(Resource resource, PhaseTwoDone result) {}
 
+  /** Precedes the grants under the new declarations. */
+  default void onDeclarationsChanged(Resource resource) {}
+
   enum WaitResult {
     GRANTED,
     CANCELLED,

@@ -17,6 +17,7 @@ import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.format.DatabaseBinding;
 import dev.quorate.coordinator.format.Decide;
+import dev.quorate.coordinator.format.DeclarationChange;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.HomeTerm;
 import dev.quorate.coordinator.format.PhaseTwoDone;
@@ -379,6 +380,9 @@ public final class GroupState {
     }
     for (CancelWait cancel : commands.getCancelledWaitsList()) {
       getResource(cancel.getResourceId()).cancelWait(cancel.getWaiterId());
+    }
+    for (DeclarationChange change : commands.getDeclarationChangesList()) {
+      getResource(change.getResourceId()).changeDeclarations(change);
     }
     WordReader acquires = new WordReader(commands.getAcquires());
     for (int index = 0; acquires.hasNext(); index++) {

@@ -65,6 +65,7 @@ public final class SnapshotReader {
       if (page.hasResource()) {
         resource = createResource(page.getResource(), state.getClock());
         resource.setBinding(page.getResource().getBinding());
+        resource.restoreDeclarations(SnapshotRecords.decodeDeclarations(page.getResource()));
         if (page.getResource().hasLastLossMs()) {
           resource.setLastLossMs(page.getResource().getLastLossMs());
         }

@@ -13,6 +13,7 @@ import dev.quorate.coordinator.format.StoredOpenState;
 import dev.quorate.coordinator.format.StoredOutcomeSegment;
 import dev.quorate.coordinator.format.StoredParticipation;
 import dev.quorate.coordinator.format.StoredPendingState;
+import dev.quorate.coordinator.format.StoredResource;
 import dev.quorate.coordinator.format.StoredTransaction;
 import dev.quorate.coordinator.format.StoredWaiter;
 import dev.quorate.coordinator.home.Member;
@@ -21,6 +22,7 @@ import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.LongArraySets;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
@@ -173,6 +175,14 @@ final class SnapshotRecords {
         requireNonNull(UndoOrder.Mode.forNumber(pending.getMode())),
         pending.hasConflict() ? pending.getConflict() : null,
         pending.getConflictFingerprint());
+  }
+
+  static DeclarationSet decodeDeclarations(StoredResource stored) {
+    return DeclarationSet.newBuilder()
+        .setVersion(stored.getDeclarationsVersion())
+        .setPreviousVersion(stored.getPreviousDeclarationsVersion())
+        .setContent(stored.getDeclarations())
+        .build();
   }
 
   static Waiter decode(StoredWaiter stored) {

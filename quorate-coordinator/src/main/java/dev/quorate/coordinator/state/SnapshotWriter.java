@@ -86,6 +86,9 @@ public final class SnapshotWriter {
         stored
             .setName(resource.getName().value())
             .setBinding(resource.getBinding())
+            .setDeclarationsVersion(resource.getDeclarations().getVersion())
+            .setPreviousDeclarationsVersion(resource.getDeclarations().getPreviousVersion())
+            .setDeclarations(resource.getDeclarations().getContent())
             .setNextWaiterId(resource.getNextWaiterId())
             .setVerificationPosition(resource.getVerificationQueue().getStartPosition())
             .setCleanupPosition(resource.getCleanupQueue().getStartPosition())

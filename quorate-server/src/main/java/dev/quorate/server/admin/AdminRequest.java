@@ -35,6 +35,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.ListResolutions.class, name = "list_resolutions"),
   @JsonSubTypes.Type(value = AdminRequest.ResolveConflict.class, name = "resolve_conflict"),
   @JsonSubTypes.Type(value = AdminRequest.ListResources.class, name = "list_resources"),
+  @JsonSubTypes.Type(value = AdminRequest.GetDeclarations.class, name = "get_declarations"),
   @JsonSubTypes.Type(value = AdminRequest.RebindResource.class, name = "rebind_resource"),
   @JsonSubTypes.Type(value = AdminRequest.RetireResource.class, name = "retire_resource"),
   @JsonSubTypes.Type(
@@ -208,6 +209,13 @@ public sealed interface AdminRequest {
 
   /** Answered with an array of {@link ResourceStatus}. */
   record ListResources(int groupId) implements ToLeader {}
+
+  /** Answered with an array of one {@code DeclarationsView}, or of none for an unknown resource. */
+  record GetDeclarations(int groupId, String resourceName) implements ToLeader {
+    public GetDeclarations {
+      var _ = new ResourceName(resourceName);
+    }
+  }
 
   /** Answered with a {@code ResourceChange}. Its repetitions have the same {@code commandId}. */
   record RebindResource(int groupId, String resourceName, long serverId, long commandId)

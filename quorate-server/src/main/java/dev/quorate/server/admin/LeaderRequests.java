@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Answers the requests that are addressed to a group's leader, on that group's loop. */
 final class LeaderRequests {
@@ -57,6 +58,13 @@ final class LeaderRequests {
               _ ->
                   group.getCoordinator().getStatistics().resources().stream()
                       .map(ResourceStatus::describeResource)
+                      .toList());
+      case AdminRequest.GetDeclarations get ->
+          readState(
+              group,
+              inspector ->
+                  Stream.ofNullable(
+                          inspector.findDeclarations(new ResourceName(get.resourceName())))
                       .toList());
       case AdminRequest.RebindResource rebind ->
           readState(

@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.coordinator.GroupInspector.DeclarationsView;
 import dev.quorate.coordinator.GroupInspector.ResourceChange;
 import dev.quorate.protocol.ResourceName;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /** Lists, rebinds and retires resources. A method that changes one returns once that is logged. */
 public final class ResourceAdmin {
@@ -33,6 +35,14 @@ public final class ResourceAdmin {
   public Optional<ResourceStatus> findResource(ResourceName name) throws IOException {
     return listResources(findGroupId(name)).stream()
         .filter(resource -> resource.name().equals(name.value()))
+        .findFirst();
+  }
+
+  public Optional<DeclarationsView> findDeclarations(ResourceName name) throws IOException {
+    return Stream.of(
+            leaders.callLeader(
+                new AdminRequest.GetDeclarations(findGroupId(name), name.value()),
+                DeclarationsView[].class))
         .findFirst();
   }
 

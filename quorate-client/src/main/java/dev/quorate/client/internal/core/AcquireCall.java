@@ -91,8 +91,9 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
       branch.handleBacklogRefusal();
     }
     boolean isGranted = reply.getStatus() == Status.OK;
-    // A request with a stale read is declined without a wait.
-    boolean mayBeDeclined = waitMs == NO_WAIT || request.getReadsCount() > 0;
+    // A request with a stale read, or of other declarations, is declined without a wait.
+    boolean mayBeDeclined =
+        waitMs == NO_WAIT || request.getReadsCount() > 0 || request.hasDeclarationsVersion();
     if (!isGranted && (!mayBeDeclined || reply.getStatus() != Status.LOCK_CONFLICT)) {
       throw WireConversions.convertRefusal("An acquire of " + branch, reply);
     }

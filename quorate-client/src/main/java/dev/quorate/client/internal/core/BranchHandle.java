@@ -255,6 +255,7 @@ final class BranchHandle implements Branch {
     AcquireRequest.Builder message =
         createKeyRequest(request.writeKeys(), request.reservationKeys());
     request.marks().forEach(mark -> message.addMarks(mark.hash()));
+    request.declarationsVersion().ifPresent(message::setDeclarationsVersion);
     request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
     return message;
   }

@@ -3,9 +3,11 @@ package dev.quorate.client.internal.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.client.ClientConfig;
+import dev.quorate.client.LoggedDeclarations;
 import dev.quorate.client.ServerAddress;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Timeouts;
+import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.protocol.wire.NodeAddress;
 import dev.quorate.protocol.wire.Topology;
@@ -39,6 +41,7 @@ final class ClusterView {
   private final GroupRoute[] routes;
   private final AtomicLongArray appliedIndexes;
   private final Map<Long, Long> minCheckpointsByResourceId = new ConcurrentHashMap<>();
+  private final Map<Long, LoggedDeclarations> declarationsByResourceId = new ConcurrentHashMap<>();
   private boolean isAnyLeaderKnown;
   private volatile int formatVersion = FormatVersions.V3;
 
@@ -88,6 +91,17 @@ final class ClusterView {
 
   void putMinCheckpoints(Map<Long, Long> checkpointsByResourceId) {
     minCheckpointsByResourceId.putAll(checkpointsByResourceId);
+  }
+
+  /** Any thread may call this. */
+  LoggedDeclarations getDeclarations(long resourceId) {
+    return declarationsByResourceId.getOrDefault(resourceId, LoggedDeclarations.NONE);
+  }
+
+  void putDeclarations(long resourceId, DeclarationSet set) {
+    declarationsByResourceId.put(
+        resourceId,
+        new LoggedDeclarations(set.getVersion(), set.getPreviousVersion(), set.getContent()));
   }
 
   void updateTopology(Topology topology) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
+import dev.quorate.client.LoggedDeclarations;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
@@ -127,6 +128,7 @@ public final class DeferredClient {
         (method, arguments) ->
             switch (method.getName()) {
               case "getName" -> name;
+              case "getDeclarations" -> LoggedDeclarations.NONE;
               case "getFormatVersion" -> FormatVersions.V3;
               case "getReadPosition", "getMinCheckpoint" -> 0L;
               case "witnessTerm" ->

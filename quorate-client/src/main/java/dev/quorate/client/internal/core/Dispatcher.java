@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
+import dev.quorate.client.LoggedDeclarations;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.internal.participant.FutureWaits;
 import java.util.ArrayDeque;
@@ -90,6 +91,10 @@ final class Dispatcher {
 
   long getAppliedIndex(int groupId) {
     return view.getAppliedIndex(groupId);
+  }
+
+  LoggedDeclarations getDeclarations(long resourceId) {
+    return view.getDeclarations(resourceId);
   }
 
   long getMinCheckpoint(long resourceId) {

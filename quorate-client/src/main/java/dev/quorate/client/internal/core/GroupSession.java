@@ -113,6 +113,7 @@ final class GroupSession implements LeaderTracker.Listener {
         .setResourceName(resource.name().value())
         .setClientId(clientId)
         .setConnectionEpoch(connectionEpoch)
+        .setDeclarationsVersion(view.getDeclarations(resource.id()).version())
         .setServerId(serverIdsByResourceId.get(resource.id()));
   }
 
@@ -268,6 +269,7 @@ final class GroupSession implements LeaderTracker.Listener {
     }
     view.raiseFormatVersion(replies.getClusterFormatVersion());
     view.putMinCheckpoints(replies.getMinCheckpointsMap());
+    replies.getDeclarationSetsMap().forEach(view::putDeclarations);
     isAcknowledgementInFlight = false;
     leaderQueueDelayMs = replies.getQueueDelayMs();
     branchWindow.setSlowLogLatencyMs(replies.getSlowLogLatencyMs());

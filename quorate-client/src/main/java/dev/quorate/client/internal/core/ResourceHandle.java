@@ -3,15 +3,19 @@ package dev.quorate.client.internal.core;
 import dev.quorate.client.Branch;
 import dev.quorate.client.CheckResult;
 import dev.quorate.client.ErrorCode;
+import dev.quorate.client.LoggedDeclarations;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -84,6 +88,34 @@ final class ResourceHandle implements Resource {
             (result, hasConflict) -> hasConflict)
         .setHolder(transactionId)
         .submit(null);
+  }
+
+  @Override
+  public LoggedDeclarations getDeclarations() {
+    return dispatcher.getDeclarations(route.id());
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> declareAsync(
+      long expectedVersion, String content, Duration maxWait) {
+    int waitMs = LockConversions.convertWaitToMs("maxWait", maxWait);
+    if (content.length() > Limits.MAX_DECLARATION_BYTES) {
+      return CompletableFuture.failedFuture(
+          new QuorateException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "The declarations exceed " + Limits.MAX_DECLARATION_BYTES + " bytes"));
+    }
+    return new DeclareCall(
+            route, expectedVersion, content, waitMs, dispatcher.getRequestTimeoutNanos())
+        .submitTo(dispatcher);
+  }
+
+  @Override
+  public Optional<List<Long>> listMarkHolders(Collection<ReadKey> keys) {
+    return dispatcher.awaitResult(
+        () ->
+            new MarkHoldersCall(route, keys, dispatcher.getRequestTimeoutNanos())
+                .submitTo(dispatcher));
   }
 
   @Override

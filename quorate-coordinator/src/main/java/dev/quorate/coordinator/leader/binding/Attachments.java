@@ -25,6 +25,10 @@ public final class Attachments {
     return attachments.containsKey(session);
   }
 
+  public List<ClientSession> listSessions() {
+    return List.copyOf(attachments.keySet());
+  }
+
   public int getSessionCount() {
     return attachments.size();
   }

@@ -17,6 +17,7 @@ public final class AttachedResource {
   public final DependencyWaits dependencies;
   final Attachments attachments = new Attachments();
   public final DatabaseBinder binder;
+  public final DeclarationChanger declarations;
   public final PhaseTwoDispatcher dispatcher;
 
   /** The unanswered requests that are queued in the lock table, by waiter id. */
@@ -35,6 +36,7 @@ public final class AttachedResource {
     this.id = state.getId();
     this.dependencies = new DependencyWaits(state, context.memory);
     this.binder = new DatabaseBinder(context, state, attachments);
+    this.declarations = new DeclarationChanger(context, state, attachments);
     this.dispatcher = new PhaseTwoDispatcher(context, state, binder);
   }
 

@@ -130,6 +130,9 @@ public final class AttachedResources {
       resource.dispatcher.handleSessionClosed(superseded);
     }
     request.session().resourceIds.add(id);
+    if (attach.getDeclarationsVersion() != resource.state.getDeclarations().getVersion()) {
+      request.session().sendDeclarations(id, resource.state.getDeclarations());
+    }
     if (attach.hasClaim()) {
       resource.binder.handleClaim(request, attach);
     } else {

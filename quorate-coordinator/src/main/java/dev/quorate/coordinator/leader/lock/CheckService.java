@@ -7,11 +7,14 @@ import dev.quorate.coordinator.diagnosis.Blocker;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.KeyMode;
 import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.coordinator.resource.Participation;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.CheckLocksRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.TransactionList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
@@ -148,11 +151,30 @@ public final class CheckService {
         reply.addLockedKeyIndexes(index);
       }
     }
+    if (message.getListsMarkHolders()) {
+      addMarkHolders(check, reply);
+    }
     boolean isLocked =
         reply.getLockedKeyIndexesCount() > 0
             || (check.resource().state.find(message.getHolderTransactionId())
                     instanceof Participation holder
                 && holder.writeKeys().length + holder.reservationKeys().length > 0);
     check.request().reply(reply.setStatus(isLocked ? Status.LOCK_CONFLICT : Status.OK));
+  }
+
+  private static void addMarkHolders(Check check, Reply.Builder reply) {
+    LongSet patterns = new LongLinkedOpenHashSet();
+    check.message().getReadsList().forEach(read -> patterns.addAll(read.getMarkPatternsList()));
+    LongSet holderIds = new LongLinkedOpenHashSet();
+    for (long pattern : patterns) {
+      for (long mark : check.locks().expandPattern(pattern)) {
+        LongSet holders = check.locks().getHolders(KeyMode.MARK, mark);
+        if (holderIds.size() + holders.size() > Limits.MAX_LISTED_HOLDER_COUNT) {
+          return;
+        }
+        holderIds.addAll(holders);
+      }
+    }
+    reply.setMarkHolders(TransactionList.newBuilder().addAllTransactionIds(holderIds));
   }
 }

@@ -43,6 +43,15 @@ public final class LockService {
   }
 
   public void handleAcquire(ClientSession session, AcquireRequest acquire) {
+    if (!(resources.findAttached(session, acquire.getResourceId())
+            instanceof AttachedResource resource
+        && resource.declarations.tryDefer(session, acquire))) {
+      serveAcquire(session, acquire);
+    }
+  }
+
+  /** Serves a request that a change of the declarations does not defer, or no longer does. */
+  public void serveAcquire(ClientSession session, AcquireRequest acquire) {
     Request request = new Request(session, acquire.getRequestId());
     AttachedResource resource = resources.authorize(request, acquire.getResourceId());
     if (resource == null
@@ -53,6 +62,7 @@ public final class LockService {
             acquire.getMarksCount(),
             acquire.getReadsList())
         || !resource.binder.checkServer(request)
+        || !resource.declarations.checkVersion(request, acquire)
         || !checkCapacity(request, resource, acquire.getTransactionId())) {
       return;
     }

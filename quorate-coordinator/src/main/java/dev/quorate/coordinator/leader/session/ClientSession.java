@@ -2,6 +2,7 @@ package dev.quorate.coordinator.leader.session;
 
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -87,6 +88,14 @@ public final class ClientSession {
   /** Tells the client, in the next frame, which checkpoint a resource's database has stored. */
   public void putMinCheckpoint(long resourceId, long checkpoint) {
     replies.putMinCheckpoints(resourceId, checkpoint);
+  }
+
+  /** Sends a resource's declarations, no later than any reply that is added afterwards (D2). */
+  public void sendDeclarations(long resourceId, DeclarationSet declarations) {
+    replies.putDeclarationSets(resourceId, declarations);
+    orderBytes += declarations.getSerializedSize();
+    countReply();
+    scheduleSend();
   }
 
   /** Sends a frame at the end of this turn, even an empty one. */
