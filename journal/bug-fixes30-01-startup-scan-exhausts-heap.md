@@ -12,3 +12,5 @@
 its reservations are exposed as before that fix. A streaming decoder was not tried.
 
 **Test.** `StartupScanTest`, in which `debitOfRecordOverTheHeapLimitIsFound` is expected to fail.
+
+**Closed** by [logged-declarations.md](logged-declarations.md): the scan runs only while no declarations are logged, and a skipped record counts as any reservation.

@@ -15,3 +15,5 @@
 **Still open.** A reservation that commits locally after the new instance has started, as when both deployments run together. All instances that run together need the same declarations.
 
 **Test.** `ChangedReservationsTest`, in which `reservationOfOverlappingDeploymentIsAwaited` is expected to fail.
+
+**Closed** at format version 4 by [logged-declarations.md](logged-declarations.md). The test passes.

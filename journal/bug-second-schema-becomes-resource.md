@@ -17,3 +17,6 @@ Until then it is a writer and reader that bypasses the first resource's wrapper.
 
 **Test.** Expected to fail: `RenamedSchemaTest#undoReachesSecondSchemaThatHasBecomeAnotherResource`. It passes without the second service.
 `#undoKeepsWritesOfTheResourceThatItsSecondSchemaHasBecome` fails with the attempt.
+
+**Closed.** A resource now claims a second schema in a table `quorate_owner` before it writes there, and another resource refuses to start in it. A `quorate_resource` in that
+schema was rejected as the claim: release 0.3 would park its undos there, and it could not be told from a copy of the home schema.

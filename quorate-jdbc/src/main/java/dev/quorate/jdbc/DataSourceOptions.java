@@ -9,8 +9,9 @@ import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The settings of a {@link QuorateDataSource}; {@link Builder} describes each. Every instance that
- * wraps one database must declare the same tables and columns.
+ * The settings of a {@link QuorateDataSource}; {@link Builder} describes each. The reservable
+ * columns, version columns, modification times and excluded tables apply to all instances of the
+ * database; see docs/declarations.md.
  *
  * <p>A table is named {@code table} or {@code schema.table}, without quotes. Names of tables and
  * columns match regardless of case, and an unqualified table name matches in every schema.
@@ -94,8 +95,8 @@ public record DataSourceOptions(
      * takes the write lock.
      *
      * <p>It lifts a hot row's limit of one commit per lock hold time. It is off by default because
-     * a debit can fail for an amount that a rollback then returns; declare it for counters with
-     * over a hundred writes per second. See journal/reservable-columns.md.
+     * its readers and its credits wait for every undecided debit; declare it for counters with over
+     * a hundred writes per second. See journal/reservable-columns.md.
      */
     public Builder addReservableColumn(String table, String column, long lowerBound) {
       reservableColumns.add(new ReservableColumn(table, column, BigDecimal.valueOf(lowerBound)));

@@ -48,8 +48,7 @@ final class DatabaseCheck implements CatalogReader {
     schema =
         new Catalog(
                 dialect,
-                DatabaseSetup.createDeclarations(
-                    connection.getMetaData().getUserName(), options, Set.of()))
+                DatabaseSetup.createDeclarations(connection.getMetaData().getUserName(), options))
             .getSchema();
     schemaPattern = dialect.getHomeSchema().replaceAll("[\\\\_%]", "\\\\$0");
   }

@@ -1,7 +1,9 @@
 package dev.quorate.jdbc;
 
 import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.internal.catalog.Agreement;
 import dev.quorate.jdbc.internal.catalog.Catalog;
+import dev.quorate.jdbc.internal.catalog.DeclarationSource;
 import dev.quorate.jdbc.internal.catalog.Declarations;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -16,8 +18,8 @@ import dev.quorate.jdbc.internal.session.DurabilityCheck;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.transaction.Participant.PoolDefaults;
-import dev.quorate.jdbc.internal.undo.RecordedCounters;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
+import dev.quorate.jdbc.internal.undo.SchemaOwners;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
@@ -37,6 +39,8 @@ record DatabaseSetup(
     DatabaseGuard guard,
     Catalog catalog,
     ResourceTable resourceTable,
+    DeclarationSource declarations,
+    SchemaOwners schemaOwners,
     PoolDefaults poolDefaults,
     long storedTerm) {
 
@@ -53,7 +57,7 @@ record DatabaseSetup(
     PoolDefaults poolDefaults;
     DatabaseGuard guard;
     String userName;
-    Set<Declarations.RecordedCounter> recordedCounters;
+    SchemaOwners schemaOwners;
     try (Connection connection = ConnectionLease.borrowConnection(pool)) {
       SharedConnectionCheck.verifyDataSource(pool, connection);
       boolean isAutoCommit = connection.getAutoCommit();
@@ -69,12 +73,17 @@ record DatabaseSetup(
       if (options.checksDurability()) {
         guard.monitorDurability(pool, dialect);
       }
+      schemaOwners =
+          new SchemaOwners(dialect, name.value(), client.getClusterId(), options.createsTables());
+      // The tables would make the owner park its undos. The second check finds a concurrent claim.
+      schemaOwners.verifyHomeSchema(connection);
       ensureTables(connection, provider, dialect, options.createsTables());
       if (options.createsTables()
           && dialect.getConstraintControl() == ConstraintControl.POSTGRESQL) {
         DdlGuard.installIfPermitted(connection);
       }
-      recordedCounters = RecordedCounters.readCounters(connection, dialect);
+
+      schemaOwners.verifyHomeSchema(connection);
       userName = connection.getMetaData().getUserName();
       poolDefaults =
           new PoolDefaults(
@@ -87,7 +96,9 @@ record DatabaseSetup(
     SessionSource sessions = new SessionSource(pool, dialect, options.idleTransactionTimeout());
     ResourceTable resourceTable = new ResourceTable(dialect, name.value(), client.getClusterId());
     // The data source of phase two may share the pool's only connection, which is free here.
-    Catalog catalog = new Catalog(dialect, createDeclarations(userName, options, recordedCounters));
+    DeclarationSource declarations =
+        new DeclarationSource(createDeclarations(userName, options), options.excludedTables());
+    Catalog catalog = new Catalog(dialect, declarations::getDeclarations);
     try (Session session = sessions.openSession()) {
       catalog.getVerifiedSchema(session);
       resourceTable.verifyResource(session);
@@ -97,6 +108,8 @@ record DatabaseSetup(
           guard,
           catalog,
           resourceTable,
+          declarations,
+          schemaOwners,
           poolDefaults,
           resourceTable.registerResource(session));
     }
@@ -166,10 +179,7 @@ record DatabaseSetup(
     }
   }
 
-  static Declarations createDeclarations(
-      @Nullable String userName,
-      DataSourceOptions options,
-      Set<Declarations.RecordedCounter> recordedCounters)
+  static Declarations createDeclarations(@Nullable String userName, DataSourceOptions options)
       throws SQLException {
     List<String> excludedTables = new ArrayList<>(options.excludedTables());
     excludedTables.addAll(TABLE_NAMES);
@@ -194,6 +204,7 @@ record DatabaseSetup(
             .map(time -> new Declarations.ModificationTime(time.table(), time.column()))
             .toList(),
         findOtherAccount(userName, options),
-        recordedCounters);
+        Set.of(),
+        Agreement.NONE);
   }
 }

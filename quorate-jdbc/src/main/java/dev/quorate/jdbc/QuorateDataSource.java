@@ -4,6 +4,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.internal.capture.Planner;
 import dev.quorate.jdbc.internal.catalog.Catalog;
+import dev.quorate.jdbc.internal.catalog.DeclarationSource;
 import dev.quorate.jdbc.internal.catalog.Declarations;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.phasetwo.FormerRecordCheck;
@@ -12,9 +13,11 @@ import dev.quorate.jdbc.internal.phasetwo.PhaseTwoSession;
 import dev.quorate.jdbc.internal.phasetwo.PhaseTwoWorker;
 import dev.quorate.jdbc.internal.proxy.LogicalConnection;
 import dev.quorate.jdbc.internal.reads.ReadAnalyzer;
+import dev.quorate.jdbc.internal.session.ExclusionFence;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.ContendedRows;
+import dev.quorate.jdbc.internal.transaction.ExclusionLease;
 import dev.quorate.jdbc.internal.transaction.HotRows;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.PendingUndos;
@@ -29,6 +32,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Logger;
@@ -51,6 +55,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
   private final Participant participant;
   private final PhaseTwoSession phaseTwoSession;
   private final FormerRecordCheck formerRecords;
+  private final DeclarationProposer proposer;
   private final @Nullable FunctionRepair functionRepair;
   private volatile boolean isClosed;
 
@@ -59,11 +64,14 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
       Participant participant,
       PhaseTwoSession phaseTwoSession,
       FormerRecordCheck formerRecords,
+      DeclarationSource declarations,
+      ExclusionFence fence,
       boolean createsTables) {
     this.pool = pool;
     this.participant = participant;
     this.phaseTwoSession = phaseTwoSession;
     this.formerRecords = formerRecords;
+    proposer = new DeclarationProposer(participant, declarations, fence);
     functionRepair = createsTables ? new FunctionRepair(pool, participant) : null;
   }
 
@@ -74,7 +82,8 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
   }
 
   /**
-   * Wraps {@code pool} and starts to apply phase two for its database.
+   * Wraps {@code pool} and starts to apply phase two for its database. If {@code options} changes
+   * the resource's declarations, it then waits like {@link #awaitDeclarations}.
    *
    * @param resourceName the database's name in the cluster; the first call stores it there
    * @throws SQLException if the database is unreachable, unsupported or not durable, has stored
@@ -108,46 +117,67 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
             undoTable,
             setup.resourceTable(),
             options.phaseTwoExecutor());
+    ExclusionFence fence = new ExclusionFence(dialect, client.getClusterId());
+    QuorateDataSource wrapper;
     try {
       if (options.phaseTwoDataSource() != null) {
         worker.verifyDatabase();
       }
 
-      Resource resource = client.openResource(name, worker);
+      // An undo needs the declarations of its branch.
+      CompletableFuture<PhaseTwoWorker> attachedWorker = new CompletableFuture<>();
+      Resource resource =
+          client.openResource(
+              name, batch -> attachedWorker.thenCompose(attached -> attached.applyBatch(batch)));
+      setup.declarations().attachResource(resource);
+      attachedWorker.complete(worker);
       resource.witnessTerm(setup.storedTerm());
       OutsideCatalogReader outsideReader =
           new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions);
-      return new QuorateDataSource(
-          pool,
-          new Participant(
-              client,
-              resource,
-              new QueryValidator(
+      wrapper =
+          new QuorateDataSource(
+              pool,
+              new Participant(
+                  client,
                   resource,
-                  new UndoScanner(dialect, resourceName, client.getClusterId()),
-                  outsideReader),
-              setup.sessions(),
-              setup.guard(),
-              new PoolQueue(setup.sessions()::openSession),
-              new ContendedRows(),
-              new HotRows(),
-              new PendingUndos(),
-              new RecentQueries(resource),
-              catalog,
-              outsideReader,
-              new Planner(dialect, catalog),
-              new ReadAnalyzer(dialect, catalog),
-              undoTable,
-              setup.poolDefaults(),
-              new AtomicBoolean(),
-              new Semaphore(options.retainsPhaseTwoConnection() ? MAX_WAITING_CONNECTION_COUNT : 0),
-              options.lockWaitTimeout(),
-              options.isStrict()),
-          phaseTwoSession,
-          formerRecords,
-          options.createsTables());
+                  new QueryValidator(
+                      resource,
+                      new UndoScanner(dialect, resourceName, client.getClusterId()),
+                      outsideReader),
+                  setup.sessions(),
+                  setup.guard(),
+                  new PoolQueue(setup.sessions()::openSession),
+                  new ContendedRows(),
+                  new HotRows(),
+                  new PendingUndos(),
+                  new RecentQueries(resource),
+                  catalog,
+                  outsideReader,
+                  new Planner(dialect, catalog),
+                  new ReadAnalyzer(dialect, catalog),
+                  undoTable,
+                  setup.schemaOwners(),
+                  new ExclusionLease(fence),
+                  setup.poolDefaults(),
+                  new AtomicBoolean(),
+                  new Semaphore(
+                      options.retainsPhaseTwoConnection() ? MAX_WAITING_CONNECTION_COUNT : 0),
+                  options.lockWaitTimeout(),
+                  options.isStrict()),
+              phaseTwoSession,
+              formerRecords,
+              setup.declarations(),
+              fence,
+              options.createsTables());
     } catch (SQLException | RuntimeException failure) {
       phaseTwoSession.close();
+      throw failure;
+    }
+    try {
+      wrapper.proposer.proposeAtStartup();
+      return wrapper;
+    } catch (SQLException | RuntimeException failure) {
+      wrapper.close();
       throw failure;
     }
   }
@@ -157,9 +187,18 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
    * mapping through this data source. Call it before the first global transaction.
    */
   public void addVersionColumn(String table, String column, String... secondaryTables) {
-    participant
-        .catalog()
-        .declareVersion(new Declarations.Version(table, column, List.of(secondaryTables)));
+    proposer.addVersion(new Declarations.Version(table, column, List.of(secondaryTables)));
+  }
+
+  /**
+   * Waits up to the lock wait timeout until every instance uses what this one has declared. Call it
+   * after the last {@link #addVersionColumn}, outside any global transaction.
+   *
+   * @return false if the change still waits for unsettled transactions; it continues in the
+   *     background
+   */
+  public boolean awaitDeclarations() {
+    return proposer.awaitProposal();
   }
 
   /** Returns a connection that borrows from the pool only once it has its first global locks. */
@@ -193,12 +232,14 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
       throw new SQLException("The data source is closed", "08003");
     }
     formerRecords.checkDatabase();
+    proposer.proposeIfDue();
   }
 
   /** Stops phase two and returns its connection. The pool and the client stay open. */
   @Override
   public void close() {
     isClosed = true;
+    proposer.close();
     participant.resource().close();
     phaseTwoSession.close();
   }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An instance starts with other reservable columns than those of an undecided debit. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -71,23 +70,6 @@ final class ChangedReservationsTest extends EngineTest {
   }
 
   @Test
-  void debitsThatAddToFormerReservableColumnStayConcurrent() throws Exception {
-    wrapped.execute(earlier, DEBIT_SQL);
-    String sql = "UPDATE stock SET held = held - 1, quantity = quantity + 1 WHERE id = 2";
-
-    try (ServiceInstance instance = startInstance("held")) {
-      GlobalTransaction other = wrapped.beginTransaction();
-      executeInTransaction(instance, earlier, sql);
-      executeInTransaction(instance, other, sql);
-      other.commit();
-      wrapped.rollBack(earlier);
-    }
-    assertThat(database.queryRows("SELECT * FROM stock ORDER BY id"))
-        .containsExactly("1,100,0", "2,101,9");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void reservationOfOverlappingDeploymentIsAwaited() throws Exception {
     try (ServiceInstance instance = startInstance("quantity", "held")) {
       wrapped.execute(earlier, DEBIT_SQL);

@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A debit waits for the row's undecided credits, and not for its other debits. */
+/**
+ * A debit waits for the row's undecided credits, and for other debits only if it lacks the amount.
+ */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class PendingCreditTest extends UndecidedWriteTest {
   private static final String CREDIT = "UPDATE wallet SET cents = cents + 5 WHERE id = 1";
@@ -35,8 +37,11 @@ final class PendingCreditTest extends UndecidedWriteTest {
     runAfterUndo(CREDIT, Scope.GLOBAL, createDebit("id = 1 AND cents >= 5", 0));
 
     database.execute(CREDIT);
-    beginWriter(DEBIT + "id = 1");
-    startReader(Scope.GLOBAL, createDebit("id = 1 AND cents >= 5", 0)).join();
+    GlobalTransaction other = beginWriter(DEBIT + "id = 1");
+    CompletableFuture<Void> failedDebit =
+        startWaiter(Scope.GLOBAL, createDebit("id = 1 AND cents >= 5", 0));
+    other.commit();
+    failedDebit.join();
     assertThat(database.queryRows("SELECT cents FROM wallet")).containsExactly("0");
   }
 

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A database with a pending undo moves to another schema. SQLite has only one schema name. */
 @ParameterizedClass
@@ -176,11 +175,11 @@ final class RenamedSchemaTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void undoReachesSecondSchemaThatHasBecomeAnotherResource() throws Exception {
+  void undoReachesSecondSchemaThatAnotherResourceHasTriedToUse() throws Exception {
     try (AccountService first = startService(previous)) {
       GlobalTransaction transaction = first.prepareWrite(DEBIT_SQL.formatted(copy.getName()));
-      new AccountService(copy.getName(), copy.getUrl()).close();
+      assertThat(catchThrowable(() -> new AccountService(copy.getName(), copy.getUrl()).close()))
+          .hasMessageContaining("resource " + resourceName + " of cluster");
 
       transaction.rollback();
       WrappedDatabase.createWait()
@@ -193,11 +192,41 @@ final class RenamedSchemaTest {
     }
   }
 
+  @Test
+  void secondSchemaHasOneWritingResource() throws Exception {
+    try (ScratchDatabase third = new ScratchDatabase(engine);
+        AccountService first = startService(previous);
+        AccountService other = new AccountService(third.getName(), third.getUrl())) {
+      first.prepareWrite(DEBIT_SQL.formatted(copy.getName())).commit();
+
+      assertThat(catchThrowable(() -> other.prepareWrite(DEBIT_SQL.formatted(copy.getName()))))
+          .hasMessageContaining("resource " + resourceName + " of cluster");
+      assertThat(readBalance(copy.getUrl())).isEqualTo(90);
+    }
+  }
+
+  @Test
+  void refusalOfAnUnclaimedSchemaHasTheStatementsThatClaimIt() throws Exception {
+    startService(previous).close();
+    String sql = DEBIT_SQL.formatted(copy.getName());
+    try (AccountService first =
+        new AccountService(
+            resourceName, previous.getUrl(), DataSourceOptions.builder().skipTableCreation())) {
+      String refusal = catchThrowable(() -> first.prepareWrite(sql)).getMessage();
+
+      copy.execute(refusal.substring(refusal.indexOf("CREATE TABLE")).split("; "));
+
+      first.prepareWrite(sql).commit();
+      assertThat(readBalance(copy.getUrl())).isEqualTo(90);
+    }
+  }
+
   /** The other resource has its own global locks, so its writes do not wait for the decision. */
   @Test
   void undoKeepsWritesOfTheResourceThatItsSecondSchemaHasBecome() throws Exception {
     try (AccountService first = new AccountService(resourceName, previous.getUrl())) {
       GlobalTransaction transaction = first.prepareWrite(DEBIT_SQL.formatted(copy.getName()));
+      copy.execute("DROP TABLE quorate_owner"); // Release 0.3 claims no schema.
       try (AccountService other = new AccountService(copy.getName(), copy.getUrl())) {
         other.prepareWrite("UPDATE account SET balance = 0").commit();
         other.prepareWrite("UPDATE account SET balance = 90").commit();

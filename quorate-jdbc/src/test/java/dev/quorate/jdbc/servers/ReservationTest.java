@@ -67,15 +67,19 @@ final class ReservationTest extends EngineTest {
     GlobalTransaction first = executeInNewTransaction(DEBIT);
     GlobalTransaction second =
         executeInNewTransaction("UPDATE wallet SET cents = cents + -4 WHERE owner = 'ada'");
-    assertThatThrownBy(() -> executeInNewTransaction(DEBIT))
-        .extracting("SQLState")
-        .isEqualTo("23514");
+    GlobalTransaction third = wrapped.beginTransaction();
+    CompletableFuture<Void> thirdDebit = wrapped.executeAsync(third, DEBIT);
+    createWait().until(() -> thirdDebit.isDone() || wrapped.readStatus().waiterCount() > 0);
+    assertThat(thirdDebit).isNotDone();
     assertThat(readCents()).isEqualTo(2);
 
     first.rollback();
-    createWait().until(() -> readCents() == 6);
-    executeInNewTransaction(DEBIT).commit();
+    thirdDebit.join();
+    third.commit();
     second.commit();
+    assertThatThrownBy(() -> executeInNewTransaction(DEBIT))
+        .extracting("SQLState")
+        .isEqualTo("23514");
     wrapped.waitUntilSettled();
     assertThat(readCents()).isEqualTo(2);
   }

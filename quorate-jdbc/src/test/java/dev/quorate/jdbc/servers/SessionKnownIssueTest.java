@@ -132,7 +132,6 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void guardOfDebitWaitsForAmountThatUndoReturns() throws Exception {
     createStock();
     runAfterUndo(DEBIT, Scope.GLOBAL, connection -> executeSql(connection, DEBIT));

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scan of the undo records in {@code wrap} bounds the size of each result. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -26,7 +25,6 @@ final class StartupScanTest extends EngineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void debitOfRecordOverTheHeapLimitIsFound() throws SQLException {
     createStock();
     GlobalTransaction transaction = wrapped.beginTransaction();

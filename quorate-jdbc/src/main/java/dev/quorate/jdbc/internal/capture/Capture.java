@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
@@ -43,6 +44,9 @@ public final class Capture implements SessionSupplier {
     UndoRecord getUndoRecord();
 
     boolean holdsWriteLock(LockKey key);
+
+    /** Refuses {@code table} unless its schema belongs to the branch's resource. */
+    void claimSchema(TableName table) throws SQLException;
   }
 
   private final SessionSupplier sessions;
@@ -52,6 +56,8 @@ public final class Capture implements SessionSupplier {
   private final List<Change> changes = new ArrayList<>();
   private @Nullable List<Change> statementChanges;
   private @Nullable Action previewCheck;
+  private final List<FailedDebit> failedDebits = new ArrayList<>(0);
+  private boolean locksDebitedRows;
   private boolean hasWritten;
   private boolean isReplayable = true;
   private boolean runsSafeCode;
@@ -115,6 +121,19 @@ public final class Capture implements SessionSupplier {
     return hasWritten;
   }
 
+  /** Makes each debit lock its row first, so that no undo can change the row after a failure. */
+  public void requireDebitLocks() {
+    locksDebitedRows = true;
+  }
+
+  boolean locksDebitedRows() {
+    return locksDebitedRows;
+  }
+
+  public List<FailedDebit> getFailedDebits() {
+    return failedDebits;
+  }
+
   public void markWritten() {
     hasWritten = true;
   }
@@ -127,6 +146,13 @@ public final class Capture implements SessionSupplier {
       session.getDefinitionLocks().scheduleLocalCheck(table.getMetadata(), sessions);
       return;
     }
+    if (table.getPolicy().agreement().isLocalOnly(table.getName())) {
+      throw SqlErrors.createRefusal(
+          "a write to "
+              + table
+              + ", because it is excluded from global transactions by this instance, or by declarations that are still being replaced");
+    }
+    branch.claimSchema(table.getName());
     session.getDefinitionLocks().scheduleCheck(table.getMetadata(), sessions);
     prepareCalls(
         !WriteExecutor.returnsFinalRows(table)
@@ -287,7 +313,7 @@ public final class Capture implements SessionSupplier {
             + "."
             + table.getColumn(columnIndex).name()
             + " would fall below its lower bound of "
-            + table.getPolicy().lowerBounds().get(columnIndex),
+            + table.getPolicy().checkedBounds().get(columnIndex),
         "23514");
   }
 
@@ -320,7 +346,7 @@ public final class Capture implements SessionSupplier {
   /** Checks an update of the rows {@code before} to {@code after}, which are paired by value. */
   static void checkLowerBounds(Table table, List<Tuple> before, List<Tuple> after)
       throws SQLException {
-    for (Map.Entry<Integer, BigDecimal> bound : table.getPolicy().lowerBounds().entrySet()) {
+    for (Map.Entry<Integer, BigDecimal> bound : table.getPolicy().checkedBounds().entrySet()) {
       Comparator<Tuple> byValue =
           Comparator.comparing(
               image ->

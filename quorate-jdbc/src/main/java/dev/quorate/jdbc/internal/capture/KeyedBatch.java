@@ -56,7 +56,7 @@ record KeyedBatch(KeyedWrite plan, Table table, ColumnList key, Map<Integer, Ope
   static @Nullable KeyedBatch createBatch(
       KeyedWrite plan, Map<Integer, Operand> operands, Assignments assignments) {
     Table table = plan.getTable();
-    if (!table.getPolicy().lowerBounds().isEmpty()) {
+    if (!table.getPolicy().checkedBounds().isEmpty()) {
       return null; // Each entry needs its own check of the lower bounds.
     }
     Predicate<ColumnList> isUnchanged =

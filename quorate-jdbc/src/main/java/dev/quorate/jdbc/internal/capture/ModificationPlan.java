@@ -45,7 +45,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     takesOneRoundTrip =
         table.getMetadata().validityCondition() != null
             && !statement.selection().isJoin()
-            && table.getPolicy().lowerBounds().isEmpty()
+            && table.getPolicy().checkedBounds().isEmpty()
             && (statement.kind() == WriteKind.DELETE
                 ? !table.hasTriggers()
                     && table.getChildKeys().stream()

@@ -248,6 +248,7 @@ public final class Planner {
     /** Like {@code nextval}, the update of an excluded sequence table is never undone. */
     private static Plan planIdAllocation(Table table) {
       return table.getPolicy().isExcluded()
+              || table.getPolicy().agreement().isLocalOnly(table.getName())
           ? new Plan.Uncaptured(null, true)
           : new Plan.Uncaptured(
               "an update of "

@@ -44,6 +44,7 @@ final class ReservationPlan implements Plan.Write {
   private final RowSelector selector;
   private final Table table;
   private final ReservationShape shape;
+  private final boolean namesOneRow;
   private final boolean selectsOneRow;
   private final boolean isCombinable;
   private final ModificationPlan exclusivePlan;
@@ -60,8 +61,8 @@ final class ReservationPlan implements Plan.Write {
     boolean needsExactCounters =
         (shape.selectsByCounter() && !shape.namesUniqueKey())
             || !original.returningList().isEmpty();
-    selectsOneRow =
-        table.hasKey() && shape.namesUniqueKey() && WriteExecutor.returnsFinalRows(table);
+    namesOneRow = table.hasKey() && shape.namesUniqueKey();
+    selectsOneRow = namesOneRow && WriteExecutor.returnsFinalRows(table);
     isCombinable =
         selectsOneRow
             && !needsExactCounters
@@ -105,11 +106,51 @@ final class ReservationPlan implements Plan.Write {
   @Override
   public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
       throws SQLException {
+    List<Tuple> keyImages = computeKeyImages(parameters);
+    if (!shape.addsToReservableColumn() || dependsOnDebits(parameters)) {
+      return executeWrite(capture, parameters, keyRequest, keyImages, new ArrayList<>(0));
+    }
+    List<Tuple> lockedImages = new ArrayList<>(0);
+    if (capture.locksDebitedRows() && keyImages != null && keyImages.size() == 1) {
+      lockedImages.addAll(table.lockRows(capture.getSession(), table.selectKeys(keyImages)));
+    }
+    WriteResult result = null;
+    try {
+      result = executeWrite(capture, parameters, keyRequest, keyImages, lockedImages);
+      return result;
+    } finally {
+      if (result == null || result.updateCount() == 0) {
+        List<Tuple> images = lockedImages.isEmpty() ? keyImages : lockedImages;
+        LockKey rowKey =
+            images != null && images.size() == 1 && namesOneRow
+                ? table.getLockKeyFormat().createRowKey(images.get(0))
+                : null;
+        capture
+            .getFailedDebits()
+            .add(new FailedDebit(table, rowKey, rowKey != null && !lockedImages.isEmpty(), null));
+      } else if (!namesOneRow && shape.selectsByCounter()) {
+        // The guard may have skipped other rows than those that it has counted.
+        LockKey debitedKey =
+            lockedImages.size() == 1
+                ? table.getLockKeyFormat().createRowKey(lockedImages.get(0))
+                : null;
+        capture.getFailedDebits().add(new FailedDebit(table, null, false, debitedKey));
+      }
+    }
+  }
+
+  /** Adds the rows that it locks in order to find their keys to {@code lockedImages}. */
+  private WriteResult executeWrite(
+      Capture capture,
+      Parameters parameters,
+      KeyRequest keyRequest,
+      @Nullable List<Tuple> keyImages,
+      List<Tuple> lockedImages)
+      throws SQLException {
     List<Amount> amounts =
         capture.getBranch() == null || returnsRowAsKeys(capture, keyRequest)
             ? null
             : shape.evaluateAmounts(parameters);
-    List<Tuple> keyImages = computeKeyImages(parameters);
     Reservation reservation = null;
     if (amounts != null && !holdsInexactValue(capture, parameters, amounts)) {
       WriteResult result =
@@ -117,8 +158,11 @@ final class ReservationPlan implements Plan.Write {
       if (result != null) {
         return result;
       }
-      List<Tuple> images = keyImages != null ? keyImages : selector.lockRows(capture, parameters);
-      reservation = createReservation(capture, images, amounts);
+      if (keyImages == null) {
+        lockedImages.addAll(selector.lockRows(capture, parameters));
+      }
+      reservation =
+          createReservation(capture, keyImages != null ? keyImages : lockedImages, amounts);
     }
     if (reservation == null) {
       return executeExclusively(capture, parameters, keyRequest);

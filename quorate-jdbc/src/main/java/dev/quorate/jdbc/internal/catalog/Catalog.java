@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the current generation of a database's cached definitions. Thread-safe. */
@@ -32,17 +33,22 @@ public final class Catalog {
       Generation source, Generation successor, Deque<TableName> remainingTables) {}
 
   private final Dialect dialect;
-  private final Declarations declarations;
+  private final Supplier<Declarations> declarations;
   private final @Nullable String versionSql;
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private final AtomicReference<Generation> current = new AtomicReference<>();
   private volatile @Nullable Refresh refresh;
 
   public Catalog(Dialect dialect, Declarations declarations) {
+    this(dialect, () -> declarations);
+  }
+
+  /** Another result of {@code declarations} replaces the generation. */
+  public Catalog(Dialect dialect, Supplier<Declarations> declarations) {
     this.dialect = dialect;
     this.declarations = declarations;
     versionSql = dialect.getSchemaVersionSql().orElse(null);
-    publishSchema(new Schema(dialect, declarations), UNKNOWN_VERSION);
+    publishSchema(new Schema(dialect, declarations.get()), UNKNOWN_VERSION);
   }
 
   /** Returns a catalog with the same declarations, for a replica whose definitions may lag. */
@@ -95,21 +101,26 @@ public final class Catalog {
   }
 
   public boolean hasReservableColumns() {
-    return !declarations.counters().isEmpty();
+    return !declarations.get().counters().isEmpty();
   }
 
-  /** Applies {@code version} to every statement that is planned from now on. */
-  public void declareVersion(Declarations.Version version) {
-    if (!declarations.versions().contains(version)) {
-      declarations.versions().add(version);
-      invalidateSchema();
-    }
+  /** Returns the declarations under which statements are planned now. */
+  public Agreement getAgreement() {
+    return declarations.get().agreement();
+  }
+
+  /**
+   * Returns whether a statement that was planned under {@code agreement} may lack locks or read
+   * keys.
+   */
+  public boolean isOutdated(Agreement agreement) {
+    return agreement.epoch() != getAgreement().epoch();
   }
 
   /** Discards all definitions and returns the new, empty generation. */
   public Schema invalidateSchema() {
     // What is loaded from now on is of the last known version, unless the version has changed.
-    return publishSchema(new Schema(dialect, declarations), getGeneration().version);
+    return publishSchema(new Schema(dialect, declarations.get()), getGeneration().version);
   }
 
   /** Returns definitions of the database's schema version, if it has one. */
@@ -122,7 +133,7 @@ public final class Catalog {
             new SqlBuilder(versionSql), rows -> rows.next() ? rows.getString(1) : UNKNOWN_VERSION);
     Generation generation = getGeneration();
     if (!generation.version.equals(version) || generation.schema.hasOtherVersion(version)) {
-      return publishSchema(new Schema(dialect, declarations), version);
+      return publishSchema(new Schema(dialect, declarations.get()), version);
     }
     return System.nanoTime() - generation.verificationNanos > MAX_AGE_NANOS / 2
         ? publishSchema(generation.schema, version)
@@ -137,7 +148,7 @@ public final class Catalog {
       pending =
           new Refresh(
               source,
-              new Generation(new Schema(dialect, declarations), source.version, nowNanos),
+              new Generation(new Schema(dialect, declarations.get()), source.version, nowNanos),
               new ArrayDeque<>(source.schema.getUsedTables()));
       refresh = pending;
     }
@@ -145,7 +156,14 @@ public final class Catalog {
   }
 
   private Generation getGeneration() {
-    return requireNonNull(current.get());
+    Generation generation = requireNonNull(current.get());
+    Declarations latest = declarations.get();
+    if (generation.schema.hasDeclarations(latest)) {
+      return generation;
+    }
+    Generation successor =
+        new Generation(new Schema(dialect, latest), generation.version, System.nanoTime());
+    return current.compareAndSet(generation, successor) ? successor : getGeneration();
   }
 
   private Schema publishSchema(Schema schema, String version) {

@@ -4,7 +4,6 @@ import dev.quorate.jdbc.internal.dialect.TableName;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unversionedTables null unless a column that is named like a version needs a declaration
  * @param phaseTwoDataSource null if the application's account applies the undos
- * @param recordedCounters those of the undo records that existed when the instance started
+ * @param recordedCounters those of the undo records at the instance's start, until declarations are
+ *     logged
+ * @param agreement the origin of the counters, versions and excluded tables
  */
 public record Declarations(
     List<Counter> counters,
@@ -26,9 +27,13 @@ public record Declarations(
     List<String> safeChecks,
     List<ModificationTime> modificationTimes,
     @Nullable DataSource phaseTwoDataSource,
-    Set<RecordedCounter> recordedCounters) {
+    Set<RecordedCounter> recordedCounters,
+    Agreement agreement) {
   /** A column that a reservation has debited or added to. */
-  public record RecordedCounter(TableName table, String column, boolean isDebit) {}
+  public record RecordedCounter(TableName table, String column, boolean isDebit) {
+    /** Stands for the debits and additions of a record that is too large to read. */
+    public static final RecordedCounter ANY = new RecordedCounter(new TableName("", ""), "", true);
+  }
 
   /** A reservable column. */
   public record Counter(String table, String column, BigDecimal lowerBound) {}
@@ -38,11 +43,6 @@ public record Declarations(
 
   /** A column in which an undo may leave a later time. */
   public record ModificationTime(String table, String column) {}
-
-  /** Versions may be added while the database is in use. */
-  public Declarations {
-    versions = new CopyOnWriteArrayList<>(versions);
-  }
 
   /** Requires no declaration of versions. */
   public Declarations(
@@ -62,7 +62,26 @@ public record Declarations(
         /* safeChecks= */ List.of(),
         /* modificationTimes= */ List.of(),
         phaseTwoDataSource,
-        Set.of());
+        Set.of(),
+        Agreement.NONE);
+  }
+
+  /** Replaces the parts that all instances share. */
+  Declarations applyAgreement(
+      Agreement newAgreement, List<String> internalTables, Set<RecordedCounter> unsettledCounters) {
+    SharedDeclarations shared = newAgreement.mergeDeclarations();
+    return new Declarations(
+        shared.counters(),
+        shared.versions(),
+        unversionedTables,
+        Stream.concat(shared.excludedTables().stream(), internalTables.stream()).toList(),
+        tablesWithSafeTriggers,
+        safeFunctions,
+        safeChecks,
+        modificationTimes,
+        phaseTwoDataSource,
+        unsettledCounters,
+        newAgreement);
   }
 
   @Nullable Version findVersion(TableName table) {

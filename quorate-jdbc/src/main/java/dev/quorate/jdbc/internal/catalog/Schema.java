@@ -151,6 +151,16 @@ public final class Schema {
     return declarations.phaseTwoDataSource() != null;
   }
 
+  public Agreement getAgreement() {
+    return declarations.agreement();
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // Every statement calls it, and each change creates an object.
+  boolean hasDeclarations(Declarations other) {
+    return declarations == other;
+  }
+
   public boolean isSafeFunction(String name) {
     return declarations.isSafeFunction(name);
   }

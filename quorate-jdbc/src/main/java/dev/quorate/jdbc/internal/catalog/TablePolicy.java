@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.math.BigDecimal;
 import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaultRefusal describes a call that may write in a column default, if there is one
  * @param immutableColumns the key, and the columns whose change would cascade to child rows
  * @param lowerBounds the bound of each reservable column, by column index
+ * @param checkedBounds those bounds, and the ones that only this instance has declared
+ * @param agreement the declarations from which the policy was derived
  * @param debitedColumns the reservable columns, and those with an unsettled debit at startup
  * @param increasedColumns the columns with an unsettled addition of a reservation at startup
  * @param version null unless one is declared
@@ -42,6 +46,8 @@ public record TablePolicy(
     @Nullable String defaultRefusal,
     Set<String> immutableColumns,
     Map<Integer, BigDecimal> lowerBounds,
+    Map<Integer, BigDecimal> checkedBounds,
+    Agreement agreement,
     Set<Integer> debitedColumns,
     Set<Integer> increasedColumns,
     @Nullable VersionColumn version,
@@ -96,7 +102,8 @@ public record TablePolicy(
         problem = findAdditionProblem(versionOwner, column);
         version = problem == null ? VersionColumn.create(table, versionOwner, column) : null;
       }
-      if (version == null) {
+      // A logged version outlives its column.
+      if (version == null && !declarations.agreement().isAdopted(declared)) {
         refusalReason =
             String.format(
                 "an undo cannot advance its version column %s.%s: %s",
@@ -120,6 +127,10 @@ public record TablePolicy(
             .findFirst()
             .orElse(null);
     Map<Integer, BigDecimal> lowerBounds = findBounds(table, declarations);
+    Map<Integer, BigDecimal> checkedBounds =
+        findBounds(table, declarations.agreement().own().counters(), declarations.agreement());
+    lowerBounds.replaceAll((index, bound) -> bound.max(checkedBounds.getOrDefault(index, bound)));
+    checkedBounds.putAll(lowerBounds);
     Set<Integer> debitedColumns = findRecordedColumns(table, declarations, /* isDebit= */ true);
     debitedColumns.addAll(lowerBounds.keySet());
     return new TablePolicy(
@@ -129,6 +140,8 @@ public record TablePolicy(
         defaultRefusal,
         immutableColumns,
         lowerBounds,
+        checkedBounds,
+        declarations.agreement(),
         debitedColumns,
         findRecordedColumns(table, declarations, /* isDebit= */ false),
         version,
@@ -256,15 +269,31 @@ public record TablePolicy(
 
   private static Map<Integer, BigDecimal> findBounds(TableMetadata table, Declarations declarations)
       throws SQLException {
+    Optional<String> line = declarations.agreement().logged().findUnsupportedLine(table.name());
+    if (line.isPresent()) {
+      throw new SQLNonTransientException(
+          "This release cannot use %s, because a later one has declared '%s'; upgrade this instance"
+              .formatted(table.name(), line.get()),
+          "55000");
+    }
+    return findBounds(table, declarations.counters(), declarations.agreement());
+  }
+
+  /** Skips an unusable column of other instances, which refuse the table themselves. */
+  private static Map<Integer, BigDecimal> findBounds(
+      TableMetadata table, List<Declarations.Counter> counters, Agreement agreement)
+      throws SQLException {
     Map<Integer, BigDecimal> lowerBounds = new HashMap<>();
-    for (Declarations.Counter counter : declarations.counters()) {
+    for (Declarations.Counter counter : counters) {
       if (Declarations.matchesTable(counter.table(), table.name())) {
         int columnIndex = findDeclaredColumn(table, counter.column());
         String problem =
             columnIndex < 0
                 ? "it does not exist"
                 : findAdditionProblem(table, table.columns().get(columnIndex));
-        if (problem != null) {
+        if (problem != null && agreement.isAdopted(counter)) {
+          continue;
+        } else if (problem != null) {
           throw SqlErrors.createRefusal(
               "the reservable column " + table.name() + "." + counter.column() + ": " + problem);
         }
@@ -278,7 +307,11 @@ public record TablePolicy(
       TableMetadata table, Declarations declarations, boolean isDebit) {
     Set<Integer> columnIndexes = new HashSet<>();
     for (Declarations.RecordedCounter counter : declarations.recordedCounters()) {
-      if (counter.isDebit() == isDebit && counter.table().equals(table.name())) {
+      if (counter.equals(Declarations.RecordedCounter.ANY)) {
+        IntStream.range(0, table.columns().size())
+            .filter(index -> findAdditionProblem(table, table.columns().get(index)) == null)
+            .forEach(columnIndexes::add);
+      } else if (counter.isDebit() == isDebit && counter.table().equals(table.name())) {
         columnIndexes.add(findDeclaredColumn(table, counter.column()));
       }
     }

@@ -19,7 +19,7 @@ public record OutsideCatalogReader(PhaseTwoSession phaseTwoSession, SessionSourc
 
   @Override
   public <T> T readCatalog(CatalogQuery<T> query) throws SQLException {
-    Optional<T> result = queryBetweenBatches(query);
+    Optional<T> result = tryReadCatalog(query);
     if (result.isPresent()) {
       return result.get();
     }
@@ -28,7 +28,7 @@ public record OutsideCatalogReader(PhaseTwoSession phaseTwoSession, SessionSourc
         Session session = pending.pollSession();
         result =
             session == null
-                ? queryBetweenBatches(query)
+                ? tryReadCatalog(query)
                 : Optional.of(query.runQuery(session.getConnection()));
       }
       return result.get();
@@ -45,7 +45,8 @@ public record OutsideCatalogReader(PhaseTwoSession phaseTwoSession, SessionSourc
     return phaseTwoSession.retainsConnection() || sessions.getDialect().getSingleWriter().isEmpty();
   }
 
-  private <T> Optional<T> queryBetweenBatches(CatalogQuery<T> query) throws SQLException {
+  @Override
+  public <T> Optional<T> tryReadCatalog(CatalogQuery<T> query) throws SQLException {
     try {
       return phaseTwoSession.tryRunAction(
           session -> query.runQuery(session.getConnection()), BATCH_WAIT_TIMEOUT);

@@ -56,7 +56,7 @@ record DirectRunner(
         return runLockingRead(lockingRead);
       } else if (planned.statement() instanceof Direct direct) {
         return switch (direct.kind()) {
-          case READ -> runQuery(planned, direct);
+          case READ -> runVerifiedQuery(planned, direct);
           case SESSION -> runSessionStatement(planned, direct);
           case ADMINISTRATION -> runCommittingStatement();
         };
@@ -139,9 +139,29 @@ record DirectRunner(
     return createExecution(step);
   }
 
-  private Execution runQuery(PlannedStatement planned, Direct query) throws SQLException {
-    LogicalConnection connection = getConnection();
+  private Execution runVerifiedQuery(PlannedStatement planned, Direct query) throws SQLException {
     ReadPlan plan = router.planReads(commands.get(0));
+    Execution execution = runQuery(planned, query, plan);
+    Participant participant = getConnection().getParticipant();
+    try {
+      if (!plan.hasUncapturedWrites()) { // A write is verified before its commit.
+        participant.exclusionLease().verifyExclusions(participant, getHolder(), plan);
+      }
+    } catch (SQLException failure) {
+      if (execution.directStep() != null) {
+        execution.directStep().closeCursor();
+      }
+      if (!getConnection().isAutoCommit()) {
+        getConnection().getTransaction().abort(failure);
+      }
+      throw failure;
+    }
+    return execution;
+  }
+
+  private Execution runQuery(PlannedStatement planned, Direct query, ReadPlan plan)
+      throws SQLException {
+    LogicalConnection connection = getConnection();
     boolean isCall = query.construct().equals("CALL");
     boolean isLocalCall = isCall && TransactionContext.getCurrent() == null;
     if (isLocalCall) {
@@ -319,13 +339,17 @@ record DirectRunner(
     if (planned.calls().relations().isEmpty() && planned.calls().calls().isEmpty()) {
       return runCommand(Direct.Kind.SESSION);
     }
-    Execution execution = runQuery(planned, statement);
+    Execution execution = runVerifiedQuery(planned, statement);
     getHolder().recordSessionStatement(commands.get(0).sql());
     return execution;
   }
 
   private Execution runWrite(ReadPlan plan) throws SQLException {
-    boolean needsTransaction = isInTransaction() || plan.hasUncapturedWrites() || !plan.isEmpty();
+    boolean needsTransaction =
+        isInTransaction()
+            || plan.hasUncapturedWrites()
+            || !plan.isEmpty()
+            || plan.usesExcludedTable();
     DirectStep step = createStep(Access.WRITE, needsTransaction);
     if (needsTransaction) {
       try {

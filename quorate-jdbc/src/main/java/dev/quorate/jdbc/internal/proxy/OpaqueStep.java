@@ -95,7 +95,7 @@ record OpaqueStep(ValidatedStep write, ReplayLog log, Kind kind) implements Step
     }
 
     @Override
-    public void execute(Capture capture) {
+    public void execute(Capture capture) throws SQLException {
       write.beginRun();
       getRead().keepValidation();
     }

@@ -6,9 +6,11 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.reads.ValidationLevel;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
@@ -193,10 +195,16 @@ final class QueryRun {
    * Follows the validation of {@link #getKeys}, which a write repeats if it {@code
    * hasIgnoredWriter}.
    */
-  void acceptResult(boolean hasIgnoredWriter) {
+  void acceptResult(boolean hasIgnoredWriter) throws SQLException {
+    // Later declarations can add debits, which the keys do not match.
+    boolean isOutdated = step.getPlan().isOutdated();
+    if (isOutdated && step.getPlan().getValidationLevel() == ValidationLevel.SNAPSHOT) {
+      throw SqlErrors.createSerializationFailure(
+          "the resource's declarations changed during its query", null);
+    }
     isAccepted = true;
     if (!hasIgnoredWriter) {
-      isDecided = keys.coverage() == QueryKeys.Coverage.ALL_WRITERS;
+      isDecided = !isOutdated && keys.coverage() == QueryKeys.Coverage.ALL_WRITERS;
       getRead().recordDecidedKeys(keys.keys(), isDecided);
     }
     if (keys.coverage() == QueryKeys.Coverage.PARTIAL) {

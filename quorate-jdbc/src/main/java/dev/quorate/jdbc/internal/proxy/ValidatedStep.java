@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.reads.ReadAnalyzer;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
@@ -41,6 +42,7 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
   private final ReadTracker tracker;
   private final DirectStep statement;
   private final ReadPlan plan;
+  private final ReadAnalyzer analyzer;
   private final List<Parameters> parameterSets;
   private final Comparison comparison;
   private final RecordedRead read = new RecordedRead();
@@ -49,6 +51,7 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
       LogicalConnection connection, DirectStep statement, ReadPlan plan, Comparison comparison) {
     this.statement = statement;
     this.plan = plan;
+    analyzer = connection.getParticipant().readAnalyzer();
     this.comparison = comparison;
     parameterSets = statement.getRequest().parameterSets();
     holder = connection.getHolder();
@@ -205,15 +208,27 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
     }
   }
 
-  void beginRun() {
+  void beginRun() throws SQLException {
     beginRun(holder);
   }
 
-  private void beginRun(SessionHolder current) {
+  /** The keys of an outdated plan would match every writer. */
+  private ReadPlan findCurrentPlan(SessionHolder current) throws SQLException {
+    if (!plan.isOutdated()) {
+      return plan;
+    }
+    String sql = statement.getRequest().sql();
+    return getAccess() == Access.WRITE
+        ? analyzer.planUncapturedWrite(current, namespace, sql)
+        : analyzer.planReads(current, namespace, sql);
+  }
+
+  private void beginRun(SessionHolder current) throws SQLException {
+    ReadPlan currentPlan = findCurrentPlan(current);
     read.beginRun(current);
     for (Parameters parameters :
         parameterSets.isEmpty() ? List.of(Parameters.NONE) : parameterSets) {
-      read.addStatement(plan, parameters);
+      read.addStatement(currentPlan, parameters);
     }
     if (statement.getRequest().options().limitsRows()) {
       read.skipRows();

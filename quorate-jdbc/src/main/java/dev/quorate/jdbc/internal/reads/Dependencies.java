@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.RoutineVersions;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
@@ -27,6 +28,7 @@ final class Dependencies {
   private boolean hasIndirectRead;
   private boolean hasIndirectWrite;
   private @Nullable RoutineVersions routineVersions;
+  private boolean hasExcludedTable;
   private final Set<LockKey> additionKeys = new HashSet<>();
   private final Set<ReadKey> legacyDebitKeys = new HashSet<>();
   private final Set<TableName> counterTables = new HashSet<>();
@@ -119,9 +121,22 @@ final class Dependencies {
 
   /** Ignores a table that no global transaction writes. */
   void addRead(TableRead read) {
-    if (!read.table().getPolicy().isExcluded()) {
+    if (read.table().getPolicy().isExcluded()) {
+      recordExclusion(read.table());
+    } else {
       reads.add(read);
     }
+  }
+
+  /** Notes whether {@code table} is excluded. No declaration lets a branch update a sequence. */
+  void recordExclusion(Table table) {
+    hasExcludedTable |=
+        table.getPolicy().isExcluded() && !TablePolicy.isSequence(table.getMetadata());
+  }
+
+  /** Returns whether {@link #addRead} has ignored a table. */
+  boolean hasExcludedTable() {
+    return hasExcludedTable;
   }
 
   void addUnknownReads(String cause) {

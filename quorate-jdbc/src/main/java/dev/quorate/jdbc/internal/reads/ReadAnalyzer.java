@@ -49,6 +49,7 @@ public final class ReadAnalyzer {
         new ReadPlan(
             analysis.findReads(),
             catalog,
+            schema.getAgreement(),
             remedy -> logRemedy(sql, remedy),
             () -> logProvisionalQuery(sql));
     if (analysis.isCacheable()) {
@@ -64,6 +65,7 @@ public final class ReadAnalyzer {
     return new ReadPlan(
         new StatementAnalysis(resolver, sql, true).findReads(),
         catalog,
+        resolver.schema().getAgreement(),
         remedy -> logRemedy(sql, remedy),
         () -> {});
   }

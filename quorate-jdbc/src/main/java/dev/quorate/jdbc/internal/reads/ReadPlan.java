@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.reads;
 
 import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.Agreement;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -45,6 +46,7 @@ public final class ReadPlan {
 
   private final Reads reads;
   private final Catalog catalog;
+  private final Agreement agreement;
   private final Consumer<String> remedyLogger;
   private final AtomicBoolean isRemedyLogged = new AtomicBoolean();
   private final Runnable provisionalLogger;
@@ -53,7 +55,12 @@ public final class ReadPlan {
   private final List<TableName> readTables;
 
   ReadPlan(
-      Reads reads, Catalog catalog, Consumer<String> remedyLogger, Runnable provisionalLogger) {
+      Reads reads,
+      Catalog catalog,
+      Agreement agreement,
+      Consumer<String> remedyLogger,
+      Runnable provisionalLogger) {
+    this.agreement = agreement;
     this.provisionalLogger = provisionalLogger;
     this.catalog = catalog;
     this.reads = reads;
@@ -66,6 +73,29 @@ public final class ReadPlan {
             .distinct()
             .toList();
     resultColumns = streamValueSources().flatMap(ReadPlan::streamResultColumns).distinct().toList();
+  }
+
+  /** Returns the declarations under which it was planned. */
+  public Agreement getAgreement() {
+    return agreement;
+  }
+
+  /** Returns whether its keys may miss writers under the current declarations. */
+  public boolean isOutdated() {
+    return catalog.isOutdated(agreement);
+  }
+
+  /** Returns whether it omits the keys of an excluded table. */
+  public boolean usesExcludedTable() {
+    return !agreement.logged().excludedTables().isEmpty()
+        && (reads.others.hasExcludedTable() || reads.uncapturedWrites.hasExcludedTable());
+  }
+
+  /** Makes {@code keys} match the writers under later declarations than those of this plan (D2). */
+  public void widenIfOutdated(ReadKeys keys) {
+    if (!keys.isEmpty() && isOutdated()) {
+      keys.addKey(ReadKey.EVERY_WRITER);
+    }
   }
 
   /** Returns whether a successful execution has no read keys. */

@@ -303,6 +303,7 @@ final class StatementAnalysis {
     if (table == null) {
       return;
     }
+    uncapturedWrites.recordExclusion(table);
     ConstraintReads constraintReads = new ConstraintReads(resolver, table, constraints);
     constraintReads.addInsert(insert);
     if (insert.conflictAction() == ConflictAction.UPDATE && hasSeveralArbiters(table, insert)) {

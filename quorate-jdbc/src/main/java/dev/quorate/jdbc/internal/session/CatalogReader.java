@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.session;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 
 /** Provides a connection whose catalog queries see all committed DDL. */
 public interface CatalogReader {
@@ -12,6 +13,11 @@ public interface CatalogReader {
   }
 
   <T> T readCatalog(CatalogQuery<T> query) throws SQLException;
+
+  /** Like {@link #readCatalog}, but gives up if the connection does not become free at once. */
+  default <T> Optional<T> tryReadCatalog(CatalogQuery<T> query) throws SQLException {
+    return Optional.of(readCatalog(query));
+  }
 
   /** Returns false if the only connection may be the caller's. */
   default boolean hasOtherConnection() {

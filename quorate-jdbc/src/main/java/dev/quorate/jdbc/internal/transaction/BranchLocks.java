@@ -23,6 +23,7 @@ import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
+import dev.quorate.jdbc.internal.undo.SchemaOwners;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.jdbc.internal.undo.WriteHashes;
@@ -37,6 +38,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final Resource resource;
   private final Branch branch;
   private final UndoTable undoTable;
+  private final SchemaOwners schemaOwners;
   private final CatalogReader outsideReader;
   private final UndoRecord undoRecord = UndoRecord.createEmpty();
   private final LockSet held = new LockSet();
@@ -62,6 +65,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     branch = resource.openBranch(context);
     contextReads = ContextReads.forContext(participant, context);
     undoTable = participant.undoTable();
+    schemaOwners = participant.schemaOwners();
     outsideReader = participant.outsideReader();
   }
 
@@ -100,21 +104,26 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   @Override
-  public AcquireResult confirmLocks(LockSet missing, List<ReadSet> reads) {
+  public AcquireResult confirmLocks(
+      LockSet missing, List<ReadSet> reads, long declarationsVersion) {
     if (reads.isEmpty() && tryOverlapAcquire(missing)) {
       return new AcquireResult(true, List.of());
     }
     return CommitConditions.isEmpty(missing)
         ? new AcquireResult(true, branch.check(List.of(), reads).readStatuses())
-        : awaitLocks(missing, reads, Duration.ZERO);
+        : awaitLocks(missing, reads, declarationsVersion, Duration.ZERO);
   }
 
   @Override
-  public AcquireResult awaitLocks(LockSet missing, List<ReadSet> reads, Duration timeout) {
+  public AcquireResult awaitLocks(
+      LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout) {
     if (overlappedAcquire != null) {
       overlappedAcquire.awaitGrant();
     }
-    AcquireResult result = branch.acquire(GlobalLocks.createRequest(missing, reads), timeout);
+    AcquireResult result =
+        branch.acquire(
+            GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)),
+            timeout);
     if (result.isGranted()) {
       held.addAll(missing);
       Long grantNanos = System.nanoTime();
@@ -150,7 +159,10 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
             branchId ->
                 overlappedAcquire =
                     OverlappedAcquire.tryStartAcquire(
-                        context, branch, GlobalLocks.createRequest(missing, List.of()), branchId));
+                        context,
+                        branch,
+                        GlobalLocks.createRequest(missing, List.of(), OptionalLong.empty()),
+                        branchId));
     if (overlappedAcquire != null) {
       held.addAll(missing);
     }
@@ -241,6 +253,11 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public UndoRecord getUndoRecord() {
     return undoRecord;
+  }
+
+  @Override
+  public void claimSchema(TableName table) throws SQLException {
+    schemaOwners.claimSchema(table, outsideReader);
   }
 
   @Override

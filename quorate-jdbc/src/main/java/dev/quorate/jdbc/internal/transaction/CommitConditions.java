@@ -7,6 +7,8 @@ import dev.quorate.client.Mark;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
+import dev.quorate.jdbc.internal.catalog.Agreement;
+import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
 import dev.quorate.jdbc.internal.transaction.RecordedRead.Request;
@@ -26,13 +28,19 @@ import java.util.Set;
  * result that a replay would have to contradict.
  */
 final class CommitConditions {
+  private final Catalog catalog;
   private final GlobalLocks locks;
   private final ReadTracker reads;
   private final Set<Mark> unconfirmedMarks = new HashSet<>();
   private LockSet unconfirmedLocks = new LockSet();
   private boolean hasUnconfirmedRows;
 
-  CommitConditions(GlobalLocks locks, ReadTracker reads) {
+  /** No step of the open database transaction was planned under earlier declarations. */
+  private Agreement agreement;
+
+  CommitConditions(Catalog catalog, GlobalLocks locks, ReadTracker reads) {
+    this.catalog = catalog;
+    agreement = catalog.getAgreement();
     this.locks = locks;
     this.reads = reads;
   }
@@ -84,8 +92,22 @@ final class CommitConditions {
         : !unconfirmedLocks.isEmpty() && step.getWaitLimit().policy() != WaitPolicy.WAIT;
   }
 
+  /**
+   * Returns whether the steps must run again under other declarations before a confirmation counts
+   * (D2).
+   */
+  boolean areDeclarationsOutdated() {
+    Agreement current = catalog.getAgreement();
+    if (current.epoch() != agreement.epoch()) {
+      return true;
+    }
+    agreement = current;
+    return false;
+  }
+
   /** Follows a rollback of the database transaction. */
   void discardWrites() {
+    agreement = catalog.getAgreement();
     unconfirmedLocks = new LockSet();
     unconfirmedMarks.clear();
     if (locks instanceof BranchLocks branch) {
@@ -108,8 +130,11 @@ final class CommitConditions {
     }
     boolean isConfirmed =
         (isEmpty(missing) && requests.isEmpty())
-            || recordResult(
-                requests, locks.confirmLocks(missing, createReadSets(missing, requests)));
+            || (!areDeclarationsOutdated()
+                && recordResult(
+                    requests,
+                    locks.confirmLocks(
+                        missing, createReadSets(missing, requests), agreement.version())));
     if (isConfirmed) {
       unconfirmedLocks = unconfirmedLocks.subtractLocks(missing);
     }
@@ -118,8 +143,11 @@ final class CommitConditions {
 
   /** Like {@link #tryConfirm}, but waits. The caller must hold no database locks. */
   boolean awaitConfirmation(LockSet missing, List<Request> requests, Duration timeout) {
-    return recordResult(
-        requests, locks.awaitLocks(missing, createReadSets(missing, requests), timeout));
+    return !areDeclarationsOutdated()
+        && recordResult(
+            requests,
+            locks.awaitLocks(
+                missing, createReadSets(missing, requests), agreement.version(), timeout));
   }
 
   /** Returns whether a wait would be for the transaction of {@code other} alone. */
@@ -163,12 +191,14 @@ final class CommitConditions {
     return keys;
   }
 
-  private static boolean recordResult(List<Request> requests, AcquireResult result) {
+  private boolean recordResult(List<Request> requests, AcquireResult result) {
     List<ReadStatus> statuses = result.readStatuses();
     for (int index = 0; index < requests.size(); index++) {
       Request request = requests.get(index);
       request.read().recordStatus(request, statuses.get(statuses.size() == 1 ? 0 : index));
     }
-    return result.isGranted() && result.getReadStatus() == ReadStatus.VALID;
+    return !areDeclarationsOutdated()
+        && result.isGranted()
+        && result.getReadStatus() == ReadStatus.VALID;
   }
 }

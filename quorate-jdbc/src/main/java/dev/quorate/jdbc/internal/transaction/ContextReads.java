@@ -128,7 +128,7 @@ public final class ContextReads implements ReadValidator {
     tracker.joinContext(context);
     BranchVote vote = BranchVote.FAILED;
     try {
-      CommitConditions conditions = new CommitConditions(branch, tracker);
+      CommitConditions conditions = new CommitConditions(participant.catalog(), branch, tracker);
       new StepRunner(
               participant,
               holder,

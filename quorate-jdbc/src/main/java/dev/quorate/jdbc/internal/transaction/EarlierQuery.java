@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,10 @@ final class EarlierQuery {
   private final Set<TableName> tables = new HashSet<>();
   private final ReadKeys mergedKeys = new ReadKeys();
   private final Snapshot snapshot;
+
+  /** The plan with the earliest declarations. */
+  private final ReadPlan earliestPlan;
+
   private final AtomicReference<TransactionState> state;
 
   /** The rows that the thread has overwritten since, or has read again after a rejection. */
@@ -72,12 +77,18 @@ final class EarlierQuery {
     execution = new Execution(plan, command, new SoftReference<>(read));
     tables.addAll(plan.getReadTables());
     snapshot = read.getSnapshot();
+    earliestPlan = plan;
     this.state = state;
   }
 
   private EarlierQuery(List<EarlierQuery> queries) {
     execution = null;
     state = queries.get(0).state;
+    earliestPlan =
+        queries.stream()
+            .map(EarlierQuery::getEarliestPlan)
+            .min(Comparator.comparingLong(plan -> plan.getAgreement().epoch()))
+            .orElseThrow();
     snapshot =
         queries.stream()
             .map(EarlierQuery::getSnapshot)
@@ -106,6 +117,10 @@ final class EarlierQuery {
 
   boolean isMerged() {
     return execution == null;
+  }
+
+  ReadPlan getEarliestPlan() {
+    return earliestPlan;
   }
 
   Snapshot getSnapshot() {

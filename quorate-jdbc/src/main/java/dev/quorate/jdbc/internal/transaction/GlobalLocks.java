@@ -11,13 +11,19 @@ import dev.quorate.protocol.LockKey;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** A local transaction's requests to the coordinator. A refusal is a {@code QuorateException}. */
 sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
-  static LockRequest createRequest(LockSet locks, List<ReadSet> reads) {
+  static LockRequest createRequest(
+      LockSet locks, List<ReadSet> reads, OptionalLong declarationsVersion) {
     return new LockRequest(
-        locks.getWriteKeys(), locks.getReservationKeys(), locks.getMarks(), reads);
+        locks.getWriteKeys(),
+        locks.getReservationKeys(),
+        locks.getMarks(),
+        reads,
+        declarationsVersion);
   }
 
   /** Returns those of {@code locks} that need a request. */
@@ -30,10 +36,11 @@ sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
    * Asks whether another transaction holds {@code missing} against this one, and validates {@code
    * reads}. It never queues, so the caller may hold database locks.
    */
-  AcquireResult confirmLocks(LockSet missing, List<ReadSet> reads);
+  AcquireResult confirmLocks(LockSet missing, List<ReadSet> reads, long declarationsVersion);
 
   /** Like {@link #confirmLocks}, but queues. The caller must hold no database locks. */
-  AcquireResult awaitLocks(LockSet missing, List<ReadSet> reads, Duration timeout);
+  AcquireResult awaitLocks(
+      LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout);
 
   /** Returns those of {@code keys} that another transaction holds or reserves. */
   default Set<LockKey> findLockedKeys(Collection<LockKey> keys) {

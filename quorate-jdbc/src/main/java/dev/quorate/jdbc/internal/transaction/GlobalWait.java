@@ -140,6 +140,16 @@ final class GlobalWait {
     }
   }
 
+  /** Runs {@code wait} without a connection, unless the application depends on its state. */
+  void runWait(Runnable wait) throws SQLException {
+    boolean hasPermit = prepareWait();
+    try {
+      wait.run();
+    } finally {
+      endWait(hasPermit);
+    }
+  }
+
   /** Releases the connection, or takes a permit to keep it. Returns whether it took a permit. */
   private boolean prepareWait() throws SQLException {
     if (!holder.isPinned()) {

@@ -156,7 +156,10 @@ public final class HotDebit {
     followers = participant.hotRows().takeFollowers(debit.getTarget(), group);
     retainFollowers(
         follower ->
-            follower.debit.hasSameRow(ownBranch.getUndoRecord())
+            !participant
+                    .catalog()
+                    .isOutdated(debit.getTarget().plan().getTable().getPolicy().agreement())
+                && follower.debit.hasSameRow(ownBranch.getUndoRecord())
                 && follower.getBranch().holdsLocksOf(ownBranch));
     if (followers.isEmpty()) {
       return;

@@ -133,7 +133,7 @@ public final class LocalTransaction {
         holder,
         log,
         conditions == null
-            ? new CommitConditions(new LocalWriterLocks(participant), reads)
+            ? new CommitConditions(participant.catalog(), new LocalWriterLocks(participant), reads)
             : conditions,
         new EmptyStep(isReadOnly() ? Access.READ : Access.WRITE),
         false);
@@ -457,7 +457,7 @@ public final class LocalTransaction {
           && holder.hasStatementSnapshots()) {
         branch.allowOverlappedAcquire();
       }
-      conditions = new CommitConditions(locks, reads);
+      conditions = new CommitConditions(participant.catalog(), locks, reads);
     }
     return conditions;
   }

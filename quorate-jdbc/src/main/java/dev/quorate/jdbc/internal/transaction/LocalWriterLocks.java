@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,10 +45,13 @@ final class LocalWriterLocks implements GlobalLocks {
   }
 
   @Override
-  public AcquireResult confirmLocks(LockSet missing, List<ReadSet> reads) {
+  public AcquireResult confirmLocks(
+      LockSet missing, List<ReadSet> reads, long declarationsVersion) {
     if (ticket != null) {
       // Asking again for granted keys proves that the ticket's transaction has not timed out.
-      return ticket.branch.acquire(GlobalLocks.createRequest(missing, reads), Duration.ZERO);
+      return ticket.branch.acquire(
+          GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)),
+          Duration.ZERO);
     }
     List<LockKey> keys = new ArrayList<>(missing.getWriteKeys());
     keys.addAll(missing.getReservationKeys());
@@ -62,7 +66,8 @@ final class LocalWriterLocks implements GlobalLocks {
   }
 
   @Override
-  public AcquireResult awaitLocks(LockSet missing, List<ReadSet> reads, Duration timeout) {
+  public AcquireResult awaitLocks(
+      LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout) {
     if (ticket == null && !hasLockConflict) {
       return new AcquireResult(
           false, participant.resource().check(List.of(), reads, timeout).readStatuses());
@@ -77,7 +82,8 @@ final class LocalWriterLocks implements GlobalLocks {
                 transaction, participant.resource().openBranch(transaction.getContext()));
       }
     }
-    return ticket.branch.acquire(GlobalLocks.createRequest(missing, reads), timeout);
+    return ticket.branch.acquire(
+        GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)), timeout);
   }
 
   @Override

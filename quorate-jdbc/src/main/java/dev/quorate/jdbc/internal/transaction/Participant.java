@@ -9,6 +9,7 @@ import dev.quorate.jdbc.internal.reads.ReadAnalyzer;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.SessionSource;
+import dev.quorate.jdbc.internal.undo.SchemaOwners;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -37,6 +38,8 @@ public record Participant(
     Planner planner,
     ReadAnalyzer readAnalyzer,
     UndoTable undoTable,
+    SchemaOwners schemaOwners,
+    ExclusionLease exclusionLease,
     PoolDefaults poolDefaults,
     AtomicBoolean hasSqlSetIsolation,
     Semaphore waiterPermits,
@@ -64,6 +67,8 @@ public record Participant(
         new Planner(dialect, replicaCatalog),
         new ReadAnalyzer(dialect, replicaCatalog),
         undoTable,
+        schemaOwners,
+        exclusionLease,
         replicaDefaults,
         new AtomicBoolean(),
         waiterPermits,

@@ -164,6 +164,7 @@ public final class ReadTracker {
       addedRows.addAll(unlockedRows);
       RecordedRead read =
           RecordedRead.createForKeys(
+              query.getEarliestPlan(),
               query.getSnapshot(),
               query.computeRowKeys(holder, unlockedRows),
               query::hasSameResult);
@@ -215,7 +216,8 @@ public final class ReadTracker {
   void addScopeRead(EarlierQuery query, ReadKeys keys) {
     if (!scopeReads.containsKey(query)) {
       RecordedRead read =
-          RecordedRead.createForKeys(query.getSnapshot(), keys, query::hasSameResult);
+          RecordedRead.createForKeys(
+              query.getEarliestPlan(), query.getSnapshot(), keys, query::hasSameResult);
       scopeReads.put(query, new ScopeRead(keys, read));
       threadReads.addRead(read);
       rejectionActions.put(read, query::markRejected);

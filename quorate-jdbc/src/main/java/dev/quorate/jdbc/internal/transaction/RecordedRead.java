@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ public final class RecordedRead {
   /** The keys of a constraint error or a redefinition, and those of merged reads. */
   private @Nullable ReadKeys addedKeys;
 
+  /** The plan with the earliest declarations, including those of merged reads. */
+  private @Nullable ReadPlan earliestPlan;
+
   private Set<ReadKey> validatedKeys = Set.of();
   private Set<ReadKey> previousValidatedKeys = Set.of();
   private Set<TableName> unvalidatedDebitTables = Set.of();
@@ -84,13 +88,16 @@ public final class RecordedRead {
   /**
    * Returns the read of {@code keys} by an earlier {@code query}, which ran after {@code snapshot}.
    */
-  static RecordedRead createForKeys(Snapshot snapshot, ReadKeys keys, Repetition query) {
+  static RecordedRead createForKeys(
+      ReadPlan plan, Snapshot snapshot, ReadKeys keys, Repetition query) {
     RecordedRead read = new RecordedRead();
+    read.recordPlan(plan);
     read.snapshot = snapshot;
     read.addKeys(keys);
     read.setRepetition(
         holder -> {
           read.beginRun(holder);
+          read.recordPlan(plan);
           read.addKeys(keys);
           return query.hasSameResult(holder);
         });
@@ -133,6 +140,7 @@ public final class RecordedRead {
   public synchronized StatementRead addStatement(ReadPlan plan, Parameters parameters) {
     StatementRead read = plan.beginRead(parameters);
     executions.add(new Execution(plan, parameters, read));
+    recordPlan(plan);
     openResult = read.needsRows() ? read : null;
     if (plan.usesStoredCode() && !unverifiedPlans.contains(plan)) {
       unverifiedPlans.add(plan);
@@ -141,6 +149,16 @@ public final class RecordedRead {
       recordChange();
     }
     return read;
+  }
+
+  /** Returns the earliest plan of the run that relies on an exclusion, if any. */
+  synchronized @Nullable ReadPlan findPlanWithExclusion() {
+    for (Execution execution : executions) {
+      if (execution.plan.usesExcludedTable()) {
+        return execution.plan;
+      }
+    }
+    return null;
   }
 
   synchronized void collectPlans(Set<ReadPlan> plans) {
@@ -306,6 +324,7 @@ public final class RecordedRead {
   /** Forgets a run of which the application has received nothing. */
   public synchronized void discardKeys() {
     executions.clear();
+    earliestPlan = null;
     unverifiedPlans.clear();
     mayLoseValidation = false;
     awaitsCredits = false;
@@ -384,6 +403,7 @@ public final class RecordedRead {
     synchronized (other) {
       other.skipRows();
       addKeys(other.computeKeys(sessions));
+      recordPlan(other.earliestPlan);
       snapshot = snapshot.selectEarlier(other.snapshot);
       status = ReadStatus.findMostSevere(List.of(status, other.status));
     }
@@ -413,6 +433,26 @@ public final class RecordedRead {
     if (addedKeys != null) {
       keys.addAll(addedKeys);
     }
+    if (earliestPlan != null) {
+      earliestPlan.widenIfOutdated(keys);
+    }
+    return keys;
+  }
+
+  private void recordPlan(@Nullable ReadPlan plan) {
+    if (plan != null
+        && (earliestPlan == null
+            || plan.getAgreement().epoch() < earliestPlan.getAgreement().epoch())) {
+      earliestPlan = plan;
+    }
+  }
+
+  /** Returns the keys that match the debits of the rows that the run has read in {@code tables}. */
+  synchronized Set<ReadKey> computeDebitKeys(SessionSupplier sessions, Set<TableName> tables)
+      throws SQLException {
+    Map<TableName, Set<ReadKey>> keysByTable = computeKeys(sessions).getDebitKeys();
+    Set<ReadKey> keys = new HashSet<>();
+    tables.forEach(table -> keys.addAll(keysByTable.getOrDefault(table, Set.of())));
     return keys;
   }
 

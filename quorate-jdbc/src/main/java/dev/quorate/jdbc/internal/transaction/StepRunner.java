@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
@@ -13,6 +14,7 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
+import java.sql.SQLIntegrityConstraintViolationException;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ final class StepRunner {
   private boolean isOptimistic;
 
   private int failedAttemptCount;
+  private @Nullable FailedDebitCheck debitCheck;
   private boolean hasRepeatedSkippingRead;
 
   /** The step's previous attempt, if that failed. */
@@ -208,6 +211,9 @@ final class StepRunner {
     }
     capture = new Capture(holder, schema, branch);
     capture.setReplayable(log.isRecording());
+    if (debitCheck != null && debitCheck.needsRowLocks()) {
+      capture.requireDebitLocks();
+    }
     if (cancellation != null) {
       throw cancellation;
     }
@@ -225,6 +231,10 @@ final class StepRunner {
       return false;
     }
     failedAttempt = null;
+    verifyExclusions(step);
+    if (!confirmFailedDebits(/* mayBeAborted= */ false)) {
+      return false;
+    }
     reads.addRead(step);
     if (!hasRepeatedSkippingRead && isSkippingReadStale()) {
       hasRepeatedSkippingRead = true;
@@ -308,6 +318,7 @@ final class StepRunner {
       }
       reads.addRead(earlier);
       if (!(earlier instanceof FailedStep)) {
+        verifyExclusions(earlier);
         conditions.addLocks(capture.getLocks());
       }
     }
@@ -320,10 +331,40 @@ final class StepRunner {
     if (!FailedStep.dependsOnRows(failure, dialect)) {
       return true;
     }
+    // The wrapper's own violation of a bound, unlike PostgreSQL's error, leaves the transaction
+    // open.
+    if (!confirmFailedDebits(!(failure instanceof SQLIntegrityConstraintViolationException))) {
+      return false;
+    }
     failedAttempt.recordRead(capture, previous);
     reads.addRead(step);
     LockSet missing = conditions.getUnconfirmedLocks(false);
     return (missing.isEmpty() && !needsValidation()) || confirmOrWait(missing);
+  }
+
+  /** Returns false if the database transaction was rolled back and another attempt is due. */
+  private boolean confirmFailedDebits(boolean mayBeAborted) throws SQLException {
+    RecordedRead read = step.getRead();
+    if (read == null || capture.getFailedDebits().isEmpty()) {
+      return true;
+    }
+    if (debitCheck == null) {
+      debitCheck = new FailedDebitCheck(participant, holder, conditions.getLocks());
+    }
+    if (debitCheck.areFailuresFinal(capture.getFailedDebits(), read, mayBeAborted)) {
+      return true;
+    }
+    rollBackForReplay(null);
+    debitCheck.awaitBlockers(wait);
+    return false;
+  }
+
+  private void verifyExclusions(Step executed) throws SQLException {
+    RecordedRead read = executed.getRead();
+    ReadPlan plan = read == null ? null : read.findPlanWithExclusion();
+    if (plan != null) {
+      participant.exclusionLease().verifyExclusions(participant, holder, plan);
+    }
   }
 
   /** SKIP LOCKED must not wait for the writers of its unlocked rows, but can run again at once. */
@@ -354,6 +395,9 @@ final class StepRunner {
             : read != null && needsValidation() ? List.of(read) : List.of();
     if (conditions.tryConfirm(missing, dueReads)) {
       return true;
+    } else if (conditions.areDeclarationsOutdated()) {
+      rollBackForReplay(null);
+      return false;
     }
     reads.logImprecision(dueReads);
     rollBackForReplay(null);

@@ -15,7 +15,11 @@ import java.util.StringJoiner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the columns that unsettled reservations have changed, perhaps under other declarations. */
+/**
+ * Finds the columns that unsettled reservations have changed, perhaps under other declarations.
+ * Only an instance of a resource without logged declarations needs them, as before the switch to
+ * format version 4.
+ */
 public final class RecordedCounters {
   private static final int PAGE_SIZE = 100;
 
@@ -55,6 +59,9 @@ public final class RecordedCounters {
                   + " ORDER BY transaction_id, branch_id LIMIT "
                   + PAGE_SIZE,
               row -> new RecordSize(row.getLong(1), row.getLong(2), row.getLong(3)));
+      if (sizes.stream().anyMatch(size -> size.sizeBytes > maxRecordBytes)) {
+        counters.add(RecordedCounter.ANY);
+      }
       for (StringJoiner predicate : listPagePredicates(sizes, maxRecordBytes)) {
         Queries.queryRows(
             connection,
@@ -79,7 +86,7 @@ public final class RecordedCounters {
     for (RecordSize size : sizes) {
       if (size.sizeBytes > maxRecordBytes) {
         LOGGER.warn(
-            "An undo record of {} bytes exceeds the limit of {} for this heap; settle it before a change of the reservable columns",
+            "An undo record of {} bytes exceeds the limit of {} for this heap; until this instance restarts or its declarations are logged, it assumes that any number may have undecided debits",
             size.sizeBytes,
             maxRecordBytes);
         continue;

@@ -115,7 +115,8 @@ public final class UndoEncoding {
   }
 
   /** Decodes {@code payload} with {@code homeSchema} in place of the recorded one. */
-  static UndoRecord decodeInHomeSchema(byte[] payload, String homeSchema) throws SQLDataException {
+  public static UndoRecord decodeInHomeSchema(byte[] payload, String homeSchema)
+      throws SQLDataException {
     String recordedHomeSchema = readHomeSchema(payload);
     return decodeRecord(payload, schema -> schema.equals(recordedHomeSchema) ? homeSchema : schema);
   }

@@ -95,6 +95,7 @@ public final class DataSourcePostProcessor
         TransactionAwareProxies.verifyConnection(
             Objects.requireNonNull(source.getTargetDataSource()), entry.getKey());
         declareRemainingVersions(entry.getKey(), source);
+        source.obtainWrapper().awaitDeclarations();
       } catch (SQLException failure) {
         throw new BeanInitializationException(
             "Could not open resource " + source.getResourceName(), failure);

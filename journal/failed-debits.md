@@ -1,0 +1,26 @@
+# A debit fails only if no undecided debit has its amount
+
+**Problem.** With a stock of 1 and one undecided debit, a second buyer's guard counted 0 and its transaction committed "sold out". The first rolled back, and the stock ended at 1.
+
+A debit gets its marks before it runs, so a buyer that has failed holds the same marks as one that has succeeded.
+
+| Option | Result |
+|---|---|
+| Wait for the row's debit marks | [Tried earlier](bug-debit-refused-before-undo.md): the buyers of a sold-out row failed each other in all six configurations |
+| Fail with 40001 if another transaction holds a mark | The same holders, so the same failures |
+| Request the marks after the write | A second coordinator wait in every checkout, under the hot row's database lock |
+| Withdraw a failed debit's marks | Marks belong to the transaction, whose other branches may have debited the row |
+| **List the holders, and read their undo records** | Chosen. The records show who has subtracted from which row. Only a failed debit pays: up to two unlogged requests and one query for each 64 holders |
+
+Only the first and the last were built.
+
+The debit waits without its connection for the holders that have subtracted, and runs again. Deadlock probes do not see that wait, so it ends with 40001 after 3 s.
+
+An undo between the debit and the lookup makes the marks stale, and the debit runs again. But the undo of a failed buyer's other writes releases the same marks, so in a
+sold-out sale every attempt could be stale. The third attempt therefore locks the row first, which excludes undos, and ignores staleness. Locking in the first attempt would serialize all
+failed buyers on PostgreSQL for a round trip each.
+
+A guarded debit without a unique key can skip one row and count another, so it is checked even if it succeeds.
+
+**What failed.** Under REPEATABLE READ the lookup uses the connection of phase two. At first it waited for that connection, and `manyThreadsNeverOversell` got 40001 in four of six
+configurations. The probable cause is that the failed debit's row lock blocked an undo on it. The lookup now gives up after 50 ms, and the debit rolls back and runs again.

@@ -1,0 +1,30 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.protocol.LockKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An execution that subtracts from a reservable column, and may have skipped a row or has failed.
+ *
+ * @param rowKey null unless its row is known
+ * @param isRowLocked whether the transaction has held the row's database lock since before the
+ *     failure
+ * @param debitedKey the one row that a statement without a unique key has debited, if any
+ */
+public record FailedDebit(
+    Table table, @Nullable LockKey rowKey, boolean isRowLocked, @Nullable LockKey debitedKey) {
+  /** Returns whether the undo of {@code change} may return an amount to this debit's row. */
+  public boolean dependsOn(CounterChange change) {
+    if (change.amount().signum() >= 0 || !change.layout().table().equals(table.getName())) {
+      return false;
+    }
+    LockKey changedKey =
+        change.key().size() != table.getKey().size()
+            ? null
+            : table.getLockKeyFormat().createRowKey(table.createKeyImage(change.key()));
+    return changedKey == null
+        || (rowKey == null ? !changedKey.equals(debitedKey) : changedKey.equals(rowKey));
+  }
+}
