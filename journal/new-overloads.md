@@ -11,7 +11,20 @@
 A statement of a global transaction already reads the fingerprint, and a statement with stored code already sends a validity query, which now includes it. So no statement gains a round trip until DDL occurs.
 Each generation of the schema reads the fingerprint once.
 
-**Still open.** A local statement that uses no stored code reads no fingerprint. A first overload of a built-in function or operator that reads a table is noticed at the instance's next global statement,
-or within 10 s. Closing that costs a catalog query for every local read.
+## Local statements without stored code
 
-**Test.** `NewOverloadTest`. Expected to fail: `#localQueryNoticesTheFirstOverloadOfABuiltInFunction`.
+They read no fingerprint, so they missed the first overload of a built-in function or operator for up to 10 s. Almost every query is exposed, because even `varchar = varchar` has no exact match in `pg_catalog`.
+The times are those of a prepared keyed read in pgbench on PostgreSQL 15: one client on loopback, three shared cores of a busy machine, no stored code, three alternating runs of 1 s.
+
+| Option | Time | Verdict |
+|---|---|---|
+| No check | 21-27 µs | |
+| The fingerprint in the round trip of each query | 52-70 µs | More than doubles the database's work for each read |
+| The highest oids of `pg_proc`, `pg_operator` and `pg_cast` instead | 42-80 µs | No cheaper, and misses a rename |
+| The fingerprint in the round trip of a local write | The same 30-40 µs, for a transaction's first write and each write after a query | Chosen: `OverloadCheck` |
+
+If a name has gained its first stored overload, the transaction depends on every writer since its first statement. A replaced function does not count, or an ordinary migration would delay unrelated writes.
+
+**Still open.** A query in a transaction without a write is not verified. If a later transaction stores its value after the undo, that value commits.
+
+**Test.** `NewOverloadTest`. Expected to fail: `#writeAfterTheUndoNoticesTheFirstOverloadInAnEarlierTransaction`.

@@ -46,6 +46,8 @@ final class NewOverloadTest extends UndecidedWriteTest {
           LOCAL | SELECT read_overloaded(1) | CREATE FUNCTION read_overloaded(n INT) RETURNS INT %s
           GLOBAL | SELECT ascii(name) FROM label WHERE id = 1 | CREATE FUNCTION ascii(n VARCHAR) RETURNS INT %s
           GLOBAL | SELECT id ^ id FROM label WHERE id = 1 | CREATE FUNCTION read_operands(a INT, b INT) RETURNS INT %s; CREATE OPERATOR ^ (FUNCTION = read_operands, LEFTARG = INT, RIGHTARG = INT)
+          LOCAL | SELECT ascii(name) FROM label WHERE id = 1 | CREATE FUNCTION ascii(n VARCHAR) RETURNS INT %s
+          LOCAL | SELECT id ^ id FROM label WHERE id = 1 | CREATE FUNCTION read_operands(a INT, b INT) RETURNS INT %s; CREATE OPERATOR ^ (FUNCTION = read_operands, LEFTARG = INT, RIGHTARG = INT)
           """)
   void valueOfANewFunctionIsValidatedAtOnce(Scope scope, String query, String definitionFormat)
       throws Exception {
@@ -66,12 +68,64 @@ final class NewOverloadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void writeNoticesTheFirstOverloadInAnEarlierTransaction() throws Exception {
+    String query = "SELECT ascii(name) FROM label WHERE id = 1";
+    startCopy(Scope.LOCAL, query).join();
+    GlobalTransaction writer = beginWriter(WRITE_SQL);
+    database.execute("CREATE FUNCTION ascii(n VARCHAR) RETURNS INT" + BODY);
+
+    CompletableFuture<Void> copy =
+        startReader(
+            Scope.LOCAL,
+            connection ->
+                executeSql(
+                    connection,
+                    "INSERT INTO saved VALUES (" + queryString(connection, query) + ")"));
+    WrappedDatabase.createWait()
+        .until(() -> copy.isDone() || wrapped.readStatus().waiterCount() > 0);
+    writer.rollback();
+
+    if (catchThrowable(copy::join) != null) {
+      assertSerializationFailure(copy::join);
+    }
+    assertThat(database.queryRows("SELECT quantity FROM saved")).doesNotContain("7");
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void localQueryNoticesTheFirstOverloadOfABuiltInFunction() throws Exception {
-    valueOfANewFunctionIsValidatedAtOnce(
-        Scope.LOCAL,
-        "SELECT ascii(name) FROM label WHERE id = 1",
-        "CREATE FUNCTION ascii(n VARCHAR) RETURNS INT %s");
+  void writeAfterTheUndoNoticesTheFirstOverloadInAnEarlierTransaction() throws Exception {
+    String query = "SELECT ascii(name) FROM label WHERE id = 1";
+    startCopy(Scope.LOCAL, query).join();
+    GlobalTransaction writer = beginWriter(WRITE_SQL);
+    database.execute("CREATE FUNCTION ascii(n VARCHAR) RETURNS INT" + BODY);
+
+    CompletableFuture<Void> copy =
+        startReader(
+            Scope.LOCAL,
+            connection -> {
+              String value = queryString(connection, query);
+              wrapped.rollBack(writer);
+              startCopy(Scope.LOCAL, query).join(); // This transaction notices the DDL.
+              executeSql(connection, "INSERT INTO saved VALUES (" + value + ")");
+            });
+
+    if (catchThrowable(copy::join) != null) {
+      assertSerializationFailure(copy::join);
+    }
+    assertThat(database.queryRows("SELECT quantity FROM saved")).doesNotContain("7");
+  }
+
+  @Test
+  void replacedFunctionDelaysNoWriteWithoutStoredCode() throws Exception {
+    String query = "SELECT ascii(name) FROM label WHERE id = 1";
+    startCopy(Scope.LOCAL, "SELECT read_overloaded(1)").join();
+    startCopy(Scope.LOCAL, query).join();
+    GlobalTransaction writer = beginWriter(WRITE_SQL);
+    database.execute("CREATE OR REPLACE FUNCTION read_overloaded(n BIGINT) RETURNS INT" + BODY);
+
+    assertThat(startCopy(Scope.LOCAL, query)).succeedsWithin(TestCluster.TIMEOUT);
+
+    writer.rollback();
   }
 
   @Test

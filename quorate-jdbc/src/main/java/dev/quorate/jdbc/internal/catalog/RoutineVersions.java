@@ -2,13 +2,18 @@ package dev.quorate.jdbc.internal.catalog;
 
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class RoutineVersions {
   /** The key of the functions of operators and casts. No routine has this name. */
   private static final String IMPLICIT_USES = "";
+
+  /** The version of a function in C, which has no validity condition. */
+  private static final String TRUSTED_VERSION = "";
 
   private static final String CONSTANT_VERSION = "true";
 
@@ -66,6 +74,16 @@ public final class RoutineVersions {
             && !verifiedCodeVersion.equals(storedCode.getCodeVersion()));
   }
 
+  /** Makes the next round trip tell {@code listener} whether the fingerprint is unchanged. */
+  public void scheduleComparison(Session session, Consumer<Boolean> listener) throws SQLException {
+    String condition = verifiedCodeVersion;
+    if (!condition.equals(CONSTANT_VERSION)) {
+      session.addLeadingQuery(
+          new SqlBuilder("SELECT " + condition),
+          rows -> listener.accept(rows.next() && rows.getBoolean(1)));
+    }
+  }
+
   /**
    * Returns whether {@code conditions} hold and the recorded routines are current. It takes one
    * query unless the stored code has changed.
@@ -82,7 +100,7 @@ public final class RoutineVersions {
             .get(0);
     if (results.get(0) && !results.get(1) && !isOutdated && storedCode != null) {
       String codeVersion = storedCode.readCodeVersion(connection);
-      if (hasSameRoutines(connection, storedCode)) {
+      if (hasSameRoutines(connection, storedCode, Map.copyOf(versionsByName))) {
         verifiedCodeVersion = codeVersion;
       } else {
         isOutdated = true;
@@ -91,9 +109,24 @@ public final class RoutineVersions {
     return results.get(0) && !isOutdated;
   }
 
-  private boolean hasSameRoutines(Connection connection, StoredCode storedCode)
+  /**
+   * Returns whether a statement that was planned without stored code may now call some. A replaced
+   * function does not count, unless an operator or a cast uses it.
+   */
+  public boolean hasFirstOverload(Connection connection) throws SQLException {
+    Map<String, Set<String>> recorded = new HashMap<>(versionsByName);
+    recorded
+        .entrySet()
+        .removeIf(
+            entry ->
+                !entry.getKey().equals(IMPLICIT_USES)
+                    && !Set.of(TRUSTED_VERSION).containsAll(entry.getValue()));
+    return storedCode != null && !hasSameRoutines(connection, storedCode, recorded);
+  }
+
+  private static boolean hasSameRoutines(
+      Connection connection, StoredCode storedCode, Map<String, Set<String>> recorded)
       throws SQLException {
-    Map<String, Set<String>> recorded = Map.copyOf(versionsByName);
     List<StoredCode.Function> routines =
         recorded.isEmpty()
             ? List.of()
@@ -114,7 +147,7 @@ public final class RoutineVersions {
   /** The validity condition of a body names its catalog row and that row's version. */
   private static Set<String> collectVersions(Stream<StoredCode.Function> routines) {
     return routines
-        .map(routine -> String.valueOf(routine.body().validitySql()))
+        .map(routine -> Objects.requireNonNullElse(routine.body().validitySql(), TRUSTED_VERSION))
         .collect(Collectors.toSet());
   }
 }

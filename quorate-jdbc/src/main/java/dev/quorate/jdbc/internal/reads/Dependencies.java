@@ -81,6 +81,10 @@ final class Dependencies {
     this.routineVersions = routineVersions;
   }
 
+  @Nullable RoutineVersions findUnverifiedRoutines() {
+    return validityConditions.isEmpty() ? routineVersions : null;
+  }
+
   /** Returns whether only {@link #verifyDefinitions} shows that the reads are as planned. */
   boolean needsVerification() {
     return !validityConditions.isEmpty()

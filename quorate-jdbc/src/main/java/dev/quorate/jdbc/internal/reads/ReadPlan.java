@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.reads;
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.Agreement;
 import dev.quorate.jdbc.internal.catalog.Catalog;
+import dev.quorate.jdbc.internal.catalog.RoutineVersions;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.ValueSource.ResultColumn;
@@ -141,6 +142,11 @@ public final class ReadPlan {
   /** Returns whether an execution must be followed by {@link #computeRedefinitionKeys}. */
   public boolean usesStoredCode() {
     return reads.others.needsVerification();
+  }
+
+  /** Returns the routines of its generation, unless each execution verifies them itself. */
+  public @Nullable RoutineVersions findUnverifiedRoutines() {
+    return reads.others.findUnverifiedRoutines();
   }
 
   /** Returns the key of every writer if DDL may have replaced a view or a routine of the plan. */

@@ -6,6 +6,7 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
@@ -54,6 +55,7 @@ public final class ReadTracker {
   /** The reads that may have seen undecided writes of a suspended transaction. */
   private final Set<RecordedRead> unconfirmedReads = new HashSet<>();
 
+  private final OverloadCheck overloadCheck = new OverloadCheck();
   private final StatementHistory history = new StatementHistory();
   private List<ReadScope> scopes = List.of();
   private List<WriteStep.Command> nextCommands = List.of();
@@ -327,9 +329,23 @@ public final class ReadTracker {
     RecordedRead read = step.getRead();
     if (read != null) {
       read.collectPlans(plans);
+      overloadCheck.recordRun(step, read.getSnapshot());
       if (!read.isComplete()) {
         ownReads.addRead(read);
       }
+    }
+  }
+
+  /** Precedes a write outside global transactions; see {@link OverloadCheck}. */
+  void scheduleOverloadCheck(Schema schema) throws SQLException {
+    overloadCheck.scheduleCheck(holder.getSession(), schema.getRoutineVersions(), plans);
+  }
+
+  /** Follows {@link #addRead} for that write. */
+  void completeOverloadCheck() throws SQLException {
+    RecordedRead read = overloadCheck.findUnplannedRead(holder, plans);
+    if (read != null) {
+      threadReads.addRead(read);
     }
   }
 

@@ -217,6 +217,9 @@ final class StepRunner {
     if (cancellation != null) {
       throw cancellation;
     }
+    if (branch == null && step instanceof WriteStep) {
+      reads.scheduleOverloadCheck(schema);
+    }
     try {
       step.execute(capture);
     } catch (SQLException failure) {
@@ -236,6 +239,7 @@ final class StepRunner {
       return false;
     }
     reads.addRead(step);
+    reads.completeOverloadCheck();
     if (!hasRepeatedSkippingRead && isSkippingReadStale()) {
       hasRepeatedSkippingRead = true;
       rollBackForReplay(null);
