@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariDataSource;
+import com.zaxxer.hikari.util.ConcurrentBag;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,12 @@ final class LostConnectionTest {
   void branchesWaitForTheExhaustedPoolWithoutRetainedConnection() throws Exception {
     assertBranchesWait(
         Engine.POSTGRESQL, DataSourceOptions.builder().borrowPhaseTwoConnectionPerBatch(), 1);
+  }
+
+  /** The pool's own count of waiters would include phase two. */
+  private static boolean isWaitingForPool(Thread thread) {
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(frame -> frame.getClassName().equals(ConcurrentBag.class.getName()));
   }
 
   private static void assertBranchesWait(
@@ -70,15 +78,17 @@ final class LostConnectionTest {
       try (Connection unused = pool.getConnection()) {
         for (int id : List.of(1, 2)) {
           GlobalTransaction transaction = wrapped.beginTransaction();
+          CompletableFuture<Thread> thread = new CompletableFuture<>();
           CompletableFuture<Void> branch =
-              wrapped.executeAsync(transaction, "INSERT INTO entry VALUES (" + id + ")");
+              wrapped.runAsync(
+                  transaction,
+                  connection -> {
+                    thread.complete(Thread.currentThread());
+                    executeSql(connection, "INSERT INTO entry VALUES (" + id + ")");
+                  });
           transactions.add(transaction);
           branches.add(branch);
-          createWait()
-              .until(
-                  () ->
-                      branch.isDone()
-                          || pool.getHikariPoolMXBean().getThreadsAwaitingConnection() >= id);
+          createWait().until(() -> branch.isDone() || isWaitingForPool(thread.join()));
         }
       }
       Throwable failure =
