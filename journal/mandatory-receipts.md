@@ -33,3 +33,7 @@ under Spring Boot 4. The factory is now replaced in the execution, and an unknow
 The JDK's policy is fixed in the client, so participant calls use a cached copy. `HttpClient` has no getter for `localAddress`, which the copy loses.
 
 **Tests.** `RedirectTest`, `CallFaultTest`, `RepeatedCallTest`, `ReceiptTest`, `TransactionContextTest`. Apache's client, Jetty and OkHttp are not in the build, because Spring would select them for all other tests.
+A standalone trial covered them on Spring 6.2 and 7.1, except Jetty's `WebClient` connector on 6.2, whose artifact was unavailable. None followed a participant's redirect; release 0.3 on Spring 7.1 leaked the header through each.
+
+**Mixed releases.** One service of each release called the other with the client library, up to three hops deep, with 8 threads each for 50 s. Meanwhile each of three nodes was killed as 0.3 and restarted as 0.4, at format version 3.
+All 4,507 transactions with normal calls committed. All 8,209 with a repeated or dropped call, or one without a receipt, rolled back.
