@@ -184,6 +184,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.springframework</groupId>
+      <artifactId>spring-test</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.shardingsphere</groupId>
       <artifactId>shardingsphere-infra-executor</artifactId>
       <version>5.5.2</version>

@@ -17,6 +17,10 @@ import java.lang.annotation.Target;
  * <p>Annotate the entry point, such as a handler or a scheduled job. A method that global
  * transactions also call would accept a caller that has lost its transaction. As with
  * {@code @Transactional}, a call through {@code this} is not intercepted.
+ *
+ * <p>It also covers a lambda that the method returns as a {@code Callable}, {@code
+ * StreamingResponseBody}, {@code CommandLineRunner} or {@code ApplicationRunner}. On a Spring test
+ * or its class, it covers the test, its setup and its {@code @Sql} scripts.
  */
 @Documented
 @Inherited

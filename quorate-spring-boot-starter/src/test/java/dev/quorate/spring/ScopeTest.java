@@ -19,6 +19,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.boot.ApplicationRunner;
+import org.springframework.boot.CommandLineRunner;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.sql.init.dependency.DependsOnDatabaseInitialization;
 import org.springframework.cloud.client.circuitbreaker.CircuitBreaker;
@@ -55,6 +58,7 @@ import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.HttpServerErrorException;
 import org.springframework.web.client.RestClient;
+import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 
 /** Which writes have a scope in a service with the default settings. */
 class ScopeTest {
@@ -72,6 +76,18 @@ class ScopeTest {
     @Bean
     SecurityFilterChain filterChain(HttpSecurity http) throws Exception {
       return http.csrf(csrf -> csrf.disable()).build();
+    }
+
+    @Bean
+    @LocalWrites
+    CommandLineRunner commandLineRunner(DataSource source) {
+      return arguments -> Applications.insertEntry(source, "command line");
+    }
+
+    @Bean
+    @LocalWrites
+    ApplicationRunner applicationRunner(DataSource source) {
+      return arguments -> Applications.insertEntry(source, "application");
     }
 
     @Bean
@@ -115,6 +131,18 @@ class ScopeTest {
     @PostMapping("/declared/{name}")
     public void insertDeclared(@PathVariable String name) {
       insertEntry(name);
+    }
+
+    @LocalWrites
+    @PostMapping("/callable/{name}")
+    public Callable<String> createCallable(@PathVariable String name) {
+      return createInsert(name)::get;
+    }
+
+    @LocalWrites
+    @PostMapping("/stream/{name}")
+    public StreamingResponseBody createStream(@PathVariable String name) {
+      return output -> insertEntry(name);
     }
 
     @Transactional(propagation = Propagation.REQUIRES_NEW)
@@ -261,8 +289,37 @@ class ScopeTest {
   }
 
   @Test
-  void initializerIsLocalScope() {
-    assertThat(initialEntries).containsExactly("initial");
+  void initializerAndDeclaredRunnersHaveLocalScope() {
+    assertThat(initialEntries).containsExactlyInAnyOrder("initial", "command line", "application");
+  }
+
+  @Test
+  void returnedLambdaHasTheScopeOfItsHandler() {
+    sendRequest("/callable/callable");
+    sendRequest("/stream/stream");
+    transactions.runAndRollBack(() -> sendRequest("/callable/undone"));
+
+    assertThat(readEntries()).containsExactlyInAnyOrder("callable", "stream");
+  }
+
+  @Test
+  void lambdaThatIsReturnedInTransactionHasNoLocalScope() {
+    transactions.runAndRollBack(
+        () -> {
+          FutureTask<String> write =
+              new FutureTask<>(application.getBean(Entries.class).createCallable("lost context"));
+          new Thread(write).start();
+          assertThatThrownBy(write::get).hasMessageContaining(REFUSAL);
+        });
+
+    assertThat(readEntries()).isEmpty();
+  }
+
+  @Test
+  void refusalNamesTheTableAndTheRemedyForLibraries() {
+    assertThatThrownBy(() -> insertEntry("refused"))
+        .rootCause()
+        .hasMessageContainingAll("entry)", "excluded-tables");
   }
 
   @ParameterizedTest

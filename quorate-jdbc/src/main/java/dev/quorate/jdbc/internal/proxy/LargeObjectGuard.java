@@ -130,7 +130,8 @@ final class LargeObjectGuard implements InvocationHandler {
     }
     if (connection != null && method.getDeclaringClass() != Object.class) {
       if (isWrite && !connection.isAutoCommit()) {
-        WriteScopes.checkLocalWrite(connection.getParticipant().isStrict());
+        WriteScopes.checkLocalWrite(
+            connection.getParticipant().isStrict(), () -> name + " of a large object");
       }
       if (isWrite && !connection.isAutoCommit() && !isStale()) {
         connection.getTransaction().prepareDriverWrite(); // It may replay the transaction.

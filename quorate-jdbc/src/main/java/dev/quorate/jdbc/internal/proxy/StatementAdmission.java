@@ -117,7 +117,8 @@ final class StatementAdmission {
     if (reads.callsWritingRoutine()
         && !(planned.plan() instanceof Plan.Uncaptured)
         && TransactionContext.getCurrent() == null) {
-      WriteScopes.checkLocalWrite(participant.isStrict());
+      WriteScopes.checkLocalWrite(
+          participant.isStrict(), () -> "a call of a routine that may write");
     }
     SessionEffects effects = reads.getSessionEffects();
     return effects.equals(SessionEffects.NONE)
@@ -200,9 +201,11 @@ final class StatementAdmission {
   }
 
   private static void checkLocalStatement(Plan plan, boolean isStrict) throws SQLException {
-    if (plan instanceof Plan.Write
-        || (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded())) {
-      WriteScopes.checkLocalWrite(isStrict);
+    if (plan instanceof Plan.Write write) {
+      WriteScopes.checkLocalWrite(isStrict, () -> "table " + write.getTable());
+    } else if (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded()) {
+      WriteScopes.checkLocalWrite(
+          isStrict, () -> "not possible in a global transaction: " + uncaptured.construct());
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.proxy;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
+import java.util.function.Supplier;
 
 /** Refuses a write that may have lost its global transaction. See journal/scopes.md. */
 final class WriteScopes {
@@ -11,17 +12,23 @@ final class WriteScopes {
 
   private WriteScopes() {}
 
-  /** Precedes a write on a thread without a global transaction. */
-  static void checkLocalWrite(boolean isStrict) throws SQLException {
+  /**
+   * Precedes a write on a thread without a global transaction.
+   *
+   * @param description tells the user which write is refused
+   */
+  static void checkLocalWrite(boolean isStrict, Supplier<String> description) throws SQLException {
     if (TransactionContext.isInLocalScope()) {
       return;
     }
     checkFrameworkThread();
     if (isStrict) {
       throw SqlErrors.createRefusal(
-          "a write without a declared scope, in strict mode. If it belongs to a global transaction, its thread or request has lost that transaction: submit the task through TransactionContext.wrapExecutor, or pass on the "
+          "a write without a declared scope, in strict mode ("
+              + description.get()
+              + "). If it belongs to a global transaction, its thread or request has lost that transaction: submit the task through TransactionContext.wrapExecutor, or pass on the "
               + TransactionContext.TRANSACTION_ID_HEADER
-              + " header. If it should commit by itself, annotate the bean's method or class with @LocalWrites, or run it in TransactionContext.runLocal. A future's callback needs its own declaration. See docs/scopes.md");
+              + " header. If it should commit by itself, annotate the bean's method or class with @LocalWrites, or run it in TransactionContext.runLocal. A future's callback needs its own declaration. If the table belongs to a library, such as Quartz, list it in excluded-tables. See docs/scopes.md");
     }
   }
 
