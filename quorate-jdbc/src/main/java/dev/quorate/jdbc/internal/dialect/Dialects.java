@@ -20,6 +20,17 @@ public final class Dialects {
   }
 
   public static DialectProvider findProvider(DatabaseMetaData database) throws SQLException {
+    // It reports the product of one shard.
+    if (database.isWrapperFor(DatabaseMetaData.class)
+        && database
+            .unwrap(DatabaseMetaData.class)
+            .getClass()
+            .getName()
+            .contains("ShardingSphere")) {
+      throw new SQLFeatureNotSupportedException(
+          "Quorate cannot wrap ShardingSphere's data source, which spans several databases. Wrap each shard instead. See docs/scopes.md",
+          "0A000");
+    }
     for (DialectProvider provider : PROVIDERS) {
       if (provider.supportsDatabase(database)) {
         return provider;
