@@ -8,3 +8,8 @@
 | `ConfigurationTest#invalidPropertyStopsTheStartup` | Two rows for a missing `strict` are deleted | It has a default, which `ScopeTest` runs with |
 | `ConnectionContractTest#strictModeRefusesLocalWritesExceptToExcludedTables` | Uses the default | `enableStrictMode` is removed |
 | `ServiceInstance`, `AccountService`, and the wrappers of `DatabaseFailureTest`, `PoolSettingsTest`, `ReplayedValueTest`, `RestoredGroupTest`, `SkippedRollbackTest` and `TenantPoolTest` | Disable strict mode | It was off before; they test local writes from many threads |
+
+## Review
+
+Each row was compared with its diff from release 0.3. Every replacement is as strict, and no guarantee was dropped. The tests that disable strict mode run with the setting
+that they had before. That leaves the default to `ScopeTest`, `TestContextScopeTest`, `WriteScopeTest`, a few single tests and the example; `testing-scopes.md` lists what else was run with it.

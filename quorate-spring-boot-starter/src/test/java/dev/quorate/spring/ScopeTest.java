@@ -1,18 +1,24 @@
 package dev.quorate.spring;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.springframework.test.web.servlet.request.MockMvcRequestBuilders.asyncDispatch;
+import static org.springframework.test.web.servlet.request.MockMvcRequestBuilders.post;
+import static org.springframework.test.web.servlet.result.MockMvcResultMatchers.status;
 
 import com.alibaba.ttl.TtlRunnable;
 import com.google.common.util.concurrent.ListenableFutureTask;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.SettableFuture;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.tcc.TccAction;
 import dev.quorate.client.tcc.TccParticipant;
 import io.github.resilience4j.circuitbreaker.CircuitBreakerRegistry;
 import io.github.resilience4j.timelimiter.TimeLimiterConfig;
 import io.github.resilience4j.timelimiter.TimeLimiterRegistry;
+import jakarta.servlet.Filter;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -40,6 +46,7 @@ import org.springframework.boot.ApplicationRunner;
 import org.springframework.boot.CommandLineRunner;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.sql.init.dependency.DependsOnDatabaseInitialization;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.cloud.client.circuitbreaker.CircuitBreaker;
 import org.springframework.cloud.client.circuitbreaker.CircuitBreakerFactory;
 import org.springframework.context.ConfigurableApplicationContext;
@@ -50,6 +57,9 @@ import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.init.DataSourceInitializer;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.web.SecurityFilterChain;
+import org.springframework.test.web.servlet.MockMvc;
+import org.springframework.test.web.servlet.MvcResult;
+import org.springframework.test.web.servlet.setup.MockMvcBuilders;
 import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.event.TransactionalEventListener;
@@ -58,6 +68,7 @@ import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.HttpServerErrorException;
 import org.springframework.web.client.RestClient;
+import org.springframework.web.context.WebApplicationContext;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 
 /** Which writes have a scope in a service with the default settings. */
@@ -228,6 +239,41 @@ class ScopeTest {
     sendRequest("/declared/local");
 
     assertThat(readEntries()).containsExactly("local");
+  }
+
+  @Test
+  void mockRequestHasNoScopeOfItsTest() throws Exception {
+    MockMvc server =
+        MockMvcBuilders.webAppContextSetup((WebApplicationContext) application)
+            .addFilters(getFilter("quorateTransactionFilter"), getFilter("quorateJoinFilter"))
+            .build();
+
+    jobs.runJob(
+        () -> {
+          assertThatThrownBy(() -> server.perform(post("/undeclared/refused")))
+              .hasMessageContaining(REFUSAL);
+          server.perform(post("/declared/local"));
+          MvcResult pending = server.perform(post("/callable/callable")).andReturn();
+          assertThat(
+                  server
+                      .perform(asyncDispatch(pending))
+                      .andReturn()
+                      .getResponse()
+                      .getContentAsString())
+              .isEqualTo("callable");
+        });
+    transactions.runAndRollBack(
+        () -> {
+          try (OutgoingCall call = requireNonNull(TransactionContext.getCurrent()).beginCall()) {
+            server
+                .perform(
+                    post("/undeclared/undone")
+                        .header(TransactionContext.TRANSACTION_ID_HEADER, call.getHeaderValue()))
+                .andExpect(status().isOk());
+          }
+        });
+
+    assertThat(readEntries()).containsExactlyInAnyOrder("local", "callable");
   }
 
   @Test
@@ -495,6 +541,10 @@ class ScopeTest {
         }
       }
     }
+  }
+
+  private static Filter getFilter(String beanName) {
+    return requireNonNull(application.getBean(beanName, FilterRegistrationBean.class).getFilter());
   }
 
   private static Executor getWorkers() {

@@ -4,6 +4,7 @@ import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
@@ -63,6 +64,24 @@ class WriteScopeTest extends EngineTest {
     }
 
     assertThat(database.queryRows("SELECT total FROM counter")).containsExactly("4");
+  }
+
+  @Test
+  void excludedTableNeedsNoScopeBesideInstanceThatDoesNotExcludeIt() throws SQLException {
+    database.execute("CREATE TABLE shedlock (id INT PRIMARY KEY)");
+    DataSourceOptions options = DataSourceOptions.builder().excludeTable("shedlock").build();
+
+    try (ServiceInstance updated =
+            new ServiceInstance(database, pool -> {}, options, options.isStrict());
+        ServiceInstance restarted =
+            new ServiceInstance(database, pool -> {}, DataSourceOptions.DEFAULTS);
+        Connection connection = updated.getDataSource().getConnection()) {
+      await().atMost(TestCluster.TIMEOUT).until(restarted.getDataSource()::awaitDeclarations);
+
+      executeSql(connection, "INSERT INTO shedlock VALUES (1)");
+    }
+
+    assertThat(database.queryRows("SELECT id FROM shedlock")).containsExactly("1");
   }
 
   private String formatBody(String statements) {

@@ -6,6 +6,7 @@ import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import java.lang.reflect.Proxy;
+import org.jspecify.annotations.Nullable;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.util.ReflectionUtils;
 
@@ -28,9 +29,11 @@ final class InitiatorRequest extends HttpServletRequestWrapper {
     return wrapContext(super.startAsync(asyncRequest, asyncResponse));
   }
 
+  /** Without a context, Spring's mock request returns null where a container throws. */
   @Override
-  public AsyncContext getAsyncContext() {
-    return wrapContext(super.getAsyncContext());
+  public @Nullable AsyncContext getAsyncContext() {
+    AsyncContext context = super.getAsyncContext();
+    return context == null ? null : wrapContext(context);
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -11,6 +11,7 @@ import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.aop.support.AopUtils;
@@ -41,9 +42,11 @@ final class ParticipantRequest extends HttpServletRequestWrapper implements Asyn
     return wrapContext(context);
   }
 
+  /** Without a context, Spring's mock request returns null where a container throws. */
   @Override
-  public AsyncContext getAsyncContext() {
-    return wrapContext(super.getAsyncContext());
+  public @Nullable AsyncContext getAsyncContext() {
+    AsyncContext context = super.getAsyncContext();
+    return context == null ? null : wrapContext(context);
   }
 
   @Override

@@ -201,7 +201,10 @@ final class StatementAdmission {
   }
 
   private static void checkLocalStatement(Plan plan, boolean isStrict) throws SQLException {
-    if (plan instanceof Plan.Write write) {
+    // An exclusion needs no scope even before all instances agree on it, as in a rolling upgrade.
+    if (plan instanceof Plan.Write write
+        && !write.listTables().stream()
+            .allMatch(table -> table.getPolicy().agreement().isLocalOnly(table.getName()))) {
       WriteScopes.checkLocalWrite(isStrict, () -> "table " + write.getTable());
     } else if (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded()) {
       WriteScopes.checkLocalWrite(
