@@ -14,7 +14,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -39,7 +38,7 @@ final class Deliveries {
 
   private final OutboxTables tables;
   private final Subscription subscription;
-  private final Executor workers;
+  private final Workers workers;
   private final BooleanSupplier mayDeliver;
   private final Map<UUID, Entry> pendingEntries = new HashMap<>();
   private final Map<Long, Long> startNanosByKeyHash = new HashMap<>();
@@ -48,10 +47,7 @@ final class Deliveries {
   private long nextLogNanos = System.nanoTime();
 
   Deliveries(
-      OutboxTables tables,
-      Subscription subscription,
-      Executor workers,
-      BooleanSupplier mayDeliver) {
+      OutboxTables tables, Subscription subscription, Workers workers, BooleanSupplier mayDeliver) {
     this.tables = tables;
     this.subscription = subscription;
     this.workers = workers;
@@ -177,9 +173,12 @@ final class Deliveries {
     while (index < entries.size() && failure == null && mayDeliver.getAsBoolean()) {
       int endIndex = Math.min(entries.size(), index + computeBatchSize(entries.get(index)));
       try (TransactionContext.Scope ignored = TransactionContext.suspendTransaction()) {
+        workers.recordCallStart();
         subscription.listener().handleEvents(events.subList(index, endIndex));
       } catch (Throwable listenerFailure) {
         failure = listenerFailure;
+      } finally {
+        workers.recordCallEnd();
       }
       results.add(new Result(entries.subList(index, endIndex), failure == null, failure));
       index = endIndex;

@@ -1,7 +1,6 @@
 package dev.quorate.jdbc.outbox;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.quorate.jdbc.outbox.OutboxTables.Entry;
@@ -13,9 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +25,6 @@ final class Relay {
   static final int PAGE_SIZE = 512;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
-  private static final int WORKER_COUNT = 8;
   private static final int MAX_PENDING_COUNT = 4 * PAGE_SIZE;
   private static final long MAX_PENDING_BYTES = 16 << 20;
   private static final long MIN_POLL_INTERVAL_MS = 20;
@@ -51,7 +47,7 @@ final class Relay {
   private final OutboxTables tables;
   private final Subscription subscription;
   private final RelayLease lease;
-  private final ThreadPoolExecutor workers;
+  private final Workers workers;
   private final Deliveries deliveries;
   private final Thread thread;
   private volatile boolean isStopped;
@@ -84,10 +80,7 @@ final class Relay {
           return created;
         };
     lease = new RelayLease(tables, subscription.destinationHash());
-    workers =
-        new ThreadPoolExecutor(
-            WORKER_COUNT, WORKER_COUNT, 1, MINUTES, new LinkedBlockingQueue<>(), threadFactory);
-    workers.allowCoreThreadTimeOut(true);
+    workers = new Workers(threadFactory);
     deliveries = new Deliveries(tables, subscription, workers, () -> !isStopped && lease.isHeld());
     thread = threadFactory.newThread(this::runLoop);
   }
@@ -152,6 +145,7 @@ final class Relay {
 
   /** Returns the delay before the next iteration in milliseconds. */
   private long runIteration() throws SQLException {
+    workers.resizePool();
     if (deliveries.storeResults()) {
       activityNanos = System.nanoTime();
     }

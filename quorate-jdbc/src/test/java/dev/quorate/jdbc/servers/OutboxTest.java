@@ -331,6 +331,36 @@ class OutboxTest {
   }
 
   @Test
+  void blockedCallsOnAllWorkersDelayOnlyTheirOwnKeys() throws Exception {
+    openOutbox(new WrappedDatabase(Engine.SQLITE));
+    CountDownLatch listenerStarts = new CountDownLatch(8);
+    CountDownLatch listenerEnd = new CountDownLatch(1);
+    outbox.addListener(
+        "mail",
+        event -> {
+          if (event.payload().length == 0) {
+            listenerStarts.countDown();
+            listenerEnd.await();
+          } else {
+            recordEvent(event);
+          }
+        });
+    for (int key = 0; key < 8; key++) {
+      publishLocally(Integer.toString(key), "");
+    }
+    createWait().until(() -> listenerStarts.getCount() == 0);
+
+    publishLocally("0", "same key");
+    publishLocally("8", "other key");
+
+    createWait().until(() -> !payloads.isEmpty());
+    assertThat(payloads).containsExactly("other key");
+    listenerEnd.countDown();
+    waitUntilEmpty();
+    assertThat(payloads).containsExactly("other key", "same key");
+  }
+
+  @Test
   void invalidEventRollsItsTransactionBack() throws Exception {
     openOutbox(new WrappedDatabase(Engine.SQLITE));
     GlobalTransaction transaction = database.beginTransaction();
