@@ -36,6 +36,7 @@ public final class Outbox implements AutoCloseable {
     database = new WrappedOutboxDatabase(source);
     tables = new OutboxTables(database);
     tables.ensureTables(createsTables);
+    database.checkUndoPrivileges();
   }
 
   /**

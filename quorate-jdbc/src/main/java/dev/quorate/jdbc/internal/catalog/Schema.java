@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,6 +160,11 @@ public final class Schema {
       "ReferenceEquality") // Every statement calls it, and each change creates an object.
   boolean hasDeclarations(Declarations other) {
     return declarations == other;
+  }
+
+  /** Returns null unless {@link #hasPhaseTwoAccount}. */
+  public @Nullable DataSource findPhaseTwoDataSource() {
+    return declarations.phaseTwoDataSource();
   }
 
   public boolean isSafeFunction(String name) {

@@ -21,6 +21,9 @@ public interface OutboxDatabase {
 
   boolean hasTable(String name) throws SQLException;
 
+  /** Fails if a separate phase-two account could not delete the events of a rollback. */
+  void checkUndoPrivileges() throws SQLException;
+
   /** Returns whether every instance that can get an undo also deletes its events. */
   boolean canStoreEvents();
 

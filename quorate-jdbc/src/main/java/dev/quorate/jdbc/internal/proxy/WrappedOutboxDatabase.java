@@ -14,11 +14,15 @@ import dev.quorate.protocol.FormatVersions;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
+import java.sql.Statement;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /** Gives an outbox the database of a data source whose branches have undo records. */
 public final class WrappedOutboxDatabase implements OutboxDatabase {
+  private static final String ACCESS_VIOLATION_CLASS = "42";
+
   private final Participant participant;
   private final Dialect dialect;
 
@@ -49,6 +53,30 @@ public final class WrappedOutboxDatabase implements OutboxDatabase {
   public boolean hasTable(String name) throws SQLException {
     TableName table = new TableName(dialect.getHomeSchema(), name);
     return runQuery(connection -> dialect.loadTable(connection, table).isPresent());
+  }
+
+  @Override
+  public void checkUndoPrivileges() throws SQLException {
+    DataSource phaseTwoSource = participant.catalog().getSchema().findPhaseTwoDataSource();
+    if (phaseTwoSource == null) {
+      return;
+    }
+    String table = quoteTable(EventRow.TABLE_NAME);
+    try (Connection connection = phaseTwoSource.getConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(true);
+      statement.executeUpdate("DELETE FROM " + table + " WHERE transaction_id = 0 AND 1 = 0");
+    } catch (SQLException failure) {
+      String state = failure.getSQLState();
+      if (state == null || !state.startsWith(ACCESS_VIOLATION_CLASS)) {
+        throw failure;
+      }
+      throw new SQLNonTransientException(
+          "An undo could not delete events; the phase-two account needs GRANT SELECT, DELETE ON "
+              + table,
+          state,
+          failure);
+    }
   }
 
   @Override
