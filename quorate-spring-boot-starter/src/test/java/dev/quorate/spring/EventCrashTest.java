@@ -43,9 +43,8 @@ class EventCrashTest {
     waitUntil(() -> countRows("delivery") == 1);
 
     killProcess(first);
-    startService(DevelopmentCluster.SEED, Mode.RELAY);
+    deliverRemainingEvents(DevelopmentCluster.SEED);
 
-    waitUntil(() -> countRows("quorate_outbox") == 0);
     assertThat(jdbc.queryForList("SELECT branch_index FROM delivery ORDER BY id", Integer.class))
         .containsExactly(0, 0, 1);
     assertThat(jdbc.queryForList("SELECT DISTINCT event_id FROM delivery")).hasSize(2);
@@ -70,9 +69,8 @@ class EventCrashTest {
       }
       assertThat(countRows("quorate_outbox")).isPositive();
 
-      startService(cluster.seed(), Mode.RELAY);
+      deliverRemainingEvents(cluster.seed());
 
-      waitUntil(() -> countRows("quorate_outbox") + countRows("message") == 0);
       verifyDeliveries(cluster);
     }
   }
@@ -122,19 +120,13 @@ class EventCrashTest {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx256m",
                 "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
                 "-cp",
                 System.getProperty("java.class.path"),
                 OrderEventService.class.getName(),
                 mode.name(),
                 Long.toString(RANDOM_SEED + processes.size())));
-    Applications.createProperties(
-            "quorate.seeds=" + seeds,
-            "quorate.resource-name=" + resourceName,
-            // The transactions of a killed initiator end at their timeout.
-            "quorate.timeout=" + (mode == Mode.LOAD ? "5s" : "60s"),
-            "quorate.data-source.excluded-tables=attempt,delivery",
-            "spring.datasource.url=" + url,
-            "logging.level.root=warn")
+    Applications.createProperties(listProperties(seeds, mode))
         .forEach((name, value) -> command.add("--" + name + "=" + value));
     Process process =
         new ProcessBuilder(command)
@@ -144,6 +136,30 @@ class EventCrashTest {
             .start();
     processes.add(process);
     return process;
+  }
+
+  /** This instance is not killed, so it runs in the JVM of the test. */
+  private void deliverRemainingEvents(String seeds) {
+    try (var service =
+        Applications.startApplication(OrderEventService.class, listProperties(seeds, Mode.RELAY))) {
+      waitUntil(
+          () -> {
+            service.getBean(OrderEventService.class).pollMessages();
+            return countRows("quorate_outbox") + countRows("message") == 0;
+          });
+    }
+  }
+
+  private String[] listProperties(String seeds, Mode mode) {
+    return new String[] {
+      "quorate.seeds=" + seeds,
+      "quorate.resource-name=" + resourceName,
+      // The transactions of a killed initiator end at their timeout.
+      "quorate.timeout=" + (mode == Mode.LOAD ? "5s" : "60s"),
+      "quorate.data-source.excluded-tables=attempt,delivery",
+      "spring.datasource.url=" + url,
+      "logging.level.root=warn"
+    };
   }
 
   private void waitForPurchases(int purchaseCount) {

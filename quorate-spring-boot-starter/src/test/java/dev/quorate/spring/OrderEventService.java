@@ -9,20 +9,26 @@ import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
 import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.SpringApplication;
-import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
 import org.springframework.context.ApplicationEventPublisher;
+import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.dao.DataAccessException;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.transaction.annotation.EnableTransactionManagement;
 import org.springframework.transaction.event.TransactionalEventListener;
 
 /**
  * A process that {@link EventCrashTest} kills. It records purchases and the delivery of their
- * events.
+ * events. It omits the auto-configurations of the test class path, which dominate its startup.
  */
-@EnableAutoConfiguration
+@EnableTransactionManagement
+@ImportAutoConfiguration(QuorateAutoConfiguration.class)
 @Import(Transactions.class)
 class OrderEventService {
   enum Mode {
@@ -35,7 +41,7 @@ class OrderEventService {
 
   record Purchased(long transactionId, int branchIndex) {}
 
-  private static volatile Mode mode;
+  private static volatile Mode mode = Mode.RELAY;
 
   @Autowired private JdbcTemplate jdbc;
   @Autowired private Transactions transactions;
@@ -67,6 +73,23 @@ class OrderEventService {
     Runtime.getRuntime().halt(0);
   }
 
+  @Bean
+  static DataSource createDataSource(@Value("${spring.datasource.url}") String url) {
+    HikariDataSource pool = new HikariDataSource();
+    pool.setJdbcUrl(url);
+    return pool;
+  }
+
+  @Bean
+  static JdbcTemplate createJdbcTemplate(DataSource source) {
+    return new JdbcTemplate(source);
+  }
+
+  @Bean
+  static JdbcTransactionManager createTransactionManager(DataSource source) {
+    return new JdbcTransactionManager(source);
+  }
+
   @TransactionalEventListener
   void recordDelivery(Purchased event) throws InterruptedException {
     jdbc.update(
@@ -80,7 +103,7 @@ class OrderEventService {
   }
 
   /** The polling relay of docs/events.md. The unwrapped pool takes the part of the broker. */
-  private void pollMessages() {
+  void pollMessages() {
     try {
       JdbcTemplate broker = new JdbcTemplate(jdbc.getDataSource().unwrap(HikariDataSource.class));
       for (long id :
