@@ -54,6 +54,6 @@ The last run fell behind at the highest machine load; whether the writer or the 
 
 ## Callbacks that cannot be stored
 
-`afterCompletion` is refused like `afterCommit`, because `if (status == COMMITTED)` is the same closure. Spring's own synchronizations are accepted: users cannot annotate
-them, and Spring's synchronized broker transactions are best-effort without Quorate too. An `@Async` listener runs on the relay's thread, because otherwise the relay would delete the
+`afterCompletion` is refused like `afterCommit`, because `if (status == COMMITTED)` is the same closure. Spring's own synchronizations were accepted at first, because they are
+best-effort without Quorate too; [testing-events.md](testing-events.md) says why that ended. An `@Async` listener runs on the relay's thread, because otherwise the relay would delete the
 event when the task is queued.

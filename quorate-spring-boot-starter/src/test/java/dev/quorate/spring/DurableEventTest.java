@@ -25,9 +25,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.AdviceMode;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.kafka.BrokerSynchronization;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
 import org.springframework.transaction.PlatformTransactionManager;
@@ -115,6 +117,12 @@ class DurableEventTest {
   @EnableAutoConfiguration
   @Import({Transactions.class, Listeners.class})
   static class Service {}
+
+  /** It configures the aspect, although no class is woven. */
+  @EnableAsync(mode = AdviceMode.ASPECTJ)
+  @EnableAutoConfiguration
+  @Import({Transactions.class, Listeners.class})
+  static class AspectjService {}
 
   @ImportAutoConfiguration(QuorateAutoConfiguration.class)
   @Import(Transactions.class)
@@ -254,6 +262,33 @@ class DurableEventTest {
 
     assertThat(readSettledEntries(database)).doesNotContain("refused");
     assertThat(CALLS).isEmpty();
+  }
+
+  @Test
+  void undeclaredBrokerTransactionIsRefusedAndRolledBack() {
+    assertThatThrownBy(
+            () ->
+                transactions.runGlobalAndLocal(
+                    () -> registerSynchronization(new BrokerSynchronization(CALLS::add))))
+        .hasMessageContaining(BrokerSynchronization.class.getName())
+        .hasMessageContaining("quorate.best-effort-callbacks");
+
+    assertThat(CALLS).containsExactly(TransactionSynchronization.STATUS_ROLLED_BACK);
+  }
+
+  @Test
+  void aspectjModeRefusesOnlyAsynchronousListeners(@TempDir Path directory) throws Exception {
+    try (var service =
+        Applications.startWithEntryTable(AspectjService.class, directory, "aspectj-events")) {
+      Transactions initiator = service.getBean(Transactions.class);
+
+      assertThatThrownBy(
+              () -> initiator.runGlobal(() -> service.publishEvent(new MailRequested(1))))
+          .hasMessageContaining("remove @Async");
+      initiator.runGlobal(() -> service.publishEvent(ORDER));
+
+      waitUntilAsserted(() -> assertThat(CALLS).containsExactly(ORDER));
+    }
   }
 
   @Test

@@ -7,8 +7,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.transaction.event.TransactionPhase;
@@ -18,14 +16,6 @@ import org.springframework.util.ClassUtils;
 
 /** Decides which callbacks may wait in memory for a global commit. docs/events.md has the rules. */
 public final class CallbackPolicy {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CallbackPolicy.class);
-
-  /** Spring itself promises no more than best effort for its caches and brokers. */
-  private static final String FRAMEWORK_PACKAGE = "org.springframework.";
-
-  private static final List<String> BROKER_PACKAGES =
-      Stream.of("kafka.", "amqp.", "jms.", "pulsar.").map(FRAMEWORK_PACKAGE::concat).toList();
-
   private final List<String> declaredPrefixes;
   private final Map<Class<?>, Boolean> acceptanceByClass = new ConcurrentHashMap<>();
 
@@ -39,7 +29,7 @@ public final class CallbackPolicy {
   }
 
   public boolean isBestEffort(Class<?> type, Method method) {
-    return isBestEffort(type) || AnnotatedElementUtils.hasAnnotation(method, BestEffort.class);
+    return isDeclared(type) || AnnotatedElementUtils.hasAnnotation(method, BestEffort.class);
   }
 
   /** Returns why {@code synchronization} must not wait for a global commit, or null if it may. */
@@ -58,11 +48,6 @@ public final class CallbackPolicy {
   }
 
   private boolean isAccepted(Class<?> type) {
-    if (!isDeclared(type) && BROKER_PACKAGES.stream().anyMatch(type.getName()::startsWith)) {
-      LOGGER.warn(
-          "{} commits its messages after the global decision, so a crash or a failure of the broker can lose them. Send them from a @TransactionalEventListener, or add this class to quorate.best-effort-callbacks",
-          type.getName());
-    }
     return Stream.of(
             ClassUtils.getMethod(type, "afterCommit"),
             ClassUtils.getMethod(type, "afterCompletion", int.class))
@@ -70,10 +55,6 @@ public final class CallbackPolicy {
             method ->
                 method.getDeclaringClass() == TransactionSynchronization.class
                     || isBestEffort(type, method));
-  }
-
-  private boolean isBestEffort(Class<?> type) {
-    return type.getName().startsWith(FRAMEWORK_PACKAGE) || isDeclared(type);
   }
 
   private boolean isDeclared(Class<?> type) {

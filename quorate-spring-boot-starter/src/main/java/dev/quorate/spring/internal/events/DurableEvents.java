@@ -29,6 +29,7 @@ import org.springframework.jdbc.datasource.ConnectionHandle;
 import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.jdbc.datasource.SimpleConnectionHandle;
 import org.springframework.scheduling.concurrent.ExecutorConfigurationSupport;
+import org.springframework.scheduling.config.TaskManagementConfigUtils;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
@@ -76,6 +77,11 @@ public final class DurableEvents implements SmartLifecycle {
     if (obtainOutboxes().isEmpty()) {
       throw new IllegalArgumentException("The service has no data source with a resource name");
     }
+  }
+
+  /** Returns whether {@code @Async} is woven into methods, where a relay cannot wait for it. */
+  boolean hasAsyncAspect() {
+    return beanFactory.containsBean(TaskManagementConfigUtils.ASYNC_EXECUTION_ASPECT_BEAN_NAME);
   }
 
   /**

@@ -12,6 +12,7 @@ import org.springframework.core.GenericTypeResolver;
 import org.springframework.core.KotlinDetector;
 import org.springframework.core.ReactiveAdapterRegistry;
 import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.scheduling.annotation.Async;
 import org.springframework.transaction.event.TransactionalApplicationListenerMethodAdapter;
 import org.springframework.transaction.event.TransactionalEventListener;
 
@@ -23,6 +24,7 @@ public class DurableListener extends TransactionalApplicationListenerMethodAdapt
   private final Class<?> beanType;
   private final String destination;
   private final EventTypes types;
+  private final boolean isAsync;
 
   @SuppressWarnings("this-escape") // getTargetMethod only reads a field of the superclass.
   protected DurableListener(String beanName, Class<?> beanType, Method method) {
@@ -32,6 +34,9 @@ public class DurableListener extends TransactionalApplicationListenerMethodAdapt
     TransactionalEventListener annotation =
         requireNonNull(
             AnnotatedElementUtils.findMergedAnnotation(target, TransactionalEventListener.class));
+    isAsync =
+        AnnotatedElementUtils.hasAnnotation(target, Async.class)
+            || AnnotatedElementUtils.hasAnnotation(target.getDeclaringClass(), Async.class);
     boolean hasParameter = target.getParameterCount() > 0;
     types =
         new EventTypes(
@@ -65,7 +70,7 @@ public class DurableListener extends TransactionalApplicationListenerMethodAdapt
       if (arguments == null || !shouldHandle(event)) {
         return true;
       }
-      checkReturnType();
+      checkCompletion(events);
       events.checkDatabase();
       Object argument = arguments.length == 0 ? null : arguments[0];
       byte[] payload = argument == null ? new byte[0] : types.encodeEvent(argument);
@@ -81,7 +86,7 @@ public class DurableListener extends TransactionalApplicationListenerMethodAdapt
     } catch (IllegalArgumentException refusal) {
       context.markRollbackOnly("an event of listener " + destination + " was refused");
       throw new IllegalArgumentException(
-          "%s. Listener %s needs a stored event; if a crash may lose its call, annotate it with @BestEffort"
+          "%s. Listener %s needs a stored event; if a crash may lose its call, annotate it with @BestEffort, or add its class to quorate.best-effort-callbacks"
               .formatted(refusal.getMessage(), destination),
           refusal);
     } catch (RuntimeException | Error failure) {
@@ -110,7 +115,12 @@ public class DurableListener extends TransactionalApplicationListenerMethodAdapt
     }
   }
 
-  private void checkReturnType() {
+  /** Refuses a listener for whose completion {@link #deliverEvent} cannot wait. */
+  private void checkCompletion(DurableEvents events) {
+    if (isAsync && events.hasAsyncAspect()) {
+      throw new IllegalArgumentException(
+          "In AspectJ mode, an @Async listener returns before it has run; remove @Async, because a relay's thread calls it anyway");
+    }
     Class<?> type = getTargetMethod().getReturnType();
     if (KotlinDetector.isSuspendingFunction(getTargetMethod())
         || (!CompletionStage.class.isAssignableFrom(type)
