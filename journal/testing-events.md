@@ -7,7 +7,7 @@ orders were declined. Events came from plain, read-only and remote branches, `@D
 contended row or a hot debit, reservable or not. Replays and combined debits were provoked, but not counted. Each instance and each leader was killed once, each instance was paused for 8 s, and one listener failed for a minute.
 
 Of 8,698 orders, 5,553 committed. A plain, an `@Async` and a future-returning listener each got exactly those, with stable ids. So did the polling relay of the manual, in 12,646 publications, because
-three instances poll each table. As a control, a plain `@EventListener` failed the same check with about 3,000 rolled-back events.
+three instances poll each table. As a control, a plain `@EventListener` failed the same check with about 3,000 rolled-back events. A second run, after the fixes below, had the same result for 6,615 commits of 10,322 orders.
 
 ## Finds
 
@@ -20,3 +20,8 @@ three instances poll each table. As a control, a plain `@EventListener` failed t
 | The manual said that an `id` permits renaming the event's class, and setting a new `id` also strands stored events | | The manual lists each change. Twenty events survived a rename and a removal, and arrived once the `id` had the former name |
 
 A service whose last listener is removed opens no outbox, and so does not warn about the remaining events. The manual says so.
+
+## The duration of `EventCrashTest`
+
+It now starts four service processes instead of six, without unrelated auto-configurations. In one run each, at a load average of 40 to 75, the load test fell from 61 s to 43 s, but the class only from
+89 s to 86 s. The other test includes the start of the shared cluster and database, and its second run competed with other test classes. The gain on an idle machine is not measured.
