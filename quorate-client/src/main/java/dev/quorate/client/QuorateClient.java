@@ -32,6 +32,11 @@ public interface QuorateClient extends AutoCloseable {
     return NettyRuntime.connectOrDefer(config);
   }
 
+  /** Returns whether {@link #connectOrDefer} created this client, even if a seed answered. */
+  default boolean allowsDeferredStart() {
+    return false;
+  }
+
   /**
    * Returns the id that {@code quorate init} gave the cluster.
    *

@@ -55,6 +55,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
   private final Participant participant;
   private final PhaseTwoSession phaseTwoSession;
   private final FormerRecordCheck formerRecords;
+  private final DeferredClaim claim;
   private final DeclarationProposer proposer;
   private final @Nullable FunctionRepair functionRepair;
   private volatile boolean isClosed;
@@ -64,6 +65,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
       Participant participant,
       PhaseTwoSession phaseTwoSession,
       FormerRecordCheck formerRecords,
+      DeferredClaim claim,
       DeclarationSource declarations,
       ExclusionFence fence,
       boolean createsTables) {
@@ -71,6 +73,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
     this.participant = participant;
     this.phaseTwoSession = phaseTwoSession;
     this.formerRecords = formerRecords;
+    this.claim = claim;
     proposer = new DeclarationProposer(participant, declarations, fence);
     functionRepair = createsTables ? new FunctionRepair(pool, participant) : null;
   }
@@ -118,6 +121,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
             setup.resourceTable(),
             options.phaseTwoExecutor());
     ExclusionFence fence = new ExclusionFence(dialect, client.getClusterId());
+    DeferredClaim claim = new DeferredClaim(setup.sessions(), setup.guard());
     QuorateDataSource wrapper;
     try {
       if (options.phaseTwoDataSource() != null) {
@@ -143,7 +147,8 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
                   new QueryValidator(
                       resource,
                       new UndoScanner(dialect, resourceName, client.getClusterId()),
-                      outsideReader),
+                      outsideReader,
+                      claim.getAcceptance()),
                   setup.sessions(),
                   setup.guard(),
                   new PoolQueue(setup.sessions()::openSession),
@@ -166,6 +171,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
                   options.isStrict()),
               phaseTwoSession,
               formerRecords,
+              claim,
               setup.declarations(),
               fence,
               options.createsTables());
@@ -174,6 +180,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
       throw failure;
     }
     try {
+      claim.startClaim(wrapper.participant.resource());
       wrapper.proposer.proposeAtStartup();
       return wrapper;
     } catch (SQLException | RuntimeException failure) {
@@ -231,6 +238,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
     if (isClosed) {
       throw new SQLException("The data source is closed", "08003");
     }
+    claim.checkDatabase();
     formerRecords.checkDatabase();
     proposer.proposeIfDue();
   }
@@ -239,6 +247,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+    claim.close();
     proposer.close();
     participant.resource().close();
     phaseTwoSession.close();

@@ -16,6 +16,7 @@ import dev.quorate.server.EmbeddedCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,14 +54,17 @@ class OutageStartupTest {
                         .contains(database.getName()));
       }
       ClientConfig config = createConfig(cluster).setRequestTimeout(Duration.ofMillis(100)).build();
-      QuorateClient usedClient = QuorateClient.connect(config);
-      QuorateClient unusedClient = QuorateClient.connect(config);
+      QuorateClient usedClient = QuorateClient.connectOrDefer(config);
+      QuorateClient unusedClient = QuorateClient.connectOrDefer(config);
+      QuorateClient defaultClient = QuorateClient.connect(config);
       cluster.killNode(1);
 
       try (StockService service = startService(usedClient, database)) {
         assertThat(readQuantity(service.dataSource, 2)).isEqualTo(10);
         assertUnreadable(service.dataSource, 1);
       }
+      assertThatThrownBy(() -> startService(defaultClient, database))
+          .hasMessageContaining("did not answer");
       assertThatThrownBy(() -> startService(unusedClient, unused))
           .hasMessageContaining("did not answer");
       assertThatThrownBy(() -> startService(deferClient(cluster), unused))
@@ -89,6 +93,47 @@ class OutageStartupTest {
               .hasMessageContaining("not connected yet");
         }
         assertThat(readQuantity(service.dataSource, 2)).isEqualTo(10);
+      }
+    }
+  }
+
+  @Test
+  void outdatedCopyIsRefusedWhenTheCoordinatorReturns() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, 1)) {
+      Path copy = directory.resolve("copy.db");
+      try (StockService first = startService(connectClient(cluster), database)) {
+        GlobalTransaction undone = first.prepareUpdate(1, 7);
+        createWait()
+            .until(
+                () ->
+                    !database
+                        .queryRows(
+                            "SELECT 1 FROM quorate_checkpoint WHERE resource_name = '"
+                                + database.getName()
+                                + "'")
+                        .isEmpty());
+        AccountService.executeSql(database.getUrl(), "VACUUM INTO '" + copy + "'");
+        undone.rollback();
+        createWait().until(() -> database.queryRows("SELECT 1 FROM quorate_undo").isEmpty());
+      }
+      cluster.killNode(1);
+      String copyUrl = database.getUrl().replaceFirst("jdbc:sqlite:[^?]*", "jdbc:sqlite:" + copy);
+      try (StockService service =
+              new StockService(
+                  deferClient(cluster), database.getName(), copyUrl, StockService.createOptions());
+          Connection earlierConnection = service.dataSource.getConnection()) {
+        assertThat(readQuantity(service.dataSource, 2)).isEqualTo(10);
+        cluster.startNode(1);
+        createWait().ignoreExceptions().untilAsserted(() -> service.beginTransaction().rollback());
+
+        assertUnreadable(earlierConnection, 1);
+        createWait()
+            .untilAsserted(
+                () ->
+                    assertThatThrownBy(() -> readQuantity(service.dataSource, 2))
+                        .isInstanceOf(SQLNonTransientException.class)
+                        .hasMessageContaining(database.getName()));
+        assertUnreadable(earlierConnection, 1);
       }
     }
   }

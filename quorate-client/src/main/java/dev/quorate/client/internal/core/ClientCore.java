@@ -30,6 +30,8 @@ public final class ClientCore implements QuorateClient {
   /** The resources with an open handle. Used only on the event loop. */
   private final Map<ResourceName, PhaseTwoPoller> pollers = new HashMap<>();
 
+  private volatile boolean allowsDeferredStart;
+
   private ClientCore(
       ClientConfig config, ClientEnvironment environment, ClusterView view, int clientIndex) {
     clusterId = view.getClusterId();
@@ -51,6 +53,16 @@ public final class ClientCore implements QuorateClient {
       ClientConfig config, ClientEnvironment environment, int clientIndex) {
     return Dispatcher.awaitResult(
         environment, () -> connectAsync(config, environment, clientIndex));
+  }
+
+  /** Makes {@link #allowsDeferredStart} true. */
+  public void allowDeferredStart() {
+    allowsDeferredStart = true;
+  }
+
+  @Override
+  public boolean allowsDeferredStart() {
+    return allowsDeferredStart;
   }
 
   @Override

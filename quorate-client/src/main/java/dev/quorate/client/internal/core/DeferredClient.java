@@ -96,6 +96,7 @@ public final class DeferredClient {
       return;
     }
     var unused = core.getTermination().thenRun(() -> termination.complete(true));
+    core.allowDeferredStart();
     client.complete(core);
     LOGGER.info("The client has connected to cluster {}", core.getClusterId());
   }
@@ -110,6 +111,7 @@ public final class DeferredClient {
         yield null;
       }
       case "getFormatVersion" -> FormatVersions.V3;
+      case "allowsDeferredStart" -> true;
       case "getEventLoop" -> environment;
       case "openResource" ->
           openResource((ResourceName) arguments.get(0), (PhaseTwoHandler) arguments.get(1));

@@ -102,7 +102,7 @@ public final class NettyRuntime implements ClientRuntime {
   }
 
   /** Connects a client on a runtime that stops when the client does. */
-  public static QuorateClient connectStandalone(ClientConfig config) {
+  public static ClientCore connectStandalone(ClientConfig config) {
     NettyRuntime runtime = new NettyRuntime(1);
     try {
       ClientCore client = runtime.connect(config);
@@ -117,7 +117,9 @@ public final class NettyRuntime implements ClientRuntime {
   /** Implements {@link QuorateClient#connectOrDefer}. */
   public static QuorateClient connectOrDefer(ClientConfig config) {
     try {
-      return connectStandalone(config);
+      ClientCore client = connectStandalone(config);
+      client.allowDeferredStart();
+      return client;
     } catch (QuorateException failure) {
       if (failure.getCode() != ErrorCode.UNAVAILABLE) {
         throw failure;

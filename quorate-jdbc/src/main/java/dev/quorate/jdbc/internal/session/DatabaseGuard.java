@@ -132,15 +132,16 @@ public final class DatabaseGuard {
   }
 
   /**
-   * Like {@link #verifySession}. If the coordinator does not answer, it leaves the claim of a
-   * primary that has a checkpoint to the first write or batch, so that the instance can serve
+   * Like {@link #verifySession}. If the coordinator does not answer a client that allows a deferred
+   * start, it leaves a primary that has a checkpoint unclaimed, so that the instance can serve
    * queries.
    */
   public void verifyAtStartup(Session session) throws SQLException {
     try {
       verifySession(session);
     } catch (SQLTransientException failure) {
-      if (!(failure.getCause() instanceof QuorateException refusal)
+      if (!client.allowsDeferredStart()
+          || !(failure.getCause() instanceof QuorateException refusal)
           || refusal.getCode() != ErrorCode.UNAVAILABLE
           || checkpoints.readCheckpoint(session.getConnection()) == 0
           || inspector.readRole(session.getConnection()) != Role.PRIMARY) {
@@ -151,6 +152,11 @@ public final class DatabaseGuard {
           resourceName,
           failure.getMessage());
     }
+  }
+
+  /** Returns whether the coordinator has accepted a server's claim, and not refused it since. */
+  public boolean hasAcceptedServer() {
+    return acceptedServer != null;
   }
 
   /** Returns whether the driver moves a read-only connection to a replica. */

@@ -21,6 +21,7 @@ final class CoordinatorMonitor {
   private static final long WARNING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
 
   private final Resource resource;
+  private final CompletableFuture<Boolean> acceptance;
 
   /** Incomplete while the circuit is open. */
   private volatile CompletableFuture<Boolean> recovery = CompletableFuture.completedFuture(true);
@@ -29,7 +30,9 @@ final class CoordinatorMonitor {
   private boolean hasLoggedWarning;
   private long openedNanos;
 
-  CoordinatorMonitor(Resource resource) {
+  /** The circuit is also open until {@code acceptance} of the database completes. */
+  CoordinatorMonitor(Resource resource, CompletableFuture<Boolean> acceptance) {
+    this.acceptance = acceptance;
     this.resource = resource;
   }
 
@@ -42,6 +45,9 @@ final class CoordinatorMonitor {
 
   /** Returns a future that is complete once the group answers, and sends a probe if it is due. */
   CompletableFuture<Boolean> getRecovery() {
+    if (!acceptance.isDone()) {
+      return acceptance;
+    }
     CompletableFuture<Boolean> current = recovery;
     if (!current.isDone()) {
       sendProbe();

@@ -59,11 +59,19 @@ public final class QueryValidator {
   private final DatabaseValidator database;
   private final PoolServers servers;
 
-  /** Creates the validator of a primary. */
-  public QueryValidator(Resource resource, UndoScanner scanner, CatalogReader outsideReader) {
+  /**
+   * Creates the validator of a primary.
+   *
+   * @param acceptance completes when the coordinator accepts the database; no check precedes that
+   */
+  public QueryValidator(
+      Resource resource,
+      UndoScanner scanner,
+      CatalogReader outsideReader,
+      CompletableFuture<Boolean> acceptance) {
     this.resource = resource;
     this.scanner = scanner;
-    monitor = new CoordinatorMonitor(resource);
+    monitor = new CoordinatorMonitor(resource, acceptance);
     servers = new PoolServers(Routing.PRIMARY);
     database =
         new DatabaseValidator(
