@@ -32,3 +32,10 @@ so the workers report their transaction's exception, and the expected statuses a
 | `CallFaultTest.proxyRedirectDoesNotSendTheHeaderToExternalHost` | It expected the target to see no header. Now the target gets no request, and the transaction rolls back |
 | `HttpPropagationTest`, `GrpcPropagationTest`, `OverlappedAcquireTest` | A caller that ignored the response records a success receipt in advance, so still only the callee can roll back |
 | The simulator | Its initiator records a receipt that hides a member's failure or precedes its vote, so the home group's checks still run. A branch that races the commit is a repeated request, and now causes a rollback if it becomes a prepared member |
+
+## Independent review
+
+The diffs of `EarlyResponseTest`, `CallFaultTest`, `RepeatedCallTest`, `RepeatedRequestTest`, `ThreadBindingTest`, the propagation tests and the simulator were read, and the removed assertions of
+`SharedResultTest`. The replacements are as strict. The failing callees behind `IgnoredCalls` write nothing, so no receipt mismatch can hide a missing rollback. The tests fail without their
+mechanisms (`testing-calls.md`). Two behaviours of 0.3 are gone, and neither causes a wrong result: a rollback no longer fails a result by itself, and a repeated call that writes once rolls back
+unless the writer's receipt arrives. `ReceiptTest` was not reviewed.

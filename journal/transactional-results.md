@@ -23,7 +23,7 @@ then be answered with 500. The cost is that a program which reports no failure w
 `service.placeOrder(); result.complete(value)`, after the commit, but on every request, and so in the first test. Exceptions for the creating thread, or for a thread that
 has just decided a transaction, were rejected: they would make the refusal depend on timing.
 
-**Remains.** `@IndependentResult` is not verified. A handler that blocks on a plain future is invisible. A transaction that waits for `allOf` of a future that it completes blocks
-its thread, although the transaction times out.
+**Remains.** `@IndependentResult` is not verified. A handler that blocks on a plain future is invisible. `testing-calls.md` has the later changes to
+refusals and to waits for `allOf`.
 
 **Tests.** `SharedResultTest`, `AsyncHandlerTest`, `EarlyResponseTest`.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.actuate.endpoint.annotation.Endpoint;
 import org.springframework.boot.actuate.endpoint.annotation.ReadOperation;
@@ -149,6 +150,12 @@ class AsyncHandlerTest {
       return createOrderResult(false);
     }
 
+    @RequestMapping("/hidden-commit")
+    @SuppressWarnings("FutureReturnValueIgnored") // Spring MVC reads the future.
+    Object returnHiddenFutureAfterCommit() {
+      return CompletableFuture.completedFuture(orders.placeOrder(false).join());
+    }
+
     private static RouterFunction<ServerResponse> createRoute(String path) {
       return RouterFunctions.route()
           .GET(
@@ -231,6 +238,14 @@ class AsyncHandlerTest {
     assertThat(fetchStatus(application, path)).isEqualTo(500);
 
     assertThat(RUN_COUNT).hasValue(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The type of the result is unknown until the handler has run",
+      withExceptions = AssertionError.class)
+  void firstRequestToUndeclaredHandlerReportsItsCommit() {
+    assertThat(fetchStatus(application, "/hidden-commit")).isEqualTo(200);
   }
 
   private static CompletableFuture<String> createOrderResult(boolean fails) {

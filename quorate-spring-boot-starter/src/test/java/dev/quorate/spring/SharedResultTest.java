@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.spring.async.IndependentResult;
 import dev.quorate.spring.async.TransactionalDeferredResult;
 import dev.quorate.spring.async.TransactionalFuture;
+import dev.quorate.spring.internal.context.TransactionOutcome;
 import jakarta.servlet.Filter;
 import jakarta.servlet.http.HttpServletResponse;
 import java.net.URI;
@@ -38,6 +40,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.aopalliance.intercept.MethodInterceptor;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -46,6 +49,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ConfigurableApplicationContext;
@@ -342,6 +347,140 @@ class SharedResultTest {
         });
 
     assertThat(job.future.join()).isEqualTo(BODY);
+  }
+
+  @Test
+  void indirectWaitForOwnCompletionEndsAfterTheTransactionTimeout() {
+    Job job = new Job();
+    Callable<Throwable> waiter =
+        () ->
+            catchThrowable(
+                () ->
+                    transactions.runWithShortTimeout(
+                        () -> {
+                          job.completeResults();
+                          CompletableFuture.allOf(job.future).join();
+                        }));
+
+    assertThat(workers.submit(waiter))
+        .succeedsWithin(20, TimeUnit.SECONDS)
+        .asString()
+        .contains("allOf");
+    transactions.assertRollback(() -> assertThat(job.future.complete(BODY)).isFalse());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"result", "future"})
+  void handlerCompletesItsOwnResultAfterTheCommitWithoutScope(String kind) throws Exception {
+    Handler committingHandler =
+        unused -> {
+          Job job = new Job();
+          transactions.runGlobal(() -> {});
+          job.completeResults();
+          return selectResult(job, kind);
+        };
+
+    assertThat(fetchResponse("result", committingHandler).body()).isEqualTo(BODY);
+  }
+
+  @Test
+  void handlerNeedsScopeForResultOfAnotherRequest() throws Exception {
+    fetchResponse("result", unused -> registry.addJob("job").future.isDone());
+
+    assertThat(
+            fetchResponse(
+                    "result",
+                    unused -> String.valueOf(catchThrowable(() -> registry.completeJob("job"))))
+                .body())
+        .contains("TransactionContext.runLocal");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"result", "future"})
+  void refusedCompletionDoesNotReplaceValueOfUndecidedTransaction(String kind) throws Exception {
+    Job job = new Job();
+    Future<HttpResponse<String>> response = startRequest(selectResult(job, kind));
+
+    transactions.runGlobal(
+        () -> {
+          job.completeResults();
+          assertRefusalOnWorker(job, kind);
+        });
+
+    assertThat(response.get().body()).isEqualTo(BODY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"result", "future"})
+  void transactionThatCompletesRefusedResultRollsBack(String kind) {
+    Job job = new Job();
+    assertRefusalOnWorker(job, kind);
+
+    transactions.assertRollback(job::completeResults);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A worker after its commit equals one that has lost another transaction",
+      withExceptions = AssertionError.class)
+  void workerCompletesResultAfterTheCommitWithoutScope() throws Exception {
+    Job job = new Job();
+    Transactions.Work steps =
+        () -> {
+          transactions.runGlobal(() -> {});
+          job.completeResults();
+        };
+    workers.submit(() -> job.runTransaction(steps)).get();
+
+    assertThat(fetchResponse("result", unused -> job.future).statusCode()).isEqualTo(200);
+  }
+
+  private static void assertRefusalOnWorker(Job job, String kind) {
+    Callable<Boolean> completion =
+        () -> kind.equals("result") ? job.result.setResult("other") : job.future.complete("other");
+    assertThatThrownBy(workers.submit(completion)::get)
+        .hasMessageContaining("TransactionContext.runLocal");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void valueFollowsTheLoggedDecisionAfterUnknownOutcome(boolean commits) throws Exception {
+    QuorateClient client = application.getBean(QuorateClient.class);
+    Job job = new Job();
+
+    try (GlobalTransaction transaction = client.begin(Applications.TIMEOUT)) {
+      completeWithUnknownOutcome(client, transaction, job);
+      assertThat(job.future).isNotDone();
+      if (commits) {
+        transaction.commit();
+      }
+    }
+    transactions.runGlobal(() -> job.future.complete("retry"));
+
+    assertThat(job.future).succeedsWithin(Applications.TIMEOUT).isEqualTo(commits ? BODY : "retry");
+  }
+
+  @Test
+  void expiredOutcomeFailsTheResult() {
+    MethodInterceptor expiredQuery = call -> CompletableFuture.completedFuture(Outcome.EXPIRED);
+    Job job = new Job();
+
+    try (GlobalTransaction transaction =
+        application.getBean(QuorateClient.class).begin(Applications.TIMEOUT)) {
+      completeWithUnknownOutcome(
+          ProxyFactory.getProxy(QuorateClient.class, expiredQuery), transaction, job);
+    }
+
+    assertThatThrownBy(() -> job.future.get(20, TimeUnit.SECONDS))
+        .hasMessageContaining("is unknown");
+  }
+
+  private static void completeWithUnknownOutcome(
+      QuorateClient client, GlobalTransaction transaction, Job job) {
+    TransactionOutcome outcome =
+        TransactionOutcome.attachToInitiator(client, transaction.getContext());
+    job.completeResults();
+    outcome.reportOutcome(Outcome.UNDECIDED);
   }
 
   @Test

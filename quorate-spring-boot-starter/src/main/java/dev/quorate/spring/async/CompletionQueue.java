@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.Outcome;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.RequestDispatch;
 import dev.quorate.spring.internal.context.TransactionOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,16 @@ final class CompletionQueue {
    */
   private final @Nullable TransactionContext ownerCall;
 
-  private final AtomicReference<CompletableFuture<Boolean>> lastCompletion =
-      new AtomicReference<>(CompletableFuture.completedFuture(true));
+  /** The dispatch that created the result. It needs no scope, because it could return any value. */
+  private final @Nullable RequestDispatch ownerDispatch;
+
+  /** Guarded by {@code this}. */
+  private CompletableFuture<Boolean> lastCompletion = CompletableFuture.completedFuture(true);
+
+  /** Whether this queue has failed the result. Guarded by {@code this}. */
+  private boolean isFailed;
+
+  private volatile boolean hasCommittedValue;
 
   /** A value completes when a completion first depends on its transaction. */
   private final Map<Long, CompletableFuture<Boolean>> dependencyByTransactionId =
@@ -41,23 +49,34 @@ final class CompletionQueue {
   CompletionQueue() {
     ownerCall =
         listBoundContexts().stream().filter(CompletionQueue::isCall).findFirst().orElse(null);
+    ownerDispatch = RequestDispatch.getCurrent();
   }
 
   /** Creates the queue of a dependent stage. */
   CompletionQueue(CompletionQueue source) {
     ownerCall = source.ownerCall;
+    ownerDispatch = source.ownerDispatch;
   }
 
   /**
    * Runs {@code setValue} after the commit, or now in a local scope. A rollback discards it.
    *
+   * @param isDone whether the result is already complete
    * @param setFailure ends the result if the outcome cannot be learned
-   * @return the result of {@code setValue} if it runs now, and otherwise true
+   * @return false if {@code isDone}, the result of {@code setValue} if it runs now, and otherwise
+   *     true
    */
-  boolean submitValue(BooleanSupplier setValue, Consumer<RuntimeException> setFailure) {
+  boolean submitValue(
+      boolean isDone, BooleanSupplier setValue, Consumer<RuntimeException> setFailure) {
     List<TransactionContext> contexts = listDependencies();
+    if (isDone) {
+      rollBackIfFailed(contexts);
+      return false;
+    }
     if (contexts.isEmpty()) {
-      if (TransactionContext.getCurrent() == null && !TransactionContext.isInLocalScope()) {
+      if (TransactionContext.getCurrent() == null
+          && !isOwnerDispatch()
+          && !TransactionContext.isInLocalScope()) {
         throw refuseValue(
             "The thread that completes this result has neither a global transaction nor a local scope, so it may have lost its transaction. Inside a transaction, use an executor that propagates it. After the decision, or without a transaction, complete the result inside TransactionContext.runLocal",
             setFailure);
@@ -78,12 +97,10 @@ final class CompletionQueue {
         outcome -> {
           switch (outcome) {
             case COMMITTED -> {
+              hasCommittedValue = true;
               var unused = setValue.getAsBoolean();
             }
-            case ROLLED_BACK ->
-                LOGGER.info(
-                    "A rollback of transactions {} discards the value of a result. It stays incomplete until a retry, an error or its timeout completes it",
-                    contexts);
+            case ROLLED_BACK -> discardValue(contexts, setFailure);
             default ->
                 setFailure.accept(
                     new IllegalStateException(
@@ -91,6 +108,7 @@ final class CompletionQueue {
                             .formatted(contexts)));
           }
         });
+    rollBackIfFailed(contexts);
     return true;
   }
 
@@ -127,17 +145,69 @@ final class CompletionQueue {
   }
 
   /** The result fails too, because an executor may drop the exception. */
-  private static IllegalStateException refuseValue(
-      String message, Consumer<RuntimeException> setFailure) {
+  private IllegalStateException refuseValue(String message, Consumer<RuntimeException> setFailure) {
     IllegalStateException refusal = new IllegalStateException(message);
-    setFailure.accept(refusal);
+    failResult(() -> setFailure.accept(refusal));
     return refusal;
+  }
+
+  /** Only the result's failure ends a wait that {@link #listDeadlockSignals} cannot reach. */
+  private void discardValue(
+      List<TransactionContext> contexts, Consumer<RuntimeException> setFailure) {
+    for (TransactionContext context : contexts) {
+      if (requireNonNull(TransactionOutcome.findForContext(context)).isInitiatorRunning()) {
+        IllegalStateException failure =
+            new IllegalStateException(
+                "Transaction %s has completed this result and timed out, and its method has not returned. If it waits for the result, as with allOf, wait after the @GlobalTransactional method has returned"
+                    .formatted(context));
+        failResult(() -> setFailure.accept(failure));
+        return;
+      }
+    }
+    LOGGER.info(
+        "A rollback of transactions {} discards the value of a result. It stays incomplete until a retry, an error or its timeout completes it",
+        contexts);
+  }
+
+  /** Runs {@code setFailure} once no completion is pending, so that a committed value wins. */
+  private void failResult(Runnable setFailure) {
+    CompletableFuture<Boolean> pending;
+    boolean isIdle;
+    synchronized (this) {
+      pending = lastCompletion;
+      isIdle = pending.isDone();
+      isFailed |= isIdle && !hasCommittedValue;
+    }
+    if (isIdle) {
+      setFailure.run();
+    } else {
+      var unused = pending.thenRun(() -> failResult(setFailure));
+    }
+  }
+
+  /** The request has got an error from {@link #failResult}, so a later value must not commit. */
+  private void rollBackIfFailed(List<TransactionContext> contexts) {
+    synchronized (this) {
+      if (!isFailed) {
+        return;
+      }
+    }
+    contexts.forEach(
+        context ->
+            context.markRollbackOnly("a value for a result that the starter has already failed"));
+  }
+
+  private synchronized CompletableFuture<Boolean> replaceLastCompletion(
+      CompletableFuture<Boolean> end) {
+    CompletableFuture<Boolean> previous = lastCompletion;
+    lastCompletion = end;
+    return previous;
   }
 
   private void enqueueCompletion(List<TransactionContext> contexts, Consumer<Outcome> completion) {
     CompletableFuture<Boolean> end = new CompletableFuture<>();
     CompletableFuture<Outcome> combined =
-        lastCompletion.getAndSet(end).thenApply(unused -> Outcome.COMMITTED);
+        replaceLastCompletion(end).thenApply(unused -> Outcome.COMMITTED);
     for (TransactionContext context : contexts) {
       TransactionOutcome outcome = requireNonNull(TransactionOutcome.findForContext(context));
       combined = combined.thenCombine(outcome.fetchOutcome(), CompletionQueue::combineOutcomes);
@@ -164,6 +234,10 @@ final class CompletionQueue {
 
   private boolean isOwnerTransaction(TransactionContext context) {
     return ownerCall != null && ownerCall.getTransactionId() == context.getTransactionId();
+  }
+
+  private boolean isOwnerDispatch() {
+    return ownerDispatch != null && ownerDispatch.equals(RequestDispatch.getCurrent());
   }
 
   private static boolean isCall(TransactionContext context) {

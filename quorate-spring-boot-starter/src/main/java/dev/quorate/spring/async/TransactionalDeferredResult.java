@@ -43,28 +43,24 @@ public class TransactionalDeferredResult<T> extends DeferredResult<T> {
    *
    * @return false if the result is already set or expired
    * @throws IllegalStateException if {@code result} is no error, and the calling thread has neither
-   *     a transaction nor a local scope ({@link TransactionContext#runLocal}); the request then
-   *     fails too
+   *     a transaction nor a local scope ({@link TransactionContext#runLocal}), and is not in the
+   *     handler that created this result; the request then fails too
    */
   @Override
   public final boolean setResult(@Nullable T result) {
-    if (isSetOrExpired()) {
-      return false;
-    }
     return isError(result)
-        ? completions.submitError(() -> super.setResult(result))
-        : completions.submitValue(() -> super.setResult(result), super::setErrorResult);
+        ? !isSetOrExpired() && completions.submitError(() -> super.setResult(result))
+        : completions.submitValue(
+            isSetOrExpired(), () -> super.setResult(result), super::setErrorResult);
   }
 
   /** Like {@link #setResult}, because Spring sends any object but an error with the status 200. */
   @Override
   public final boolean setErrorResult(Object result) {
-    if (isSetOrExpired()) {
-      return false;
-    }
     return isError(result)
-        ? completions.submitError(() -> super.setErrorResult(result))
-        : completions.submitValue(() -> super.setErrorResult(result), super::setErrorResult);
+        ? !isSetOrExpired() && completions.submitError(() -> super.setErrorResult(result))
+        : completions.submitValue(
+            isSetOrExpired(), () -> super.setErrorResult(result), super::setErrorResult);
   }
 
   /** {@code callback} runs in a local scope, so it can set any result. */

@@ -51,12 +51,13 @@ public final class TransactionalFuture<T extends @Nullable Object> extends Compl
    *
    * @return false if this future is already complete
    * @throws IllegalStateException if the calling thread has neither a transaction nor a local scope
-   *     ({@link TransactionContext#runLocal}); this future then fails too
+   *     ({@link TransactionContext#runLocal}), and is not in the handler that created this future;
+   *     this future then fails too
    */
   @Override
   public boolean complete(T value) {
-    return !isDone()
-        && completions.submitValue(() -> super.complete(value), super::completeExceptionally);
+    return completions.submitValue(
+        isDone(), () -> super.complete(value), super::completeExceptionally);
   }
 
   /** Sets {@code failure} after any outcome of the calling thread's transactions, or else now. */

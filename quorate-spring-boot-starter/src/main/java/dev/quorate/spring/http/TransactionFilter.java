@@ -4,6 +4,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.RequestDispatch;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.IncomingCall;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
@@ -95,7 +96,9 @@ final class TransactionFilter extends HttpFilter {
         dispatchCall(request, response, deferred, chain);
       } else if (request.getDispatcherType() == DispatcherType.REQUEST) {
         InitiatorResponse initiatorResponse = new InitiatorResponse(response);
-        chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
+        try (RequestDispatch ignoredDispatch = RequestDispatch.beginDispatch()) {
+          chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
+        }
       } else {
         chain.doFilter(request, response);
       }

@@ -14,24 +14,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The final outcome of a transaction that the starter has begun or joined. The initiator reports
- * it. Otherwise the home group is polled, but only after {@link #fetchOutcome} has been called.
+ * it. Without a timely report the home group is polled, but only after {@link #fetchOutcome} has
+ * been called.
  */
 public final class TransactionOutcome {
   private static final long FIRST_POLL_DELAY_MS = 10;
   private static final long MAX_POLL_DELAY_MS = 1_000;
 
+  /** The time after a transaction's timeout in which its method can end, for a retry to follow. */
+  private static final long REPORT_GRACE_PERIOD_MS = 5_000;
+
   private final QuorateClient client;
-  private final long transactionId;
+  private final TransactionContext context;
   private final boolean isParticipant;
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private final CompletableFuture<Outcome> reportedOutcome = new CompletableFuture<>();
   private final AtomicBoolean isRequested = new AtomicBoolean();
+  private volatile boolean isReported;
 
   private record Attachment(@Nullable TransactionOutcome outcome) {}
 
-  private TransactionOutcome(QuorateClient client, long transactionId, boolean isParticipant) {
+  private TransactionOutcome(
+      QuorateClient client, TransactionContext context, boolean isParticipant) {
     this.client = client;
-    this.transactionId = transactionId;
+    this.context = context;
     this.isParticipant = isParticipant;
   }
 
@@ -57,7 +63,13 @@ public final class TransactionOutcome {
 
   /** {@code knownOutcome} is {@code UNDECIDED} if the initiator has not learned the outcome. */
   public void reportOutcome(Outcome knownOutcome) {
+    isReported = true;
     reportedOutcome.complete(knownOutcome);
+  }
+
+  /** Returns whether this service has begun the transaction, and its method has not ended. */
+  public boolean isInitiatorRunning() {
+    return !isReported;
   }
 
   /**
@@ -66,6 +78,11 @@ public final class TransactionOutcome {
    */
   public CompletableFuture<Outcome> fetchOutcome() {
     if (isRequested.compareAndSet(false, true)) {
+      if (isInitiatorRunning()) {
+        long timeoutMs = context.getRemainingTime().toMillis() + REPORT_GRACE_PERIOD_MS;
+        var unusedTimer =
+            reportedOutcome.completeOnTimeout(Outcome.UNDECIDED, timeoutMs, MILLISECONDS);
+      }
       var unused =
           reportedOutcome.thenAccept(known -> completeOrSchedulePoll(known, FIRST_POLL_DELAY_MS));
     }
@@ -74,8 +91,7 @@ public final class TransactionOutcome {
 
   private static TransactionOutcome attachToContext(
       QuorateClient client, TransactionContext context, boolean isParticipant) {
-    TransactionOutcome outcome =
-        new TransactionOutcome(client, context.getTransactionId(), isParticipant);
+    TransactionOutcome outcome = new TransactionOutcome(client, context, isParticipant);
     context.getAttachment(Attachment.class, () -> new Attachment(outcome));
     return outcome;
   }
@@ -92,7 +108,7 @@ public final class TransactionOutcome {
   private void pollOutcome(long nextDelayMs) {
     var unused =
         client
-            .queryOutcomeAsync(transactionId)
+            .queryOutcomeAsync(context.getTransactionId())
             .exceptionally(failure -> isClientClosed(failure) ? Outcome.EXPIRED : Outcome.UNDECIDED)
             .thenAcceptAsync(
                 known -> completeOrSchedulePoll(known, nextDelayMs), PendingWork.WAIT_EXECUTOR);
