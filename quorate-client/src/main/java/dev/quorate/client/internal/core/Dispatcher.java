@@ -7,7 +7,7 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.LoggedDeclarations;
 import dev.quorate.client.QuorateException;
-import dev.quorate.client.internal.participant.FutureWaits;
+import dev.quorate.client.internal.participant.SlowReplyHandler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,7 +145,7 @@ final class Dispatcher {
           "A blocking call on the client's event loop would deadlock; use the asynchronous form");
     }
     try {
-      return FutureWaits.getResult(operation.get());
+      return SlowReplyHandler.awaitReply(operation.get());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new QuorateException(ErrorCode.INTERRUPTED, "The waiting thread was interrupted", e);

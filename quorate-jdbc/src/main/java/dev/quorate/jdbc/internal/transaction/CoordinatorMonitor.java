@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CoordinatorMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorMonitor.class);
-  private static final long WARNING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
+  private static final long OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
 
   private final Resource resource;
   private final CompletableFuture<Boolean> acceptance;
@@ -28,7 +28,7 @@ final class CoordinatorMonitor {
 
   private boolean isProbePending;
   private boolean hasLoggedWarning;
-  private long openedNanos;
+  private volatile long openedNanos;
 
   /** The circuit is also open until {@code acceptance} of the database completes. */
   CoordinatorMonitor(Resource resource, CompletableFuture<Boolean> acceptance) {
@@ -55,11 +55,20 @@ final class CoordinatorMonitor {
     return current;
   }
 
+  /** Returns how much longer the group must be silent before that counts as an outage. */
+  long computeOutageDelayNanos() {
+    if (recovery.isDone()) {
+      return OUTAGE_NANOS;
+    }
+    sendProbe();
+    return Math.max(0, OUTAGE_NANOS - (System.nanoTime() - openedNanos));
+  }
+
   /** Opens the circuit. */
   synchronized void recordUnansweredCheck() {
     if (recovery.isDone()) {
-      recovery = new CompletableFuture<>();
       openedNanos = System.nanoTime();
+      recovery = new CompletableFuture<>();
     }
     sendProbe();
   }
@@ -68,7 +77,7 @@ final class CoordinatorMonitor {
     if (recovery.isDone()) {
       return;
     }
-    if (!hasLoggedWarning && System.nanoTime() - openedNanos > WARNING_DELAY_NANOS) {
+    if (!hasLoggedWarning && System.nanoTime() - openedNanos > OUTAGE_NANOS) {
       hasLoggedWarning = true;
       LOGGER.warn(
           "The coordinator of resource {} does not answer; local queries are validated in the database",

@@ -87,6 +87,11 @@ public final class QueryValidator {
     database = new DatabaseValidator(scanner, servers, /* sharedReader= */ null);
   }
 
+  /** See {@link CoordinatorMonitor#computeOutageDelayNanos}. */
+  long computeOutageDelayNanos() {
+    return monitor.computeOutageDelayNanos();
+  }
+
   public Routing getRouting() {
     return servers.getRouting();
   }

@@ -47,6 +47,7 @@ final class StepRunner {
   private int failedAttemptCount;
   private @Nullable FailedDebitCheck debitCheck;
   private boolean hasRepeatedSkippingRead;
+  private boolean hasAwaitedOutage;
 
   /** The step's previous attempt, if that failed. */
   private @Nullable FailedStep failedAttempt;
@@ -397,7 +398,19 @@ final class StepRunner {
         mayWait()
             ? reads.listReads()
             : read != null && needsValidation() ? List.of(read) : List.of();
-    if (conditions.tryConfirm(missing, dueReads)) {
+    boolean isConfirmed;
+    try (OutageRelease release = new OutageRelease(holder, () -> rollBackForReplay(null))) {
+      if (branch == null && mayWait() && log.isRecording() && !hasAwaitedOutage) {
+        release.scheduleRelease(participant.queryValidator().computeOutageDelayNanos());
+      }
+      isConfirmed = conditions.tryConfirm(missing, dueReads);
+      if (release.hasRolledBack()) {
+        hasAwaitedOutage =
+            true; // A coordinator that is always slow must not cause endless replays.
+        return false;
+      }
+    }
+    if (isConfirmed) {
       return true;
     } else if (conditions.areDeclarationsOutdated()) {
       rollBackForReplay(null);
