@@ -63,7 +63,7 @@ final class OutboxTables {
   OutboxTables(OutboxDatabase database) throws SQLException {
     this.database = database;
     String productName =
-        database.runQuery(connection -> connection.getMetaData().getDatabaseProductName());
+        database.readMetadata(connection -> connection.getMetaData().getDatabaseProductName());
     schema = OutboxSchema.forDialect(productName.toLowerCase(Locale.ROOT));
     eventTable = database.quoteTable(EventRow.TABLE_NAME);
     leaseTable = database.quoteTable(OutboxSchema.LEASE_TABLE_NAME);

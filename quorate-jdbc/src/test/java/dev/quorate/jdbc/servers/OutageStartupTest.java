@@ -11,6 +11,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.server.EmbeddedCluster;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +136,32 @@ class OutageStartupTest {
                         .isInstanceOf(SQLNonTransientException.class)
                         .hasMessageContaining(database.getName()));
         assertUnreadable(earlierConnection, 1);
+      }
+    }
+  }
+
+  @Test
+  void outboxOpensDuringTheOutageAndDeliversAfterIt() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, 1)) {
+      try (StockService first = startService(connectClient(cluster), database);
+          Outbox outbox = Outbox.open(first.dataSource);
+          Connection connection = first.dataSource.getConnection()) {
+        TransactionContext.callLocal(
+            () -> outbox.publishEvent(connection, "mail", "order", null, new byte[1]));
+        first.prepareUpdate(1, 7).commit();
+        createWait().until(() -> database.queryRows("SELECT 1 FROM quorate_undo").isEmpty());
+      }
+      cluster.killNode(1);
+
+      AtomicInteger deliveryCount = new AtomicInteger();
+      try (StockService service = startService(deferClient(cluster), database);
+          Outbox outbox = Outbox.open(service.dataSource)) {
+        outbox.addListener("mail", event -> deliveryCount.incrementAndGet());
+        assertThat(readQuantity(service.dataSource, 1)).isEqualTo(7);
+        assertThat(deliveryCount).hasValue(0);
+
+        cluster.startNode(1);
+        createWait().until(() -> deliveryCount.get() > 0);
       }
     }
   }

@@ -41,4 +41,7 @@ public interface OutboxDatabase {
 
   /** Like {@link #runQuery}, for statements that write. They need not commit together. */
   <T> T runUpdate(SqlCall<T> call) throws SQLException;
+
+  /** Like {@link #runQuery}, also on a database that the coordinator has not confirmed yet. */
+  <T> T readMetadata(SqlCall<T> call) throws SQLException;
 }

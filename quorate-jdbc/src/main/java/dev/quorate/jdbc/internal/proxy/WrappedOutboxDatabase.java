@@ -52,7 +52,7 @@ public final class WrappedOutboxDatabase implements OutboxDatabase {
   @Override
   public boolean hasTable(String name) throws SQLException {
     TableName table = new TableName(dialect.getHomeSchema(), name);
-    return runQuery(connection -> dialect.loadTable(connection, table).isPresent());
+    return readMetadata(connection -> dialect.loadTable(connection, table).isPresent());
   }
 
   @Override
@@ -115,6 +115,13 @@ public final class WrappedOutboxDatabase implements OutboxDatabase {
               "an event without a declared scope; publish it in a global transaction, or in TransactionContext.runLocal"));
     }
     logical.addEvent(row);
+  }
+
+  @Override
+  public <T> T readMetadata(SqlCall<T> call) throws SQLException {
+    try (Session session = participant.sessions().openSession()) {
+      return runAtReadCommitted(session.getConnection(), call);
+    }
   }
 
   @Override
