@@ -14,12 +14,15 @@ REPEATABLE READ transactions on idle rows had medians of 2 to 9 ms during the ou
 | An instance that had started on an outdated copy read an undone write once the coordinator answered its checks | `DeferredClaim`: no check precedes the accepted claim, and a refusal fails `getConnection` |
 | A service with an event listener could not start during an outage | Opening an outbox reads only metadata, which needs no claim |
 
+After the fixes, with a third instance that started during the outage, none of 36,382 reads on PostgreSQL and 35,196 on MySQL returned an undecided value; the control returned 220 and 158.
+With the 12 local writers, idle rows were read 637 times instead of 34.
+
 ## Open
 
 - Branches keep their connections for the request timeout. No new ones begin while all nodes are down, so that delay ends by itself; it does not if only the resource's group is down.
   Releasing them would add replays to checkouts under overload, which needs a measurement first.
 - After the pause, reads of busy rows on the standby failed with 40001 although the coordinator was back, and PostgreSQL cancelled queries for conflicts with recovery.
-  The suspected cause is that waiting queries keep snapshots, which stall the replay.
+  The suspected cause is that waiting queries keep snapshots, which stall the replay. One run with `hot_standby_feedback = on` had neither failure, so the manual now asks for it.
 
 ## The undo epoch
 
