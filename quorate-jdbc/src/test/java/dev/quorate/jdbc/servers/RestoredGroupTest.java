@@ -21,6 +21,7 @@ import dev.quorate.raft.storage.disk.Disk;
 import dev.quorate.raft.storage.disk.FileIdentity;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.server.NodeEnvironment;
+import dev.quorate.server.OfflineRecovery;
 import dev.quorate.server.QuorateServer;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.ClusterStatus;
@@ -32,10 +33,12 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,10 +101,10 @@ class RestoredGroupTest {
     createWait()
         .untilAsserted(
             () -> {
-              assertWrapFails("wallet");
+              assertWriteFails("wallet");
               assertThat(getRole()).isEqualTo(Role.HALTED);
             });
-    assertWrapFails("stock");
+    assertWriteFails("stock");
     assertThat(readBalance(getUrl("stock"))).isEqualTo(90);
   }
 
@@ -127,8 +130,51 @@ class RestoredGroupTest {
     assertThat(getRole()).isEqualTo(Role.LEADER);
   }
 
-  private void assertWrapFails(String resourceName) {
-    assertThatThrownBy(() -> new Service(resourceName, SHORT_TIMEOUT).close())
+  /** Only one node can have the address, so the recovered group's rows are stored afterwards. */
+  @Test
+  void oldGroupCommitsNoBranchInADatabaseThatTheRecoveredGroupHasReached() throws Exception {
+    String url = getUrl("wallet");
+    commitDebit();
+    saveBackup();
+    executeSql(url, "CREATE TABLE old_checkpoint AS SELECT * FROM quorate_checkpoint");
+    server.close();
+    new OfflineRecovery(config, ENVIRONMENT.disk()).recoverGroups(List.of(0), Map.of());
+    startNode();
+    commitDebit();
+    executeSql(url, "CREATE TABLE recovered_checkpoint AS SELECT * FROM quorate_checkpoint");
+    replaceCheckpoints(url, "old_checkpoint");
+    executeSql(url, "UPDATE quorate_resource SET term = 0");
+    restoreBackup();
+
+    try (Service wallet = new Service("wallet", SHORT_TIMEOUT.multipliedBy(5))) {
+      GlobalTransaction transaction = wallet.client.beginAsync(TIMEOUT).join();
+      replaceCheckpoints(url, "recovered_checkpoint");
+
+      assertThatThrownBy(() -> wallet.debitAccount(transaction)).isInstanceOf(SQLException.class);
+      assertThat(readBalance(url)).isEqualTo(80);
+      createWait().until(() -> getRole() == Role.HALTED);
+      wallet.client.abort();
+    }
+  }
+
+  private static void replaceCheckpoints(String url, String sourceTable) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection.setAutoCommit(false);
+      Queries.executeSql(connection, "DELETE FROM quorate_checkpoint");
+      Queries.executeSql(connection, "INSERT INTO quorate_checkpoint SELECT * FROM " + sourceTable);
+      connection.commit();
+    }
+  }
+
+  /** An instance starts while its group is unavailable, to serve queries. */
+  private void assertWriteFails(String resourceName) {
+    assertThatThrownBy(
+            () -> {
+              try (Service service = new Service(resourceName, SHORT_TIMEOUT);
+                  Connection connection = service.dataSource.getConnection()) {
+                Queries.executeSql(connection, "UPDATE account SET balance = 0 WHERE id = 1");
+              }
+            })
         .isInstanceOf(SQLException.class);
   }
 

@@ -42,6 +42,12 @@ public final class DatabaseGuard {
   /** A proxy can move a connection to another server, so phase two identifies it this often. */
   private static final long IDENTIFICATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * The checkpoints of 2^20 log entries. A forced recovery skips 32 entries for each millisecond
+   * since the previous one, or since 1970. See journal/testing-migrations.md.
+   */
+  private static final long MAX_CHECKPOINT_LEAD = 1L << 36;
+
   /** {@code endpoint} is the connection's own address, since phase two may have another pool. */
   private record Route(String server, String endpoint, boolean keepsServer) {}
 
@@ -62,6 +68,7 @@ public final class DatabaseGuard {
   private volatile @Nullable DurabilityMonitor durabilityMonitor;
   private volatile @Nullable String acceptedServer;
   private volatile long verifiedCheckpoint;
+  private volatile long claimedCheckpoint;
   private volatile long nextIdentificationNanos = System.nanoTime();
 
   /** {@code tableName} holds the resource's branches, and so tells two kinds of resource apart. */
@@ -183,22 +190,30 @@ public final class DatabaseGuard {
   }
 
   /**
-   * Fails if a backup without {@code minCheckpoint} has replaced the database's content. {@code
-   * connection} must read the latest rows.
+   * Fails if a backup without {@code minCheckpoint} has replaced the database's content, or if a
+   * forced recovery has superseded the client's group. {@code connection} must read the latest
+   * rows.
    */
   public void verifyCheckpoint(Connection connection, long minCheckpoint) throws SQLException {
-    if (checkpoints.readCheckpoint(connection) < minCheckpoint) {
+    if (!isExpected(checkpoints.readCheckpoint(connection), minCheckpoint)) {
       claimDatabase(connection);
     }
   }
 
   /**
-   * Returns whether the snapshot of {@code connection} is at most 2 s behind {@code minCheckpoint}.
+   * Returns whether the snapshot of {@code connection} is at most 2 s behind {@code minCheckpoint},
+   * and not far ahead of it.
    */
   public boolean hasRecentCheckpoint(Connection connection, long minCheckpoint)
       throws SQLException {
     long recentCheckpoint = checkpointSamples.addSample(minCheckpoint, System.nanoTime());
-    return checkpoints.readCheckpoint(connection) >= recentCheckpoint;
+    return isExpected(checkpoints.readCheckpoint(connection), recentCheckpoint);
+  }
+
+  /** Only the leader can tell whether its own log has issued a checkpoint that is far ahead. */
+  private boolean isExpected(long checkpoint, long minCheckpoint) {
+    return checkpoint >= minCheckpoint
+        && checkpoint - Math.max(minCheckpoint, claimedCheckpoint) < MAX_CHECKPOINT_LEAD;
   }
 
   /** Makes {@link #checkDurability} follow the settings of the database behind {@code pool}. */
@@ -248,7 +263,7 @@ public final class DatabaseGuard {
     long serverId = DatabaseIdentity.computeId(readRoute(connection).server);
     long checkpoint = checkpoints.readCheckpoint(connection);
     if (serverId != binding.serverId()
-        || checkpoint < binding.minCheckpoint()
+        || !isExpected(checkpoint, binding.minCheckpoint())
         || !isAccepted(connection)) {
       claimDatabase(connection);
     }
@@ -323,6 +338,7 @@ public final class DatabaseGuard {
           }
         }
         acceptedServersByEndpoint.put(route.endpoint, route.server);
+        claimedCheckpoint = identity.checkpoint();
         acceptedServer = identity.server();
         return;
       } catch (QuorateException failure) {
