@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -24,6 +25,14 @@ import picocli.CommandLine.Parameters;
       "Global writes to the database wait until it ends. Exits with the command's exit code."
     })
 final class MigrateCommand extends Subcommand {
+  /** A process that a signal ends has this exit code plus the signal's number. */
+  private static final int SIGNAL_EXIT_CODE_BASE = 128;
+
+  private static final int MAX_SIGNAL_NUMBER = 64;
+
+  /** The exit code of timeout(1) after it has sent a signal. */
+  private static final int TIMEOUT_EXIT_CODE = 124;
+
   @Parameters(
       index = "0",
       paramLabel = "JDBC_URL",
@@ -52,8 +61,7 @@ final class MigrateCommand extends Subcommand {
     if (timeoutSeconds < 1) {
       throw new IllegalArgumentException("--timeout must be at least 1, but is " + timeoutSeconds);
     }
-    // On SIGINT and SIGTERM, the JVM waits until the command has ended and the database is
-    // released.
+    // On SIGINT and SIGTERM, the JVM waits until the command has reported the database's state.
     Thread commandThread = Thread.currentThread();
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     Runtime.getRuntime()
@@ -68,6 +76,13 @@ final class MigrateCommand extends Subcommand {
     try {
       OutsideMigration.runMigration(
           account.createDataSource(jdbcUrl), Duration.ofSeconds(timeoutSeconds), this::runProcess);
+      return exitCode;
+    } catch (CancellationException cancellation) {
+      getErrorOutput()
+          .printf(
+              "quorate migrate: %s, so its statement or a child process may still run, and the database rejects global writes. Once they have ended, run the migration again, or `quorate migrate JDBC_URL -- true`%n",
+              cancellation.getMessage())
+          .flush();
       return exitCode;
     } finally {
       completion.complete(true);
@@ -90,7 +105,13 @@ final class MigrateCommand extends Subcommand {
       List<ProcessHandle> processes =
           Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
       processes.forEach(ProcessHandle::destroy);
-      processes.forEach(each -> each.onExit().join());
+      process.onExit().join();
+      throw new CancellationException("The program was terminated");
+    }
+    if (exitCode == TIMEOUT_EXIT_CODE
+        || (exitCode > SIGNAL_EXIT_CODE_BASE
+            && exitCode <= SIGNAL_EXIT_CODE_BASE + MAX_SIGNAL_NUMBER)) {
+      throw new CancellationException("A signal ended the program with exit code " + exitCode);
     }
   }
 }

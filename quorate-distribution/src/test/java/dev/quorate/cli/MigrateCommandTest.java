@@ -47,8 +47,9 @@ class MigrateCommandTest extends EndToEndFixture {
     assertThat(InProcessCommands.runCommand(2, "guard", "ddl", url)).contains("need PostgreSQL");
   }
 
+  /** A database server continues the statement of a client that has ended. */
   @Test
-  void terminationEndsTheProgramAndThenReleasesTheDatabase() throws Exception {
+  void terminationEndsTheProgramAndLeavesTheDatabaseFenced() throws Exception {
     RunningCommand command = startMigration();
     List<ProcessHandle> children = command.listChildren();
     assertThat(isFenced()).isTrue();
@@ -56,7 +57,15 @@ class MigrateCommandTest extends EndToEndFixture {
     command.terminateProcess();
 
     assertThat(children).isNotEmpty().noneMatch(ProcessHandle::isAlive);
-    assertThat(isFenced()).isFalse();
+    assertThat(isFenced()).isTrue();
+    assertThat(command.readErrors()).contains("quorate migrate JDBC_URL -- true");
+  }
+
+  @Test
+  void programThatASignalEndsLeavesTheDatabaseFenced() throws SQLException {
+    assertThat(InProcessCommands.runCommand(137, "migrate", url, "--", "sh", "-c", "kill -9 $$"))
+        .contains("may still run");
+    assertThat(isFenced()).isTrue();
   }
 
   @Test

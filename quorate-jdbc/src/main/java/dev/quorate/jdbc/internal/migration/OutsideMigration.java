@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import javax.sql.DataSource;
 
 /** Runs a migration with connections of its own while no global transaction has written. */
@@ -35,7 +36,8 @@ public final class OutsideMigration {
 
   /**
    * Delays new branches, waits up to {@code timeout} until the undo records have been settled, and
-   * runs {@code migration}. If this process dies meanwhile, branches fail until a later call ends.
+   * runs {@code migration}. If this process dies meanwhile, or {@code migration} throws a {@link
+   * CancellationException} because its work may continue, branches fail until a later call ends.
    *
    * @param database lends two connections in autocommit mode
    * @throws SQLException with SQLSTATE 40001 if records remain at the timeout
@@ -87,11 +89,17 @@ public final class OutsideMigration {
 
   private void runFenced(MigrationGuard guard, Runnable migration) throws SQLException {
     fence.addFence();
+    boolean mayStillRun = false;
     try {
       guard.awaitCurrentWriters();
       migration.run();
+    } catch (CancellationException cancellation) {
+      mayStillRun = true;
+      throw cancellation;
     } finally {
-      removeFence();
+      if (!mayStillRun) {
+        removeFence();
+      }
     }
     hasFinished = true;
   }
