@@ -1,11 +1,13 @@
 package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.migration.OutsideMigration;
 import dev.quorate.jdbc.internal.migration.WriteGuard;
 import java.io.IOException;
@@ -70,6 +72,8 @@ final class PostgresqlGuardTest {
         "ALTER TABLE tag ADD weight INT DEFAULT 10",
         "ALTER TABLE event RENAME region_id TO area_id",
         "DROP TABLE tag",
+        "CREATE TABLE copy (id INT); ALTER TABLE stock RENAME TO inventory",
+        "DO $$ BEGIN LOCK TABLE stock; CREATE UNIQUE INDEX ON stock (quantity); END $$",
         "CREATE UNIQUE INDEX ON stock (quantity)",
         "CREATE UNIQUE INDEX CONCURRENTLY by_quantity\nON stock USING btree (quantity)",
         "CREATE TABLE note (event_id INT REFERENCES event)",
@@ -104,6 +108,48 @@ final class PostgresqlGuardTest {
     }
 
     rollBackAndVerify(transaction);
+  }
+
+  /** The list's cost is proportional to the catalog's size. */
+  @Test
+  void onlyAlterListsAllTables() throws SQLException {
+    String query = "SELECT concat(current_setting('quorate.former_tables', true))";
+    outsideConnection.setAutoCommit(false);
+
+    executeSql(
+        outsideConnection,
+        "CREATE TEMPORARY TABLE report (id INT); CREATE INDEX ON report (id); DROP TABLE report");
+    assertThat(queryString(outsideConnection, query)).isEmpty();
+
+    executeSql(outsideConnection, "ALTER TABLE stock ADD note TEXT");
+    assertThat(queryString(outsideConnection, query)).contains("region");
+  }
+
+  @Test
+  void rebuiltForeignKeyIsNoChangeOfTheOtherTable() throws SQLException {
+    GlobalTransaction transaction = writeTables();
+
+    executeSql(outsideConnection, "ALTER TABLE region ALTER id TYPE BIGINT");
+
+    rollBackAndVerify(transaction);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE event ATTACH PARTITION event_2 FOR VALUES FROM (10) TO (20)",
+        "ALTER TABLE event DETACH PARTITION event_1",
+        "ALTER TABLE databasechangelog ADD contexts TEXT"
+      })
+  void ddlThroughTheWrapperPassesUnderRepeatableRead(String sql) throws SQLException {
+    database.execute(
+        "CREATE TABLE event_2 (LIKE event)", "CREATE TABLE databasechangelog (id TEXT)");
+
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      assertThatCode(() -> TransactionContext.runLocal(() -> executeSql(connection, sql)))
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test

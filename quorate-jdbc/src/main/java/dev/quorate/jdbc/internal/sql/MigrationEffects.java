@@ -187,6 +187,7 @@ public record MigrationEffects(
     boolean hasNameList = tokens.isKeyword(0, "DROP", "RENAME");
     for (int index = nameIndex + 1; index < tokens.size(); index++) {
       if (tokens.isKeyword(index, "REFERENCES", "TABLE", "INHERIT")
+          || (tokens.isKeyword(index - 1, "ATTACH") && tokens.isKeyword(index, "PARTITION"))
           || (hasNameList && tokens.isSymbol(index, ","))) {
         addName(names, tokens, index + 1);
       }
