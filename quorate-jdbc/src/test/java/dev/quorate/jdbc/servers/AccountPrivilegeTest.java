@@ -109,6 +109,11 @@ final class AccountPrivilegeTest {
     grantPrivileges("REFERENCES", "*");
     createHiddenLine("id", "ON DELETE CASCADE");
     wrapDatabase();
+    hiddenDatabase.execute(
+        "CREATE TABLE quorate_owner (id INT PRIMARY KEY, resource_name VARCHAR(128), cluster_id VARCHAR(128))",
+        "INSERT INTO quorate_owner VALUES (1, '%s', '%s')"
+            .formatted(database.getName(), wrapped.getInstance().getClient().getClusterId()),
+        "GRANT SELECT ON quorate_owner TO " + database.getName());
     wrapped.assertUndone("stock", UPDATE);
     GlobalTransaction transaction = wrapped.beginTransaction();
     assertThatThrownBy(() -> wrapped.execute(transaction, DELETE))

@@ -365,7 +365,7 @@ final class DatabaseMoveTest {
       assertThat(
               tenant.queryRows(
                   "SELECT tablename FROM pg_tables WHERE schemaname = current_schema()"))
-          .containsExactly("account");
+          .containsExactlyInAnyOrder("account", "quorate_owner");
     }
   }
 
