@@ -12,6 +12,7 @@ import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.Release03Times;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
@@ -151,6 +152,16 @@ public final class Capture implements SessionSupplier {
           "a write to "
               + table
               + ", because it is excluded from global transactions by this instance, or by declarations that are still being replaced");
+    }
+    // Local statements stay checked, because another instance may already have the declarations.
+    if (table.getPolicy().triggers().needFormatVersion4()
+        && !table.getPolicy().hasSafeTriggers()
+        && table.getPolicy().agreement().version() == 0) {
+      throw SqlErrors.createRefusal(
+          "a write to "
+              + table
+              + ", because its triggers assign a modification time "
+              + Release03Times.REMEDY);
     }
     branch.claimSchema(table.getName());
     session.getDefinitionLocks().scheduleCheck(table.getMetadata(), sessions);

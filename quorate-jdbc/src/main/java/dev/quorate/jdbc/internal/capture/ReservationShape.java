@@ -11,6 +11,7 @@ import dev.quorate.jdbc.internal.sql.ColumnUses;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.Operand.Delta;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.internal.sql.Release03Times;
 import dev.quorate.jdbc.internal.sql.Scripts;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import dev.quorate.jdbc.internal.undo.Counters;
@@ -258,9 +259,16 @@ final class ReservationShape {
   private void addAssignment(int columnIndex, Operand value) {
     Column column = table.getColumn(columnIndex);
     BigDecimal lowerBound = table.getPolicy().lowerBounds().get(columnIndex);
-    if (columnIndex == Versions.findOwnColumn(table)
-        || (table.getPolicy().isModificationTime(column)
-            && !TablePolicy.isInKey(table.getMetadata(), column))) {
+    if (columnIndex == Versions.findOwnColumn(table)) {
+      return;
+    }
+    if (table.getPolicy().isModificationTime(column)
+        && !TablePolicy.isInKey(table.getMetadata(), column)) {
+      if (table.getPolicy().agreement().version() == 0
+          && !Release03Times.recognizesColumn(column)) {
+        exclusionReason =
+            "it assigns " + column.name() + ", a modification time " + Release03Times.REMEDY;
+      }
       return;
     }
     if (value instanceof Delta delta) {

@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.sql.ClockAssignments;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
+import dev.quorate.jdbc.internal.sql.Release03Times;
 import dev.quorate.jdbc.internal.sql.SqlEffects;
 import dev.quorate.jdbc.internal.sql.TriggerBody;
 import java.sql.Connection;
@@ -32,6 +33,8 @@ import java.util.Set;
  *     session
  * @param timeColumns all modification times of the table, in lower case
  * @param assignAfterWrite whether RETURNING omits their assignments, as on SQLite
+ * @param needFormatVersion4 whether an undo by release 0.3 would not expect their modification
+ *     times
  */
 public record TriggerEffects(
     Set<Integer> assignedColumns,
@@ -42,7 +45,8 @@ public record TriggerEffects(
     Set<Integer> modificationTimes,
     boolean assignVaryingDataOnInsert,
     Set<String> timeColumns,
-    boolean assignAfterWrite) {
+    boolean assignAfterWrite,
+    boolean needFormatVersion4) {
 
   static TriggerEffects inspectTriggers(
       Connection connection, Dialect dialect, TableMetadata table, Declarations declarations)
@@ -86,6 +90,13 @@ public record TriggerEffects(
                   text, dialect.getSyntax(), timeColumns, /* skipsInsertBranches= */ true)
               && !TriggerBody.readsOldValue(text, dialect.getSyntax(), varyingColumns);
     }
+    boolean assignAfterWrite = dialect.getSingleWriter().isPresent();
+    boolean needFormatVersion4 =
+        onlyAssignColumns
+            && !modificationTimes.isEmpty()
+            && (assignAfterWrite
+                || !Release03Times.recognizesTriggerTimes(
+                    table, modificationTimes, dialect.getSyntax()));
     return new TriggerEffects(
         assignedColumns,
         mayAssignOtherColumns,
@@ -95,7 +106,8 @@ public record TriggerEffects(
         modificationTimes,
         !varyingColumns.isEmpty(),
         timeColumns,
-        dialect.getSingleWriter().isPresent());
+        assignAfterWrite,
+        needFormatVersion4);
   }
 
   /** Returns the modification times that are declared or that the schema defines, in lower case. */

@@ -72,10 +72,14 @@ final class PostgresqlBodies {
       """
           .formatted(WRITTEN_SQL);
 
-  /** Each update trigger with its WHEN condition, which {@code pg_get_expr} cannot print. */
+  /**
+   * Each update trigger with its WHEN condition, which {@code pg_get_expr} cannot print. A column
+   * list counts as a test for a change.
+   */
   private static final String UPDATE_CONDITIONS_SQL =
       """
-      SELECT oid, CASE WHEN tgqual IS NULL THEN ''
+      SELECT oid, CASE WHEN tgqual IS NULL AND tgattr[0] IS NULL THEN ''
+        WHEN tgqual IS NULL THEN 'NEW IS DISTINCT FROM OLD'
         ELSE coalesce(substring(pg_get_triggerdef(oid) FROM ' WHEN (.*) EXECUTE FUNCTION '), 'false') END
       FROM pg_trigger WHERE NOT tgisinternal AND tgparentid = 0 AND tgtype & 16 <> 0 AND tgrelid = %s
       """
@@ -111,7 +115,7 @@ final class PostgresqlBodies {
       SELECT CASE WHEN body = ''
             AND proname IN ('moddatetime', 'tsvector_update_trigger', 'tsvector_update_trigger_column')
           THEN 'BEGIN NEW.' || quote_ident(?)
-            || CASE proname WHEN 'moddatetime' THEN ' := now(); END' ELSE ' := NULL; END' END
+            || CASE proname WHEN 'moddatetime' THEN ' := CAST(now() AS timestamp); END' ELSE ' := NULL; END' END
           ELSE body END AS body, schemas,
         NULL AS validity
       FROM (SELECT proname, %s FROM pg_proc routine WHERE oid = CAST(? AS oid)) AS called
