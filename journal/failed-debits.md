@@ -24,3 +24,5 @@ A guarded debit without a unique key can skip one row and count another, so it i
 
 **What failed.** Under REPEATABLE READ the lookup uses the connection of phase two. At first it waited for that connection, and `manyThreadsNeverOversell` got 40001 in four of six
 configurations. The probable cause is that the failed debit's row lock blocked an undo on it. The lookup now gives up after 50 ms, and the debit rolls back and runs again.
+
+**Later.** [A sale under load](testing-declarations.md) showed that most failed debits needed all three attempts. The second now locks the row, and concurrent debits share a check.

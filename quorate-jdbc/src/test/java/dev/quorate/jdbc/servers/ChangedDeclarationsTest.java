@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Instances with different declarations run together. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -63,6 +64,39 @@ final class ChangedDeclarationsTest extends UndecidedWriteTest {
     disconnectInstance(excluding);
     executeLocally(excluding, ASSIGNMENT);
     assertThat(readQuantities()).startsWith("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void snapshotFromBeforeTheChangeShowsNoUndoneWrite(boolean excludesTable) throws SQLException {
+    startInstance(createReservableOptions());
+    GlobalTransaction writer = beginWriter(excludesTable ? ASSIGNMENT : DEBIT);
+
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      if (engine != Engine.SQLITE) {
+        connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      }
+      connection.setAutoCommit(false);
+      queryString(connection, "SELECT count(*) FROM report WHERE amount = 1");
+      wrapped.rollBack(writer);
+      ServiceInstance updated =
+          startInstance(excludesTable ? createOptions().excludeTable("stock") : createOptions());
+      createWait()
+          .until(() -> readDeclarations(wrapped.getInstance()).equals(readDeclarations(updated)));
+
+      assertThat(queryString(connection, "/* quorate:snapshot */ " + QUERY)).isEqualTo("10");
+    }
+  }
+
+  @Test
+  void runningInstanceAdoptsAModificationTime() throws SQLException {
+    database.execute("ALTER TABLE stock ADD updated_at TIMESTAMP NULL");
+    String debit = DEBIT.replace(" WHERE", ", updated_at = '2021-01-01 00:00:00' WHERE");
+    startInstance(createReservableOptions().addModificationTime("stock", "updated_at"));
+
+    wrapped.assertDoesNotWait(debit, debit);
+
+    assertThat(readQuantities()).startsWith("10");
   }
 
   @Test
@@ -148,6 +182,7 @@ final class ChangedDeclarationsTest extends UndecidedWriteTest {
             ASSIGNMENT,
             QUERY,
             "INSERT INTO stock VALUES (4, 0, 0)",
+            "INSERT INTO stock VALUES (1, 0, 0)",
             "DELETE FROM stock",
             "INSERT INTO report " + QUERY)) {
       assertThatThrownBy(() -> executeLocally(former, sql), "%s", sql)
@@ -159,6 +194,35 @@ final class ChangedDeclarationsTest extends UndecidedWriteTest {
     executeLocally(former, DEBIT);
     assertThat(readQuantities()).containsExactly("8", "20", "30");
     assertThatThrownBy(() -> beginWriter(former, DEBIT)).hasMessageContaining("excluded");
+  }
+
+  @Test
+  void writeThatCommitsAfterItsLeaseHasExpiredSurvivesAnUndo() throws SQLException {
+    ServiceInstance former = startInstance(createOptions().excludeTable("stock"));
+    disconnectInstance(former);
+    CompletableFuture<Void> undoneWrite;
+
+    try (Connection connection = former.getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      executeSql(connection, DEBIT);
+      undoneWrite =
+          CompletableFuture.runAsync(
+              () -> {
+                try {
+                  wrapped.rollBack(beginWriter(startInstance(createOptions()), ASSIGNMENT));
+                } catch (SQLException failure) {
+                  throw new IllegalStateException(failure);
+                }
+              },
+              task -> new Thread(task).start());
+      if (engine != Engine.SQLITE) { // There the open write blocks the fence.
+        createWait().until(() -> readDeclarations(wrapped.getInstance()).content().isEmpty());
+      }
+      connection.commit();
+    }
+    undoneWrite.join();
+
+    assertThat(readQuantities()).startsWith("9");
   }
 
   @Test

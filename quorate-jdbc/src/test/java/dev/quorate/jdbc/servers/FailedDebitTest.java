@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -165,6 +167,90 @@ final class FailedDebitTest extends UndecidedWriteTest {
   }
 
   @Test
+  void undosOfFailedBuyersCauseAtMostOneRepetition() throws SQLException {
+    database.execute(DEBIT);
+    List<GlobalTransaction> failedBuyers = new ArrayList<>();
+    for (int id : List.of(1, 2, 3)) {
+      GlobalTransaction buyer = wrapped.beginTransaction();
+      wrapped.runInTransaction(buyer, inTransaction(connection -> buyItem(connection, id)));
+      failedBuyers.add(buyer);
+    }
+    AtomicInteger checkCount = new AtomicInteger();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (method.getName().equals("listMarkHolders")) {
+                int index = checkCount.getAndIncrement();
+                if (engine != Engine.SQLITE) { // There the debit's write lock blocks the undo.
+                  long id = failedBuyers.get(index).getId();
+                  failedBuyers.get(index).rollback();
+                  createWait()
+                      .until(
+                          () ->
+                              !((List<?>) ((Optional<?>) invocation.call()).orElseThrow())
+                                  .contains(id));
+                }
+              }
+              return invocation.call();
+            });
+
+    startReader(Scope.GLOBAL, connection -> assertThat(executeUpdate(connection, DEBIT)).isZero())
+        .join();
+
+    assertThat(checkCount).hasValue(engine == Engine.POSTGRESQL ? 2 : 1);
+    failedBuyers.forEach(GlobalTransaction::close);
+    wrapped.waitUntilSettled();
+  }
+
+  @Test
+  void concurrentDebitsShareOneCheck() throws SQLException {
+    database.execute(DEBIT);
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    AtomicInteger checkCount = new AtomicInteger();
+    CompletableFuture<Void> second = startPausedBuyer(resumption, checkCount);
+
+    beginWriter(DEBIT).commit();
+    resumption.complete(true);
+    second.join();
+
+    assertThat(database.queryRows("SELECT amount FROM purchase")).containsExactly("0");
+    assertThat(checkCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failureThatItsOwnTransactionCausedIsNotShared(boolean isOneBranch) throws SQLException {
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    CompletableFuture<Void> second = startPausedBuyer(resumption, new AtomicInteger());
+    GlobalTransaction first = wrapped.beginTransaction();
+    ConnectionAction debits =
+        connection -> {
+          assertThat(executeUpdate(connection, DEBIT)).isOne();
+          assertThat(executeUpdate(connection, DEBIT)).isZero();
+        };
+    wrapped.runInTransaction(first, isOneBranch ? inTransaction(debits) : debits);
+
+    resumption.complete(true);
+    createWait().until(() -> second.isDone() || wrapped.readStatus().waiterCount() > 0);
+    first.rollback();
+    second.join();
+
+    assertThat(database.queryRows("SELECT amount FROM purchase")).containsExactly("1");
+  }
+
+  @Test
+  void failureFromBeforeTheDebitIsNotShared() throws SQLException {
+    database.execute(DEBIT);
+    List.of(beginWriter(DEBIT), beginWriter(DEBIT)).forEach(GlobalTransaction::commit);
+    beginWriter("UPDATE stock SET quantity = 1 WHERE id = 1").commit();
+
+    runAfterUndo(DEBIT, Scope.GLOBAL, connection -> buyItem(connection, 1));
+
+    assertThat(database.queryRows("SELECT amount FROM purchase")).containsExactly("1");
+  }
+
+  @Test
   void successfulDebitSendsOnlyItsAcquire() throws SQLException {
     List<String> requests = new CopyOnWriteArrayList<>();
     wrapped
@@ -180,6 +266,28 @@ final class FailedDebitTest extends UndecidedWriteTest {
     beginWriter(DEBIT).commit();
 
     assertThat(requests).containsExactly("acquire");
+  }
+
+  /** Returns once the buyer has its reservation. Its debit runs after {@code resumption}. */
+  private CompletableFuture<Void> startPausedBuyer(
+      CompletableFuture<Boolean> resumption, AtomicInteger checkCount) {
+    AtomicBoolean isPaused = new AtomicBoolean();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              Object result = invocation.call();
+              if (method.getName().equals("listMarkHolders")) {
+                checkCount.incrementAndGet();
+              } else if (method.getName().equals("acquire")
+                  && isPaused.compareAndSet(false, true)) {
+                resumption.join();
+              }
+              return result;
+            });
+    CompletableFuture<Void> buyer = startReader(Scope.GLOBAL, connection -> buyItem(connection, 1));
+    createWait().until(isPaused::get);
+    return buyer;
   }
 
   private static void buyItem(Connection connection, int purchaseId) throws SQLException {

@@ -12,6 +12,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -116,6 +117,41 @@ class ReadReplicaTest {
   }
 
   @Test
+  void newExclusionRevealsNoValueWhoseUndoTheReplicaLacks() throws Exception {
+    leaveUndoneValueOnReplica();
+
+    try (StockService excluding =
+        startService(StockService.createOptions().excludeTable("stock"))) {
+      DataSource excludingReplica = excluding.dataSource.wrapReplica(replicaPool);
+
+      assertUnreadable(excludingReplica, 1);
+      assertThat(readQuantity(excludingReplica, 2)).isEqualTo(10);
+    } finally {
+      startService(StockService.createOptions()).close();
+    }
+  }
+
+  @Test
+  void formerReservableColumnRevealsNoDebitWhoseUndoTheReplicaLacks() throws Exception {
+    try (StockService reserving =
+            startService(StockService.createOptions().addReservableColumn("stock", "quantity", 0));
+        GlobalTransaction transaction = reserving.client.begin(TestCluster.TIMEOUT)) {
+      try (Connection connection = reserving.dataSource.getConnection()) {
+        UndecidedWriteTest.executeUpdate(
+            connection, "UPDATE stock SET quantity = quantity - 1 WHERE id = 1");
+      }
+      waitForReplica("SELECT quantity FROM stock WHERE id = 1", "9");
+      pauseReplication();
+      transaction.rollback();
+      waitForPrimaryToSettle();
+    }
+
+    try (StockService updated = startService(StockService.createOptions())) {
+      assertUnreadable(updated.dataSource.wrapReplica(replicaPool), 1);
+    }
+  }
+
+  @Test
   void writesThatTheReplicaLacksCauseNoWait() throws Exception {
     pauseReplication();
     service.prepareUpdate(1, 7).rollback();
@@ -210,6 +246,14 @@ class ReadReplicaTest {
     replicaPool.setJdbcUrl(servers.primary.getJdbcUrl("other"));
 
     assertThatThrownBy(replica::getConnection).hasFieldOrPropertyWithValue("SQLState", "55000");
+  }
+
+  private StockService startService(DataSourceOptions.Builder options) throws SQLException {
+    return new StockService(
+        TestCluster.connectClient(),
+        "read-replica-" + engine.name().toLowerCase(Locale.ROOT),
+        servers.primaryUrl,
+        options.skipDurabilityCheck());
   }
 
   /** Afterwards, the instance's own position follows the undo. */

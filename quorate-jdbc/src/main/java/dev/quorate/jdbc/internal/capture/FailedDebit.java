@@ -2,7 +2,12 @@ package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.jdbc.internal.undo.Change.RowChange;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.protocol.LockKey;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +17,29 @@ import org.jspecify.annotations.Nullable;
  * @param isRowLocked whether the transaction has held the row's database lock since before the
  *     failure
  * @param debitedKey the one row that a statement without a unique key has debited, if any
+ * @param condition null unless the failure depends on one row alone
  */
 public record FailedDebit(
-    Table table, @Nullable LockKey rowKey, boolean isRowLocked, @Nullable LockKey debitedKey) {
+    Table table,
+    @Nullable LockKey rowKey,
+    boolean isRowLocked,
+    @Nullable LockKey debitedKey,
+    @Nullable Condition condition) {
+  /** Equal for the executions that fail in the same states of one row. */
+  public record Condition(
+      LockKey rowKey,
+      String sql,
+      Map<Integer, BigDecimal> bounds,
+      List<@Nullable Object> values,
+      boolean isError) {}
+
+  /** Returns whether a write in {@code record} may have caused the failure. */
+  public boolean dependsOnWrites(UndoRecord record) {
+    return record.listChanges(CounterChange.class).stream().anyMatch(this::dependsOn)
+        || record.listChanges(RowChange.class).stream()
+            .anyMatch(change -> change.layout().table().equals(table.getName()));
+  }
+
   /** Returns whether the undo of {@code change} may return an amount to this debit's row. */
   public boolean dependsOn(CounterChange change) {
     if (change.amount().signum() >= 0 || !change.layout().table().equals(table.getName())) {

@@ -127,16 +127,48 @@ final class ReservationPlan implements Plan.Write {
                 : null;
         capture
             .getFailedDebits()
-            .add(new FailedDebit(table, rowKey, rowKey != null && !lockedImages.isEmpty(), null));
+            .add(
+                new FailedDebit(
+                    table,
+                    rowKey,
+                    rowKey != null && !lockedImages.isEmpty(),
+                    null,
+                    rowKey != null && keyImages != null
+                        ? findCondition(rowKey, parameters, /* isError= */ result == null)
+                        : null));
       } else if (!namesOneRow && shape.selectsByCounter()) {
         // The guard may have skipped other rows than those that it has counted.
         LockKey debitedKey =
             lockedImages.size() == 1
                 ? table.getLockKeyFormat().createRowKey(lockedImages.get(0))
                 : null;
-        capture.getFailedDebits().add(new FailedDebit(table, null, false, debitedKey));
+        capture.getFailedDebits().add(new FailedDebit(table, null, false, debitedKey, null));
       }
     }
+  }
+
+  private FailedDebit.@Nullable Condition findCondition(
+      LockKey rowKey, Parameters parameters, boolean isError) throws SQLException {
+    List<Amount> amounts = isCombinable ? shape.evaluateAmounts(parameters) : null;
+    SqlFragment predicate = statement.selection().predicate();
+    if (amounts == null || predicate == null) {
+      return null;
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    amounts.forEach(amount -> values.add(amount.value()));
+    parameters
+        .selectArguments(predicate)
+        .arguments()
+        .forEach(
+            argument -> values.add(argument == null ? Parameters.UNKNOWN_VALUE : argument.value()));
+    return values.contains(Parameters.UNKNOWN_VALUE)
+        ? null
+        : new FailedDebit.Condition(
+            rowKey,
+            statement.head().text() + " WHERE " + predicate.text(),
+            table.getPolicy().checkedBounds(),
+            values,
+            isError);
   }
 
   /** Adds the rows that it locks in order to find their keys to {@code lockedImages}. */

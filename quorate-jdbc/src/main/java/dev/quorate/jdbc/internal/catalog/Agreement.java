@@ -9,12 +9,34 @@ import dev.quorate.jdbc.internal.dialect.TableName;
  * @param version that of {@code logged}; with 0, nothing is logged yet and {@code logged} is
  *     derived from {@code own}
  * @param epoch changes whenever statements that were planned earlier may lack locks or read keys
+ * @param minSnapshotPosition a snapshot from before this read position may contain undone writes
+ *     that the read keys of these declarations do not match
+ * @param isReplica whether the queries run on a server that may lack the undos of any earlier
+ *     declarations
  */
 public record Agreement(
-    long version, long epoch, SharedDeclarations own, SharedDeclarations logged) {
+    long version,
+    long epoch,
+    SharedDeclarations own,
+    SharedDeclarations logged,
+    long minSnapshotPosition,
+    boolean isReplica) {
   /** For a catalog that belongs to no running instance. */
-  public static final Agreement NONE =
-      new Agreement(0, 0, SharedDeclarations.decodeText(""), SharedDeclarations.decodeText(""));
+  public static final Agreement NONE = createUnlogged(SharedDeclarations.decodeText(""));
+
+  static Agreement createUnlogged(SharedDeclarations own) {
+    return new Agreement(0, 0, own, own, 0, false);
+  }
+
+  Agreement createReplicaView() {
+    return new Agreement(
+        version, epoch, own, logged, /* minSnapshotPosition= */ 0, /* isReplica= */ true);
+  }
+
+  /** Returns whether a query may see global writes from before the exclusion of {@code table}. */
+  boolean ignoresExclusion(TableName table) {
+    return isReplica && Declarations.containsTable(logged.excludedTables(), table);
+  }
 
   /**
    * Returns whether global transactions must not write {@code table} through this instance, even if

@@ -32,6 +32,18 @@ public final class Catalog {
   private record Refresh(
       Generation source, Generation successor, Deque<TableName> remainingTables) {}
 
+  /** Has the same {@code declarations} object until {@code source} is replaced. */
+  private record ReplicaView(Declarations source, Declarations declarations) {
+    ReplicaView(Declarations source) {
+      this(source, source.createReplicaView());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each change creates another instance.
+    ReplicaView updateSource(Declarations newSource) {
+      return newSource == source ? this : new ReplicaView(newSource);
+    }
+  }
+
   private final Dialect dialect;
   private final Supplier<Declarations> declarations;
   private final @Nullable String versionSql;
@@ -53,7 +65,11 @@ public final class Catalog {
 
   /** Returns a catalog with the same declarations, for a replica whose definitions may lag. */
   public Catalog createReplicaCatalog(Dialect replicaDialect) {
-    return new Catalog(replicaDialect, declarations);
+    AtomicReference<ReplicaView> cachedView =
+        new AtomicReference<>(new ReplicaView(declarations.get()));
+    return new Catalog(
+        replicaDialect,
+        () -> cachedView.updateAndGet(view -> view.updateSource(declarations.get())).declarations);
   }
 
   public Schema getSchema() {

@@ -30,7 +30,7 @@ public final class DeclarationSource {
             configured.versions(),
             configured.modificationTimes(),
             excludedTables);
-    current = configured.applyAgreement(new Agreement(0, 0, own, own), internalTables, Set.of());
+    current = configured.applyAgreement(Agreement.createUnlogged(own), internalTables, Set.of());
   }
 
   /** A client that has had no reply from the group does not know the format version. */
@@ -102,8 +102,18 @@ public final class DeclarationSource {
                     .mergeColumns(own)
                     .encodeText()
                     .equals(previous.mergeDeclarations().encodeText()));
+    boolean keepsReadKeys =
+        isEquivalent
+            || (received.previousVersion() == previous.version()
+                && logged.hasReadKeysOf(previous.logged()));
     Agreement agreement =
-        new Agreement(received.version(), previous.epoch() + (isEquivalent ? 0 : 1), own, logged);
+        new Agreement(
+            received.version(),
+            previous.epoch() + (isEquivalent ? 0 : 1),
+            own,
+            logged,
+            keepsReadKeys ? previous.minSnapshotPosition() : received.version(),
+            /* isReplica= */ false);
     current =
         configured.applyAgreement(
             agreement, internalTables, received.version() == 0 ? recordedCounters : Set.of());

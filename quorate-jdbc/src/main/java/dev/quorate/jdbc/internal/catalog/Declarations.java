@@ -78,10 +78,26 @@ public record Declarations(
         tablesWithSafeTriggers,
         safeFunctions,
         safeChecks,
-        modificationTimes,
+        shared.modificationTimes(),
         phaseTwoDataSource,
         unsettledCounters,
         newAgreement);
+  }
+
+  /** Returns these declarations as they apply to the queries of a read replica. */
+  Declarations createReplicaView() {
+    return new Declarations(
+        counters,
+        versions,
+        unversionedTables,
+        excludedTables,
+        tablesWithSafeTriggers,
+        safeFunctions,
+        safeChecks,
+        modificationTimes,
+        phaseTwoDataSource,
+        recordedCounters,
+        agreement.createReplicaView());
   }
 
   @Nullable Version findVersion(TableName table) {

@@ -135,6 +135,12 @@ public record SharedDeclarations(
         counters, versions, modificationTimes, excludedTables, List.of(), unsupportedLines);
   }
 
+  /** Returns whether a read matches every write that it would match under {@code earlier}. */
+  boolean hasReadKeysOf(SharedDeclarations earlier) {
+    return counters.containsAll(earlier.counters)
+        && earlier.excludedTables.containsAll(excludedTables);
+  }
+
   /** Returns a line of a later release that names {@code table}, or no table at all. */
   Optional<String> findUnsupportedLine(TableName table) {
     return unsupportedLines.stream()

@@ -135,7 +135,8 @@ public record TablePolicy(
     debitedColumns.addAll(lowerBounds.keySet());
     return new TablePolicy(
         keyColumns,
-        isExcluded,
+        isExcluded
+            && (belongsToOtherResource || !declarations.agreement().ignoresExclusion(table.name())),
         refusalReason,
         defaultRefusal,
         immutableColumns,

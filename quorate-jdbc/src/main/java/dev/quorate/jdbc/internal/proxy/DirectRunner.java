@@ -19,6 +19,7 @@ import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.Participant;
+import dev.quorate.jdbc.internal.transaction.ReadRunner;
 import dev.quorate.jdbc.internal.transaction.ReadTracker;
 import dev.quorate.jdbc.internal.transaction.RecentQueries;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
@@ -141,11 +142,16 @@ record DirectRunner(
 
   private Execution runVerifiedQuery(PlannedStatement planned, Direct query) throws SQLException {
     ReadPlan plan = router.planReads(commands.get(0));
+    if (!getConnection().isAutoCommit()) {
+      ReadRunner.renewOutdatedSnapshot(getConnection().getTransaction(), getHolder(), plan);
+    }
     Execution execution = runQuery(planned, query, plan);
     Participant participant = getConnection().getParticipant();
     try {
       if (!plan.hasUncapturedWrites()) { // A write is verified before its commit.
-        participant.exclusionLease().verifyExclusions(participant, getHolder(), plan);
+        participant
+            .exclusionLease()
+            .verifyExclusions(participant, getHolder(), plan, /* mayBeAborted= */ false);
       }
     } catch (SQLException failure) {
       if (execution.directStep() != null) {

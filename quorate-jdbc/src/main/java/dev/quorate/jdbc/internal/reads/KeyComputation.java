@@ -177,6 +177,7 @@ final class KeyComputation {
     if (usesMarks) {
       keys.addKey(table.getMarkFormat().getIncompleteTableKey());
     }
+    keys.addFormerDebits(table);
     if (!table.getPolicy().debitedColumns().isEmpty()) {
       keys.addDebitKey(table.getName(), index.createDebitReadKey(tuple));
       if (usesMarks) {

@@ -89,7 +89,17 @@ public final class ReadKeys {
     debitKeys.computeIfAbsent(table, absent -> new LinkedHashSet<>()).add(key);
   }
 
+  /**
+   * A replica may lack the undo of a debit from a time when {@code table} had a reservable column.
+   */
+  void addFormerDebits(Table table) {
+    if (table.getPolicy().agreement().isReplica() && table.getPolicy().debitedColumns().isEmpty()) {
+      table.getMarkFormat().getDebitKeys().forEach(this::addKey);
+    }
+  }
+
   void addTable(Table table) {
+    addFormerDebits(table);
     addKey(table.getMarkFormat().getTableKey());
     if (!table.getPolicy().debitedColumns().isEmpty()) {
       table.getMarkFormat().getDebitKeys().forEach(key -> addDebitKey(table.getName(), key));

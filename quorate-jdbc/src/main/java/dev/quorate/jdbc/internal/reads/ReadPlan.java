@@ -88,8 +88,14 @@ public final class ReadPlan {
 
   /** Returns whether it omits the keys of an excluded table. */
   public boolean usesExcludedTable() {
-    return !agreement.logged().excludedTables().isEmpty()
+    return !agreement.isReplica()
+        && !agreement.logged().excludedTables().isEmpty()
         && (reads.others.hasExcludedTable() || reads.uncapturedWrites.hasExcludedTable());
+  }
+
+  /** Returns whether a snapshot at {@code position} may have undone writes that it misses (D2). */
+  public boolean needsLaterSnapshot(long position) {
+    return position < agreement.minSnapshotPosition() && (!isEmpty() || usesExcludedTable());
   }
 
   /** Makes {@code keys} match the writers under later declarations than those of this plan (D2). */

@@ -6,7 +6,6 @@ import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.ExclusionFence;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
-import dev.quorate.jdbc.internal.transaction.PoolServers.Routing;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,8 +26,14 @@ public final class ExclusionLease {
     this.fence = fence;
   }
 
-  /** Follows a statement with {@code plan}, before its result is used or its write commits. */
-  public void verifyExclusions(Participant participant, SessionHolder holder, ReadPlan plan)
+  /**
+   * Follows a statement with {@code plan}, before its result or its constraint error is used, and
+   * before its write commits.
+   *
+   * @param mayBeAborted whether an error may have aborted the database transaction
+   */
+  public void verifyExclusions(
+      Participant participant, SessionHolder holder, ReadPlan plan, boolean mayBeAborted)
       throws SQLException {
     if (!plan.usesExcludedTable()) {
       return;
@@ -36,7 +41,7 @@ public final class ExclusionLease {
     Sample sample = latestSample;
     if (sample == null
         || System.nanoTime() - sample.startNanos >= ExclusionFence.LEASE_DURATION.toNanos()) {
-      sample = readSample(participant, holder);
+      sample = readSample(participant, holder, mayBeAborted);
       latestSample = sample;
     }
     if (plan.getAgreement().version() < sample.minVersion) {
@@ -48,16 +53,14 @@ public final class ExclusionLease {
     }
   }
 
-  /**
-   * The caller's connection may reach a replica, or have an old snapshot, a streaming result or
-   * another role.
-   */
-  private Sample readSample(Participant participant, SessionHolder holder) throws SQLException {
+  /** The caller's connection may have an old snapshot, a streaming result or another role. */
+  private Sample readSample(Participant participant, SessionHolder holder, boolean mayBeAborted)
+      throws SQLException {
     long startNanos = System.nanoTime();
     if (participant.sessions().getDialect().getSingleWriter().isPresent()) {
       startNanos = holder.getSnapshot().timeNanos();
     } else if (participant.outsideReader().retainsConnection()
-        || participant.queryValidator().getRouting() != Routing.PRIMARY
+        || mayBeAborted
         || (holder.isInTransaction() && !holder.hasStatementSnapshots())) {
       return new Sample(participant.outsideReader().readCatalog(fence::readMinVersion), startNanos);
     }

@@ -4,6 +4,7 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.Resource;
+import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.FailedDebit;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -37,27 +38,37 @@ final class FailedDebitCheck {
   /** Bounds a wait that the coordinator's deadlock detection does not see. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(3);
 
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** Each poll lists every waiter of the row, and a long wait has many. */
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(320);
 
   /** The undos of failed buyers can overlap every attempt, unless a database lock excludes them. */
-  private static final int MAX_UNLOCKED_ATTEMPT_COUNT = 2;
+  private static final int MAX_UNLOCKED_ATTEMPT_COUNT = 1;
 
   private static final int IDS_PER_QUERY = 64;
 
   private final Participant participant;
   private final SessionHolder holder;
   private final GlobalLocks locks;
+  private final GlobalWait wait;
   private final Set<Long> blockerIds = new HashSet<>();
 
   private Set<ReadKey> keys = Set.of();
   private boolean areBlockersUnknown;
+
+  /** Whether a query has shown that no stored write of this transaction caused the failure. */
+  private boolean isIndependentOfOwnRecords;
+
   private int attemptCount;
   private long position;
 
-  FailedDebitCheck(Participant participant, SessionHolder holder, GlobalLocks locks) {
+  FailedDebitCheck(
+      Participant participant, SessionHolder holder, GlobalLocks locks, GlobalWait wait) {
     this.participant = participant;
     this.holder = holder;
     this.locks = locks;
+    this.wait = wait;
   }
 
   /** Returns whether the next attempt should lock each row before it debits it. */
@@ -66,13 +77,51 @@ final class FailedDebitCheck {
   }
 
   /**
-   * Returns whether {@code debits} would fail whatever is undone. It never waits for a transaction.
+   * Returns whether the failed debits of {@code capture} would fail whatever is undone. It never
+   * waits for a transaction.
    *
    * @param mayBeAborted whether an error may have aborted the database transaction
    */
-  boolean areFailuresFinal(List<FailedDebit> debits, RecordedRead read, boolean mayBeAborted)
+  boolean areFailuresFinal(Capture capture, RecordedRead read, boolean mayBeAborted)
+      throws SQLException {
+    List<FailedDebit> debits = capture.getFailedDebits();
+    FinalFailures finalFailures = participant.hotRows().getFinalFailures();
+    if (debits.stream()
+        .allMatch(debit -> finalFailures.hasFailedSince(debit, read.getCreationNanos()))) {
+      return true;
+    }
+    boolean areRowsLocked =
+        participant.sessions().getDialect().getSingleWriter().isPresent()
+            || (!mayBeAborted
+                && (locksUnmatchedRows() || debits.stream().allMatch(FailedDebit::isRowLocked)));
+    long failureNanos = areRowsLocked ? System.nanoTime() : read.getSnapshot().timeNanos();
+    if (!checkFailures(debits, read, mayBeAborted, areRowsLocked)) {
+      return false;
+    }
+    if (isIndependentOfOwnRecords
+        && !mayBeAborted
+        && capture.getChanges().isEmpty()
+        && locks instanceof BranchLocks branch) {
+      debits.stream()
+          .filter(debit -> !debit.dependsOnWrites(branch.getUndoRecord()))
+          .forEach(debit -> finalFailures.recordFailure(debit, failureNanos));
+    }
+    return true;
+  }
+
+  /** From REPEATABLE READ on, InnoDB keeps the lock of a row that an UPDATE has not matched. */
+  private boolean locksUnmatchedRows() {
+    return participant.sessions().getDialect().locksBeyondSnapshot()
+        && holder.getIsolationLevel() >= Connection.TRANSACTION_REPEATABLE_READ
+        && !holder.isSessionModified()
+        && !participant.hasSqlSetIsolation().get();
+  }
+
+  private boolean checkFailures(
+      List<FailedDebit> debits, RecordedRead read, boolean mayBeAborted, boolean areRowsLocked)
       throws SQLException {
     attemptCount++;
+    isIndependentOfOwnRecords = false;
     position = read.getSnapshot().position();
     blockerIds.clear();
     keys =
@@ -82,20 +131,13 @@ final class FailedDebitCheck {
     if (keys.isEmpty()) {
       return true;
     }
-    boolean areRowsLocked =
-        participant.sessions().getDialect().getSingleWriter().isPresent()
-            || (!mayBeAborted && debits.stream().allMatch(FailedDebit::isRowLocked));
     Optional<List<Long>> holderIds = participant.resource().listMarkHolders(keys);
     areBlockersUnknown = holderIds.isEmpty();
-    List<Long> otherIds =
-        holderIds.orElse(List.of()).stream()
-            .filter(id -> !(locks instanceof BranchLocks branch && branch.getTransactionId() == id))
-            .toList();
-    if (!otherIds.isEmpty()) {
+    List<Long> ids = holderIds.orElse(List.of());
+    if (!ids.stream().allMatch(this::isOwnTransaction)) {
       Optional<Set<Long>> selectedIds =
           tryReadLatestRows(
-              connection -> selectBlockers(connection, otherIds, debits, areRowsLocked),
-              mayBeAborted);
+              connection -> selectBlockers(connection, ids, debits, areRowsLocked), mayBeAborted);
       if (selectedIds.isEmpty()) {
         return false;
       }
@@ -110,10 +152,14 @@ final class FailedDebitCheck {
   }
 
   /** Waits until another attempt is due. No database transaction may be open. */
-  void awaitBlockers(GlobalWait wait) throws SQLException {
+  void awaitBlockers() throws SQLException {
     Resource resource = participant.resource();
     long deadlineNanos = System.nanoTime() + MAX_WAIT.toNanos();
+    Duration nextInterval = MIN_POLL_INTERVAL;
     do {
+      Duration interval = nextInterval;
+      nextInterval =
+          interval.compareTo(MAX_POLL_INTERVAL) < 0 ? interval.multipliedBy(2) : interval;
       wait.checkDeadline();
       if (System.nanoTime() - deadlineNanos > 0) {
         throw SqlErrors.createSerializationFailure(
@@ -126,9 +172,7 @@ final class FailedDebitCheck {
         wait.runWait(
             () ->
                 resource.check(
-                    List.of(),
-                    List.of(new ReadSet(resource.getReadPosition(), keys)),
-                    POLL_INTERVAL));
+                    List.of(), List.of(new ReadSet(resource.getReadPosition(), keys)), interval));
         boolean hasBlockerEnded =
             blockerIds.retainAll(new HashSet<>(resource.listMarkHolders(keys).orElse(List.of())));
         if (hasBlockerEnded && checkMarks().compareTo(ReadStatus.STALE) >= 0) {
@@ -136,6 +180,10 @@ final class FailedDebitCheck {
         }
       }
     } while (!blockerIds.isEmpty());
+  }
+
+  private boolean isOwnTransaction(long transactionId) {
+    return locks instanceof BranchLocks branch && branch.getTransactionId() == transactionId;
   }
 
   private ReadStatus checkMarks() {
@@ -167,6 +215,7 @@ final class FailedDebitCheck {
                 dialect.quoteTable(new TableName(dialect.getHomeSchema(), UndoTable.NAME)),
                 ", ?".repeat(IDS_PER_QUERY - 1));
     Set<Long> selectedIds = new HashSet<>();
+    isIndependentOfOwnRecords = ids.stream().anyMatch(this::isOwnTransaction);
     try (PreparedStatement query = connection.prepareStatement(sql)) {
       for (int start = 0; start < ids.size(); start += IDS_PER_QUERY) {
         for (int index = 0; index < IDS_PER_QUERY; index++) {
@@ -175,10 +224,15 @@ final class FailedDebitCheck {
         try (ResultSet rows = query.executeQuery()) {
           while (rows.next()) {
             byte[] payload = rows.getBytes(2);
-            if (payload == null
-                ? !ignoresBarriers
-                : hasDebit(
-                    UndoEncoding.decodeInHomeSchema(payload, dialect.getHomeSchema()), debits)) {
+            UndoRecord record =
+                payload == null
+                    ? null
+                    : UndoEncoding.decodeInHomeSchema(payload, dialect.getHomeSchema());
+            if (isOwnTransaction(rows.getLong(1))) {
+              isIndependentOfOwnRecords &=
+                  record != null
+                      && debits.stream().noneMatch(debit -> debit.dependsOnWrites(record));
+            } else if (record == null ? !ignoresBarriers : hasDebit(record, debits)) {
               selectedIds.add(rows.getLong(1));
             }
           }

@@ -11,6 +11,7 @@ public final class HotRows {
   /** Bounds how long one transaction holds the row's database lock. */
   private static final int MAX_FOLLOWER_COUNT = 256;
 
+  private final FinalFailures finalFailures = new FinalFailures();
   private final Map<Target, Integer> debitCounts = new HashMap<>();
 
   /** The groups whose leader has not locked its row yet. */
@@ -61,5 +62,9 @@ public final class HotRows {
     private Group(HotDebit leader) {
       this.leader = leader;
     }
+  }
+
+  FinalFailures getFinalFailures() {
+    return finalFailures;
   }
 }

@@ -2,16 +2,31 @@ package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.function.Supplier;
 
 /** Runs a step that neither locks nor writes. */
-final class ReadRunner {
+public final class ReadRunner {
   /** Each connection of the pool can have a stale plan, and fails once for it. */
   private static final int MAX_STALE_PLAN_COUNT = 64;
 
   private ReadRunner() {}
+
+  /** Makes the next step replay {@code transaction} if its snapshot is too old for {@code plan}. */
+  public static void renewOutdatedSnapshot(
+      LocalTransaction transaction, SessionHolder holder, ReadPlan plan) throws SQLException {
+    if (holder.isInTransaction() && plan.needsLaterSnapshot(holder.getSnapshot().position())) {
+      try {
+        transaction.suspendForReplay();
+      } catch (SQLException failure) {
+        transaction.abort(failure);
+        throw failure;
+      }
+    }
+  }
 
   /**
    * Repeats a transaction's first statement if DDL has changed the result type of its prepared
@@ -26,6 +41,11 @@ final class ReadRunner {
       session.beginRead();
       try {
         step.execute(captureFactory.get());
+        RecordedRead read = step.getRead();
+        if (read != null && read.hasSnapshotBeforeDeclarations()) {
+          throw SqlErrors.createSerializationFailure(
+              "the resource's declarations have changed since its snapshot", null);
+        }
         return;
       } catch (SQLException failure) {
         boolean isStalePlan =

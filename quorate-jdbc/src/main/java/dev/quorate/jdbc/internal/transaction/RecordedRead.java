@@ -73,7 +73,8 @@ public final class RecordedRead {
   private Set<ReadKey> validatedKeys = Set.of();
   private Set<ReadKey> previousValidatedKeys = Set.of();
   private Set<TableName> unvalidatedDebitTables = Set.of();
-  private Snapshot snapshot = new Snapshot(0, System.nanoTime());
+  private final long creationNanos = System.nanoTime();
+  private Snapshot snapshot = new Snapshot(0, creationNanos);
   private ReadStatus status = ReadStatus.VALID;
   private @Nullable StatementRead openResult;
   private @Nullable Repetition repetition;
@@ -120,6 +121,11 @@ public final class RecordedRead {
     return repetition == null ? null : repetition.copyRecordedResult();
   }
 
+  /** Returns an instant within the application's call, and before the step's first run. */
+  long getCreationNanos() {
+    return creationNanos;
+  }
+
   synchronized Snapshot getSnapshot() {
     return snapshot;
   }
@@ -159,6 +165,16 @@ public final class RecordedRead {
       }
     }
     return null;
+  }
+
+  /** Returns whether the snapshot may have undone writes that the run's keys do not match (D2). */
+  synchronized boolean hasSnapshotBeforeDeclarations() {
+    for (Execution execution : executions) {
+      if (execution.plan.needsLaterSnapshot(snapshot.position())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   synchronized void collectPlans(Set<ReadPlan> plans) {

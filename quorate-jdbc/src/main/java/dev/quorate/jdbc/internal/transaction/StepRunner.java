@@ -235,7 +235,7 @@ final class StepRunner {
       return false;
     }
     failedAttempt = null;
-    verifyExclusions(step);
+    verifyDeclarations(step);
     if (!confirmFailedDebits(/* mayBeAborted= */ false)) {
       return false;
     }
@@ -323,7 +323,7 @@ final class StepRunner {
       }
       reads.addRead(earlier);
       if (!(earlier instanceof FailedStep)) {
-        verifyExclusions(earlier);
+        verifyDeclarations(earlier);
         conditions.addLocks(capture.getLocks());
       }
     }
@@ -336,6 +336,7 @@ final class StepRunner {
     if (!FailedStep.dependsOnRows(failure, dialect)) {
       return true;
     }
+    verifyExclusions(step.getRead(), /* mayBeAborted= */ true);
     // The wrapper's own violation of a bound, unlike PostgreSQL's error, leaves the transaction
     // open.
     if (!confirmFailedDebits(!(failure instanceof SQLIntegrityConstraintViolationException))) {
@@ -354,21 +355,30 @@ final class StepRunner {
       return true;
     }
     if (debitCheck == null) {
-      debitCheck = new FailedDebitCheck(participant, holder, conditions.getLocks());
+      debitCheck = new FailedDebitCheck(participant, holder, conditions.getLocks(), wait);
     }
-    if (debitCheck.areFailuresFinal(capture.getFailedDebits(), read, mayBeAborted)) {
+    if (debitCheck.areFailuresFinal(capture, read, mayBeAborted)) {
       return true;
     }
     rollBackForReplay(null);
-    debitCheck.awaitBlockers(wait);
+    debitCheck.awaitBlockers();
     return false;
   }
 
-  private void verifyExclusions(Step executed) throws SQLException {
+  private void verifyDeclarations(Step executed) throws SQLException {
     RecordedRead read = executed.getRead();
+    if (read != null && read.hasSnapshotBeforeDeclarations()) {
+      throw new StaleSchemaException(
+          "The resource's declarations have changed since the transaction's snapshot");
+    }
+    verifyExclusions(read, /* mayBeAborted= */ false);
+  }
+
+  private void verifyExclusions(@Nullable RecordedRead read, boolean mayBeAborted)
+      throws SQLException {
     ReadPlan plan = read == null ? null : read.findPlanWithExclusion();
     if (plan != null) {
-      participant.exclusionLease().verifyExclusions(participant, holder, plan);
+      participant.exclusionLease().verifyExclusions(participant, holder, plan, mayBeAborted);
     }
   }
 
