@@ -39,4 +39,4 @@ still copies an undone value, which is an assumption. The tests of [assumptions-
 | Test | Change |
 |---|---|
 | `MigrateCommandTest#terminationEndsTheProgramAndThenReleasesTheDatabase` | It required the unsafe release, and now expects the fence |
-| `RestoredGroupTest#laterDatabaseHaltsRestoredGroupBeforeAnotherGetsUndo` | An instance now starts during an outage, so the test requires that its write fails |
+| `RestoredGroupTest#laterDatabaseHaltsRestoredGroupBeforeAnotherGetsUndo` | Briefly required only that the write fails. A check found that weaker, and restored the test, since starting during an outage became opt-in |

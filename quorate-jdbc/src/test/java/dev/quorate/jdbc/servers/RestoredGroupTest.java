@@ -101,10 +101,10 @@ class RestoredGroupTest {
     createWait()
         .untilAsserted(
             () -> {
-              assertWriteFails("wallet");
+              assertWrapFails("wallet");
               assertThat(getRole()).isEqualTo(Role.HALTED);
             });
-    assertWriteFails("stock");
+    assertWrapFails("stock");
     assertThat(readBalance(getUrl("stock"))).isEqualTo(90);
   }
 
@@ -166,15 +166,8 @@ class RestoredGroupTest {
     }
   }
 
-  /** An instance starts while its group is unavailable, to serve queries. */
-  private void assertWriteFails(String resourceName) {
-    assertThatThrownBy(
-            () -> {
-              try (Service service = new Service(resourceName, SHORT_TIMEOUT);
-                  Connection connection = service.dataSource.getConnection()) {
-                Queries.executeSql(connection, "UPDATE account SET balance = 0 WHERE id = 1");
-              }
-            })
+  private void assertWrapFails(String resourceName) {
+    assertThatThrownBy(() -> new Service(resourceName, SHORT_TIMEOUT).close())
         .isInstanceOf(SQLException.class);
   }
 
