@@ -14,6 +14,18 @@ final class DatabaseAssumptionTest extends EngineTest {
   private static final String UPDATE_SQL = "UPDATE stock SET quantity = 7 WHERE id = 1";
 
   @Test
+  void unguardedBackfillKeepsAnUndoneValue() throws SQLException {
+    createStock();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, UPDATE_SQL);
+
+    database.execute("UPDATE stock SET depot = quantity");
+    wrapped.rollBack(transaction);
+
+    assertThat(database.queryRows("SELECT * FROM stock WHERE id = 1")).containsExactly("1,10,7");
+  }
+
+  @Test
   void tableThatIsRestoredWithoutTheCheckpointTakesWrites() throws SQLException {
     createStock();
     GlobalTransaction transaction = wrapped.beginTransaction();
