@@ -497,7 +497,7 @@ final class DecidedReadTest extends UndecidedWriteTest {
   }
 
   /** Returns whether the caller is a query's validation, and not a background check. */
-  private static boolean isQueryCheck(Method method) {
+  static boolean isQueryCheck(Method method) {
     return method.getName().startsWith("check")
         && StackWalker.getInstance()
             .walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith(".QueryWait")));

@@ -1,11 +1,14 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import org.jspecify.annotations.Nullable;
+import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.internal.proxy.QueryRun.Fetch;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.sql.RowLimit;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
@@ -21,6 +24,9 @@ import java.util.function.Supplier;
  * journal/decided-reads.md.
  */
 final class DecidedQuery {
+  /** After this many runs, a range is validated row by row, and the application gets a copy. */
+  private static final int RUN_COUNT_BEFORE_REPAIR = 2;
+
   private final LogicalConnection connection;
   private final SessionHolder holder;
   private final LocalTransaction transaction;
@@ -32,6 +38,8 @@ final class DecidedQuery {
   private final QueryWait wait;
   private Fetch fetch = Fetch.AS_REQUESTED;
   private int waitCount;
+  private int runCount;
+  private boolean isRepairable;
 
   /** With {@code hasSideEffect}, the query can run again only after a rollback. */
   DecidedQuery(
@@ -65,13 +73,26 @@ final class DecidedQuery {
       QueryRun run = new QueryRun(connection, stepFactory.get(), command, parameterKeys, fetch);
       run.executeQuery();
       try {
-        if (validateRun(run)) {
+        ReadStatus status = validateRun(run);
+        if (status == ReadStatus.VALID) {
           run.acceptResult(wait.hasIgnoredWriter());
           return run;
+        } else if (fetch != previousFetch) {
+          continue;
         }
-        if (fetch == previousFetch) {
-          wait.prepareRepetition(run.getRead());
+        runCount++;
+        // Earlier results rarely survive a new snapshot of a busy database.
+        boolean dependsOnSnapshot = needsSnapshot() && !isFirstStatement;
+        if (isRepairable && (runCount >= RUN_COUNT_BEFORE_REPAIR || dependsOnSnapshot)) {
+          QueryRun repaired = repairRange();
+          if (repaired != null) {
+            return repaired;
+          }
         }
+        if (status != ReadStatus.UNDECIDED) {
+          renewSnapshot();
+        }
+        wait.prepareRepetition(run.getRead());
       } catch (SQLException | RuntimeException failure) {
         run.abortQuery(failure);
         throw failure;
@@ -79,8 +100,10 @@ final class DecidedQuery {
     }
   }
 
-  /** Returns false if {@code run} is discarded, and the query must run again. */
-  private boolean validateRun(QueryRun run) throws SQLException {
+  /**
+   * Discards {@code run} unless it is VALID. UNDECIDED means that it has also given up its snapshot.
+   */
+  private ReadStatus validateRun(QueryRun run) throws SQLException {
     RecordedRead read = run.getRead();
     Set<ReadKey> keys = run.getKeys().keys();
     ReadStatus status = wait.checkKeys(read, keys);
@@ -90,8 +113,9 @@ final class DecidedQuery {
         && !hasSideEffect) {
       fetch = run.measureStream();
       discardRun(run);
-      return false;
+      return ReadStatus.STALE;
     }
+    isRepairable = status != ReadStatus.VALID && !hasSideEffect && run.isCopyableRange();
     if (status == ReadStatus.UNDECIDED) {
       waitCount++;
       if (!canRestart() || (!holdsLocks() && (run.isPinnedByOthers() || fetch == Fetch.STREAM))) {
@@ -100,21 +124,90 @@ final class DecidedQuery {
           throw wait.createFailure(status);
         }
       } else if (prefersConnection(run)) {
-        status = wait.tryAwaitWithConnection(read, keys);
+        status = wait.tryAwaitWithConnection(read, keys, keepsSnapshot());
       }
     }
     if (status == ReadStatus.VALID) {
-      return true;
+      return status;
     } else if (status == ReadStatus.UNDECIDED) {
-      return awaitWithoutConnection(run);
-    } else if (!canRepeatInPlace() && !canRestart()) {
-      throw wait.createFailure(status);
+      return awaitWithoutConnection(run) ? ReadStatus.VALID : status;
     }
     discardRun(run);
-    if (!canRepeatInPlace() && !connection.isAutoCommit()) {
+    return status;
+  }
+
+  private void renewSnapshot() throws SQLException {
+    if (!canRepeatInPlace() && !canRestart()) {
+      throw wait.createFailure(ReadStatus.STALE);
+    } else if (!canRepeatInPlace() && !connection.isAutoCommit()) {
       transaction.suspendForReplay();
     }
-    return false;
+  }
+
+  /** Returns an accepted run with the result of {@link RangeRepair}, or null. */
+  private @Nullable QueryRun repairRange() throws SQLException {
+    if (holdsLocks() || !wait.canFindStaleKeys()) {
+      return null;
+    }
+    RangeCopy base = readCopy();
+    if (base == null) {
+      return null;
+    }
+    Participant participant = connection.getParticipant();
+    BufferedRows rows =
+        new RangeRepair(
+                base,
+                wait,
+                participant.outsideReader(),
+                RowLimit.hasOrderBy(command.sql(), participant.sessions().getDialect().getSyntax()),
+                this::readLaterCopy)
+            .repairRows();
+    QueryRun run = base.run();
+    if (rows == null) {
+      run.getRead().discardKeys();
+      return null;
+    }
+    if (!connection.isAutoCommit()) {
+      transaction.restoreQuery(run.getStep(), /* needsSnapshot= */ false);
+    }
+    run.attachRows(rows);
+    run.acceptResult(/* hasUnvalidatedKeys= */ true);
+    return run;
+  }
+
+  private @Nullable RangeCopy readLaterCopy() throws SQLException {
+    RangeCopy copy = needsSnapshot() ? null : readCopy();
+    if (copy != null) {
+      copy.run().getRead().discardKeys(); // A write validates the range from the first copy on.
+    }
+    return copy;
+  }
+
+  /** Runs the query, and then releases the connection unless the application depends on it. */
+  private @Nullable RangeCopy readCopy() throws SQLException {
+    transaction.resumeTransaction();
+    QueryKeys parameterKeys = QueryKeys.computeForParameters(plan, command.parameters(), holder);
+    QueryRun run = new QueryRun(connection, stepFactory.get(), command, parameterKeys, fetch);
+    RangeCopy copy = run.executeForCopy();
+    if (copy == null) {
+      discardRun(run);
+      return null;
+    }
+    removeRun(run);
+    if (!needsSnapshot() && canRestart() && !holder.isPinned()) {
+      if (!connection.isAutoCommit()) {
+        transaction.suspendForReplay();
+      }
+      holder.releaseSession();
+    }
+    return copy;
+  }
+
+  /** Returns whether to keep the snapshot during a long wait. SQLite's can block an undo. */
+  private boolean keepsSnapshot() {
+    return needsSnapshot()
+        && !holdsLocks()
+        && connection.getParticipant().sessions().getDialect().getSingleWriter().isEmpty();
   }
 
   /**

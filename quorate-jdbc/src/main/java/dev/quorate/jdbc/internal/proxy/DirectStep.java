@@ -101,10 +101,15 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     for (int parameterIndex : query.parameterIndexes()) {
       arguments.add(parameters.getArgument(parameterIndex));
     }
+    setQuery(query.text(), List.of(new Parameters(arguments)));
+  }
+
+  /** Sets what further runs send, and leaves the current result open. */
+  void setQuery(String sql, List<Parameters> parameterSets) {
     request =
         new Request(
-            query.text(),
-            List.of(new Parameters(arguments)),
+            sql,
+            parameterSets,
             false,
             request.fetchesAllRows,
             request.options,

@@ -2,6 +2,12 @@ package dev.quorate.jdbc.internal.proxy;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.ArrayList;
+import dev.quorate.jdbc.internal.session.Parameters.Argument;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.sql.RowLimit;
+import dev.quorate.jdbc.internal.reads.RowKeys;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
@@ -38,6 +44,7 @@ final class QueryRun {
   /** The estimated heap size up to which a result with a fetch size may be fetched at once. */
   private static final long MAX_BUFFERED_BYTE_COUNT = 8 << 20;
 
+  private static final int MIN_SPARE_ROW_COUNT = 256;
   private static final int VALUE_OVERHEAD_BYTE_COUNT = 32;
 
   /** Their values may refer to the physical connection. */
@@ -109,10 +116,18 @@ final class QueryRun {
   }
 
   void executeQuery() throws SQLException {
+    exposeRowKeys();
+    runStep();
+  }
+
+  private void exposeRowKeys() {
     if (readsRowKeys) {
       ReadPlan plan = step.getPlan();
       statement.exposeRowKeys(plan.findSqlWithRowKeys(), plan.getHiddenColumnCount(), !isEmbedded);
     }
+  }
+
+  private void runStep() throws SQLException {
     statement.setRunListener(this::computeKeys);
     if (connection.isAutoCommit()) {
       connection.getHolder().prepareSnapshot();
@@ -121,6 +136,73 @@ final class QueryRun {
     } else {
       connection.runStep(step);
     }
+  }
+
+  /** Returns whether another run of this query could use {@link #executeForCopy}. */
+  boolean isCopyableRange() throws SQLException {
+    return readsRowKeys
+        && !isEmbedded
+        && keys.coverage() != QueryKeys.Coverage.ALL_WRITERS
+        && !statement.getRequest().options().limitsRows()
+        && canCopyRows();
+  }
+
+  /** Like {@link #executeQuery}, with spare rows. Returns null if it cannot identify the rows. */
+  @Nullable RangeCopy executeForCopy() throws SQLException {
+    exposeRowKeys();
+    DirectStep.Request original = statement.getRequest();
+    String sql = original.sql();
+    RowLimit limit =
+        RowLimit.parseLimit(sql, connection.getParticipant().sessions().getDialect().getSyntax());
+    if (limit == null || !readsRowKeys) {
+      return null;
+    }
+    long maxRowCount = Integer.MAX_VALUE;
+    if (limit.parameterIndex() > 0) {
+      if (!(command.parameters().getArgument(limit.parameterIndex()).value() instanceof Long count)) {
+        return null;
+      }
+      maxRowCount = Math.min(count, Integer.MAX_VALUE - 1);
+      long extendedCount = addSpareRows(maxRowCount);
+      List<@Nullable Argument> arguments = new ArrayList<>(command.parameters().arguments());
+      arguments.set(
+          limit.parameterIndex() - 1,
+          new Argument(extendedCount, (target, index) -> target.setLong(index, extendedCount)));
+      statement.setQuery(sql, List.of(new Parameters(arguments)));
+    } else if (!limit.equals(RowLimit.NONE)) {
+      maxRowCount = Long.parseLong(sql.substring(limit.startOffset(), limit.endOffset()));
+      statement.setQuery(
+          sql.substring(0, limit.startOffset())
+              + addSpareRows(maxRowCount)
+              + sql.substring(limit.endOffset()),
+          original.parameterSets());
+    }
+    try {
+      runStep();
+    } finally {
+      statement.setQuery(sql, original.parameterSets()); // A replay returns no spare rows.
+    }
+    ResultSet rows = statement.getResults().findDelegate();
+    if (rows == null || !canCopyRows()) {
+      return null;
+    }
+    RowKeys rowKeys =
+        QueryKeys.computeByRow(step.getPlan(), command.parameters(), this::prepareKeyQuery, rows);
+    if (rowKeys == null) {
+      return null;
+    }
+    rows.beforeFirst();
+    return new RangeCopy(
+        this,
+        copyRows(),
+        rowKeys,
+        (int) maxRowCount,
+        rowKeys.rows().size() >= addSpareRows(maxRowCount));
+  }
+
+  /** Spare rows fill a page, and let a later run find a row that inserts have shifted. */
+  private static long addSpareRows(long rowCount) {
+    return rowCount + rowCount / 4 + MIN_SPARE_ROW_COUNT;
   }
 
   /** Follows each execution, including those of a replay. */
@@ -193,9 +275,9 @@ final class QueryRun {
 
   /**
    * Follows the validation of {@link #getKeys}, which a write repeats if it {@code
-   * hasIgnoredWriter}.
+   * hasUnvalidatedKeys}.
    */
-  void acceptResult(boolean hasIgnoredWriter) throws SQLException {
+  void acceptResult(boolean hasUnvalidatedKeys) throws SQLException {
     // Later declarations can add debits, which the keys do not match.
     boolean isOutdated = step.getPlan().isOutdated();
     if (isOutdated && step.getPlan().getValidationLevel() == ValidationLevel.SNAPSHOT) {
@@ -203,7 +285,7 @@ final class QueryRun {
           "the resource's declarations changed during its query", null);
     }
     isAccepted = true;
-    if (!hasIgnoredWriter) {
+    if (!hasUnvalidatedKeys) {
       isDecided = !isOutdated && keys.coverage() == QueryKeys.Coverage.ALL_WRITERS;
       getRead().recordDecidedKeys(keys.keys(), isDecided);
     }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.reads;
 
+import dev.quorate.jdbc.internal.reads.RowKeys.TableRow;
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.MarkedIndex;
 import dev.quorate.jdbc.internal.catalog.Table;
@@ -66,6 +67,51 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
       values.discardValues();
     }
     return computeKeys(plan, new KeyComputation(sessions, parameters, values), sources);
+  }
+
+  /** Consumes {@code rows}. Returns null unless primary keys identify each of them. */
+  public static @Nullable RowKeys computeByRow(
+      ReadPlan plan, Parameters parameters, SessionSupplier sessions, ResultSet rows)
+      throws SQLException {
+    List<Source> sources = plan.getRowKeyPlan().sources();
+    List<SourceRows> readers = new ArrayList<>();
+    for (Source source : sources) {
+      MarkedIndex index = source.index();
+      if (index == null
+          || index.getKind() != MarkedIndex.Kind.ROW_KEY
+          || source.isMatchedByLabel()) {
+        return null;
+      }
+      readers.add(new SourceRows(source, plan.getRowKeyPlan().hiddenColumnCount()));
+    }
+    ReturnedValues values = new ReturnedValues(plan.getResultColumns());
+    KeyComputation byParameters = new KeyComputation(sessions, parameters, null);
+    List<List<TableRow>> tableRows = new ArrayList<>();
+    while (rows.next()) {
+      values.addRow(rows);
+      List<TableRow> row = new ArrayList<>(readers.size());
+      for (SourceRows reader : readers) {
+        if (!reader.tryAddTableRow(rows, byParameters, row)) {
+          return null;
+        }
+      }
+      tableRows.add(row);
+    }
+    values.finishRows();
+    KeyComputation byValues = new KeyComputation(sessions, parameters, values);
+    byParameters.omitAdditions();
+    byValues.omitAdditions();
+    for (TableRead read : plan.listQueryReads()) {
+      if (sources.stream().noneMatch(source -> source.read().equals(read))) {
+        byValues.tryAddLookups(read);
+      } else if (read.table().getPolicy().debitedColumns().isEmpty()
+          || findSecondaryLookup(read, sources) < 0) {
+        byParameters.tryAddLookups(read);
+      }
+    }
+    Set<ReadKey> sharedKeys = new HashSet<>(byParameters.getKeys().getKeys());
+    sharedKeys.addAll(byValues.getKeys().getKeys());
+    return new RowKeys(sharedKeys, tableRows);
   }
 
   /** Replaces {@link #computeForRows} for a result that cannot be read in advance. */
@@ -167,6 +213,20 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
 
     boolean hasRows() {
       return !tuples.isEmpty();
+    }
+
+    /** Adds the source's part of {@code row}, if any. Returns false if its key is unknown. */
+    boolean tryAddTableRow(ResultSet row, KeyComputation computation, List<TableRow> tableRows)
+        throws SQLException {
+      tuples.clear();
+      addRow(row);
+      Set<ReadKey> keys = new HashSet<>();
+      boolean isKnown = tryAddRowKeys(keys, computation);
+      for (ReadKey key : keys) {
+        tableRows.add(
+            new TableRow(source.read().table(), key, tuples.iterator().next(), source.isOptional()));
+      }
+      return isKnown;
     }
 
     void addRow(ResultSet row) {

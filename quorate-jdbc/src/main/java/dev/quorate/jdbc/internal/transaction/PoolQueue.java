@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import java.util.concurrent.TimeUnit;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
@@ -27,6 +28,8 @@ public final class PoolQueue {
   /** A wait leaves most of the remaining time to the transaction's other branches. */
   private static final int REMAINING_TIME_DIVISOR = 4;
 
+  private static final long STARVATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final class Waiter {
     private final long deadlineNanos;
     private final long arrivalIndex = arrivalCount++;
@@ -53,6 +56,10 @@ public final class PoolQueue {
   private int globalCount;
 
   private int localCount;
+
+  /** Since when {@link #globalCount} has been positive. */
+  private long globalWaitStartNanos;
+
   private volatile boolean isOverloaded;
 
   public PoolQueue(SessionSupplier pool) {
@@ -93,6 +100,16 @@ public final class PoolQueue {
     }
   }
 
+  /** Returns whether global transactions have been waiting for connections without a break. */
+  boolean isStarvingBranches() {
+    lock.lock();
+    try {
+      return globalCount > 0 && System.nanoTime() - globalWaitStartNanos > STARVATION_TIMEOUT_NANOS;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   void recordReturn() {
     lock.lock();
     try {
@@ -112,6 +129,7 @@ public final class PoolQueue {
       checkDeadline(context);
       if (globalCount == 0) {
         isOverloaded = false;
+        globalWaitStartNanos = System.nanoTime();
       }
       if (waiters.isEmpty() && hasRoomInPool()) {
         globalCount++;

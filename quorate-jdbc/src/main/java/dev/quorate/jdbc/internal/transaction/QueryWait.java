@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.transaction.PoolServers.Routing;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueryWait {
   /** Bounds a wait with a connection or with database locks, which an undo may need. */
   private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(1);
+
+  /** A wait that may have to end early consists of requests with this timeout. */
+  static final Duration WAIT_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_CHECK_KEY_COUNT = 20_000;
@@ -56,31 +60,88 @@ public final class QueryWait {
     return validateKeys(read, keys, timeout);
   }
 
-  /** Waits briefly with the connection, if that leaves a permit for a caller that needs one. */
-  public ReadStatus tryAwaitWithConnection(RecordedRead read, Set<ReadKey> keys)
-      throws SQLException {
-    if (participant.waiterPermits().availablePermits() < 2
-        || !participant.waiterPermits().tryAcquire()) {
-      return ReadStatus.UNDECIDED;
-    }
+  /**
+   * Waits with a connection that the caller could release: briefly, unless it {@code keepsSnapshot}
+   * that a replay would lose.
+   */
+  public ReadStatus tryAwaitWithConnection(
+      RecordedRead read, Set<ReadKey> keys, boolean keepsSnapshot) throws SQLException {
+    boolean hasPermit = tryAcquirePermit();
     try {
-      return validateKeys(read, keys, MAX_HOLD_TIME);
+      if (hasPermit) {
+        return validateKeys(read, keys, keepsSnapshot ? timeout : MAX_HOLD_TIME);
+      }
+      return keepsSnapshot ? awaitWithoutPermit(read, keys) : ReadStatus.UNDECIDED;
     } catch (SQLTransactionRollbackException unanswered) {
       return ReadStatus.UNDECIDED; // A failover can outlast this wait, but need not fail the query.
     } finally {
-      participant.waiterPermits().release();
+      releasePermit(hasPermit);
     }
   }
 
   /** Waits with the connection: briefly if the caller {@code holdsLocks} or gets no permit. */
   public ReadStatus awaitWithConnection(RecordedRead read, Set<ReadKey> keys, boolean holdsLocks)
       throws SQLException {
-    if (holdsLocks || !participant.waiterPermits().tryAcquire()) {
-      return validateKeys(read, keys, MAX_HOLD_TIME);
-    }
+    boolean hasPermit = tryAcquirePermit();
     try {
-      return validateKeys(read, keys, timeout);
+      return hasPermit
+          ? validateKeys(read, keys, holdsLocks ? MAX_HOLD_TIME : timeout)
+          : awaitWithoutPermit(read, keys);
     } finally {
+      releasePermit(hasPermit);
+    }
+  }
+
+  /** Returns whether {@link #findStaleKeys} applies to the pool and the calling thread. */
+  public boolean canFindStaleKeys() {
+    return participant.queryValidator().getRouting() == Routing.PRIMARY
+        && TransactionContext.listSuspended().isEmpty()
+        && !isExpired();
+  }
+
+  /** Waits for all writers of {@code keys}. Returns null if that is not possible. */
+  public @Nullable Set<ReadKey> findStaleKeys(RecordedRead read, Set<ReadKey> keys) {
+    boolean hasConnection = holder.findSession() != null;
+    boolean hasPermit = hasConnection && tryAcquirePermit();
+    long startNanos = System.nanoTime();
+    try {
+      return new StaleKeyFinder(participant.resource(), read.getSnapshot())
+          .findStaleKeys(
+              keys,
+              () -> hasConnection && !hasPermit ? mayWaitWithoutPermit(startNanos) : !isExpired());
+    } finally {
+      releasePermit(hasPermit);
+    }
+  }
+
+  public boolean isExpired() {
+    return getRemainingNanos() <= 0;
+  }
+
+  private ReadStatus awaitWithoutPermit(RecordedRead read, Set<ReadKey> keys) throws SQLException {
+    long startNanos = System.nanoTime();
+    ReadStatus status = ReadStatus.UNDECIDED;
+    while (status == ReadStatus.UNDECIDED && mayWaitWithoutPermit(startNanos)) {
+      status = validateKeys(read, keys, WAIT_INTERVAL);
+    }
+    return status;
+  }
+
+  /** The awaited writers may need the connection in order to finish. */
+  private boolean mayWaitWithoutPermit(long startNanos) {
+    return System.nanoTime() - startNanos < MAX_HOLD_TIME.toNanos()
+        && !isExpired()
+        && !participant.poolQueue().isStarvingBranches();
+  }
+
+  /** Leaves the last permit to a write, which fails without one. */
+  private boolean tryAcquirePermit() {
+    return participant.waiterPermits().availablePermits() > 1
+        && participant.waiterPermits().tryAcquire();
+  }
+
+  private void releasePermit(boolean hasPermit) {
+    if (hasPermit) {
       participant.waiterPermits().release();
     }
   }
@@ -92,7 +153,7 @@ public final class QueryWait {
 
   /** Precedes another run after that of {@code read}, and fails if it is too late or useless. */
   public void prepareRepetition(RecordedRead read) throws SQLException {
-    if (getRemainingNanos() <= 0) {
+    if (isExpired()) {
       throw createFailure(ReadStatus.UNDECIDED);
     } else if (read.getSnapshot().equals(rejectedSnapshot)) {
       throw createFailure(ReadStatus.STALE);
