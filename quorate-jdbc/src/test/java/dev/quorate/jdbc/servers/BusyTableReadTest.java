@@ -2,10 +2,11 @@ package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryStrings;
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -68,6 +69,27 @@ final class BusyTableReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void copyKeepsTheNumberOfAColumnThatTheDriverMapsToBoolean() throws Exception {
+    createStock();
+    database.execute(
+        "CREATE TABLE depot (id INT PRIMARY KEY, level " + chooseSql("INT", "TINYINT(1)") + ")",
+        "INSERT INTO depot VALUES (1, -3), (2, 2)");
+    runBesideRollbacks(
+        INSERTS,
+        connection -> {
+          try (Statement query = connection.createStatement();
+              ResultSet rows =
+                  query.executeQuery(
+                      "SELECT d.level FROM stock s JOIN depot d ON d.id = s.depot ORDER BY s.id")) {
+            while (rows.next()) {
+              values.add(rows.getInt(1) + " " + rows.getByte(1) + " " + rows.getDouble(1));
+            }
+          }
+        });
+    assertThat(values).containsExactly("-3 -3 -3.0", "2 2 2.0", "2 2 2.0");
+  }
+
+  @Test
   void outerJoinKeepsTheParentOfAnUndoneChild() throws Exception {
     createStock();
     database.execute("CREATE TABLE note (id INT PRIMARY KEY, stock_id INT)");
@@ -110,7 +132,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     for (int index = 0; index < 3; index++) {
       tasks.add(startReader(Scope.LOCAL, pinnedRead));
     }
-    await().until(() -> wrapped.readStatus().waiterCount() == 3);
+    createWait().until(() -> wrapped.readStatus().waiterCount() == 3);
     ServiceInstance instance = wrapped.getInstance();
     AtomicInteger waitCount = new AtomicInteger();
     Thread testThread = Thread.currentThread();
@@ -126,7 +148,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
         Connection last = instance.getDataSource().getConnection()) {
       queryString(last, "SELECT 1");
       tasks.add(wrapped.executeAsync(starved, UPDATE + 2));
-      await()
+      createWait()
           .during(Duration.ofMillis(200))
           .until(() -> instance.getPool().getHikariPoolMXBean().getThreadsAwaitingConnection() > 0);
       assertSerializationFailure(() -> pinnedRead.runAction(last));
@@ -170,7 +192,9 @@ final class BusyTableReadTest extends UndecidedWriteTest {
               if (isQueryWait(method, arguments)) {
                 wrapped.rollBack(writer.get());
                 writer.set(wrapped.beginTransaction());
-                wrapped.executeAsync(writer.get(), writes.apply(writeIndex.incrementAndGet())).join();
+                wrapped
+                    .executeAsync(writer.get(), writes.apply(writeIndex.incrementAndGet()))
+                    .join();
               }
               return invocation.call();
             });

@@ -53,14 +53,26 @@ final class CellConverter {
     Class<?> type = option instanceof Class<?> requested ? requested : getter.getReturnType();
     Class<?> boxedType = java.lang.invoke.MethodType.methodType(type).wrap().returnType();
     Object value = cell.value();
+    String text = cell.text();
     if (cell.isNull()) {
       return type.isPrimitive() ? Array.get(Array.newInstance(type, 1), 0) : null;
     } else if (type == String.class) {
-      return cell.text();
+      return text;
     } else if (option == null || option instanceof Class) {
       Function<BigDecimal, Object> conversion = INTEGER_CONVERSIONS.get(boxedType);
       if (boxedType.isInstance(value)) {
         return value instanceof byte[] bytes ? bytes.clone() : value; // A replay compares the cell.
+      } else if (value instanceof Boolean
+          && Number.class.isAssignableFrom(boxedType)
+          && text != null
+          && text.matches("-?\\d+")) {
+        // A TINYINT(1) is true for every value but 0.
+        return convertCell(
+            sessions,
+            new ColumnDescription(column.label(), Types.BIGINT, "int8", column.precision(), 0),
+            new Cell(Long.valueOf(text), text),
+            getter,
+            arguments);
       } else if (conversion != null
           && (Parameters.normalizeValue(value) instanceof Long || value instanceof BigInteger)) {
         try {

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import org.jspecify.annotations.Nullable;
-import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.internal.proxy.QueryRun.Fetch;
@@ -10,6 +8,7 @@ import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.sql.RowLimit;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
+import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
@@ -18,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query outside global transactions until its result contains only decided writes. See
@@ -101,7 +101,8 @@ final class DecidedQuery {
   }
 
   /**
-   * Discards {@code run} unless it is VALID. UNDECIDED means that it has also given up its snapshot.
+   * Discards {@code run} unless it is VALID. UNDECIDED means that it has also given up its
+   * snapshot.
    */
   private ReadStatus validateRun(QueryRun run) throws SQLException {
     RecordedRead read = run.getRead();

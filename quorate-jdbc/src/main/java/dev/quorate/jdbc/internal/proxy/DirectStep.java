@@ -108,12 +108,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   void setQuery(String sql, List<Parameters> parameterSets) {
     request =
         new Request(
-            sql,
-            parameterSets,
-            false,
-            request.fetchesAllRows,
-            request.options,
-            request.keyRequest);
+            sql, parameterSets, false, request.fetchesAllRows, request.options, request.keyRequest);
   }
 
   /**

@@ -2,20 +2,18 @@ package dev.quorate.jdbc.internal.proxy;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
-import java.util.ArrayList;
-import dev.quorate.jdbc.internal.session.Parameters.Argument;
-import dev.quorate.jdbc.internal.session.Parameters;
-import dev.quorate.jdbc.internal.sql.RowLimit;
-import dev.quorate.jdbc.internal.reads.RowKeys;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.reads.RowKeys;
 import dev.quorate.jdbc.internal.reads.ValidationLevel;
 import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Parameters.Argument;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
+import dev.quorate.jdbc.internal.sql.RowLimit;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
@@ -25,7 +23,9 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +159,8 @@ final class QueryRun {
     }
     long maxRowCount = Integer.MAX_VALUE;
     if (limit.parameterIndex() > 0) {
-      if (!(command.parameters().getArgument(limit.parameterIndex()).value() instanceof Long count)) {
+      if (!(command.parameters().getArgument(limit.parameterIndex()).value()
+          instanceof Long count)) {
         return null;
       }
       maxRowCount = Math.min(count, Integer.MAX_VALUE - 1);

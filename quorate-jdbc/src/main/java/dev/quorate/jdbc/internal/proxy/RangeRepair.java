@@ -42,7 +42,8 @@ final class RangeRepair {
 
   /** The classes of key values that compare as equal when the driver gets them back. */
   private static final Set<Class<?>> EXACT_CLASSES =
-      Set.of(Long.class, BigInteger.class, BigDecimal.class, String.class, UUID.class, byte[].class);
+      Set.of(
+          Long.class, BigInteger.class, BigDecimal.class, String.class, UUID.class, byte[].class);
 
   private final RangeCopy base;
   private final QueryWait wait;
@@ -67,7 +68,8 @@ final class RangeRepair {
   /** Returns the decided rows, or null if the whole query must run again. */
   @Nullable BufferedRows repairRows() throws SQLException {
     for (int start = 0; start < base.getRowCount() && decidedRows.size() < base.maxRowCount(); ) {
-      int end = start + Math.min(base.getRowCount() - start, base.maxRowCount() - decidedRows.size());
+      int end =
+          start + Math.min(base.getRowCount() - start, base.maxRowCount() - decidedRows.size());
       if (!decideRows(IntStream.range(start, end).boxed().toList())) {
         return null;
       }

@@ -1,10 +1,10 @@
 package dev.quorate.jdbc.internal.reads;
 
-import dev.quorate.jdbc.internal.reads.RowKeys.TableRow;
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.MarkedIndex;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.reads.RowKeyPlan.Source;
+import dev.quorate.jdbc.internal.reads.RowKeys.TableRow;
 import dev.quorate.jdbc.internal.reads.ValueSource.ResultColumn;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
@@ -224,7 +224,8 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
       boolean isKnown = tryAddRowKeys(keys, computation);
       for (ReadKey key : keys) {
         tableRows.add(
-            new TableRow(source.read().table(), key, tuples.iterator().next(), source.isOptional()));
+            new TableRow(
+                source.read().table(), key, tuples.iterator().next(), source.isOptional()));
       }
       return isKnown;
     }

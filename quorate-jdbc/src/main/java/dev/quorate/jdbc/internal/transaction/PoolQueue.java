@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import java.util.concurrent.TimeUnit;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
@@ -10,6 +9,7 @@ import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
