@@ -103,17 +103,28 @@ final class BusyTableReadTest extends UndecidedWriteTest {
   @Test
   void repeatableReadKeepsItsSnapshotAfterAnUndoneInsert() throws Exception {
     createStock();
-    runAfterUndo(
-        INSERTS.apply(0),
-        Scope.LOCAL,
-        connection -> {
-          connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-          connection.setAutoCommit(false);
-          values.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 2"));
-          database.execute("UPDATE stock SET quantity = 21 WHERE id = 2");
-          values.addAll(queryStrings(connection, LATEST + "LIMIT 2"));
-          connection.commit();
-        });
+    runAfterUndo(INSERTS.apply(0), Scope.LOCAL, this::runRepeatableReport);
+    assertThat(values).containsExactly("20", "30", "20");
+  }
+
+  @Test
+  void lastQueryOfARepeatableReadNeedsNoPermit() throws Exception {
+    createStock();
+    GlobalTransaction blocker = beginWriter(UPDATE + 1);
+    List<CompletableFuture<?>> permitHolders = startPermitHolders();
+    GlobalTransaction writer = beginWriter(INSERTS.apply(0));
+    CompletableFuture<Void> report = startReader(Scope.LOCAL, this::runRepeatableReport);
+    // The report has released its connection when only phase two and the permit holders have one.
+    createWait()
+        .until(
+            () ->
+                !values.isEmpty()
+                    && wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections()
+                        == permitHolders.size() + 1);
+    writer.rollback();
+    blocker.commit();
+    report.join();
+    permitHolders.forEach(CompletableFuture::join);
     assertThat(values).containsExactly("20", "30", "20");
   }
 
@@ -121,18 +132,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
   void readerWithoutAPermitYieldsItsConnectionToABranch() throws Exception {
     createStock();
     GlobalTransaction writer = beginWriter(UPDATE + 1);
-    ConnectionAction pinnedRead =
-        connection -> {
-          try (Statement statement = connection.createStatement()) {
-            statement.executeQuery("SELECT 1");
-            queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
-          }
-        };
-    List<CompletableFuture<?>> tasks = new ArrayList<>();
-    for (int index = 0; index < 3; index++) {
-      tasks.add(startReader(Scope.LOCAL, pinnedRead));
-    }
-    createWait().until(() -> wrapped.readStatus().waiterCount() == 3);
+    List<CompletableFuture<?>> tasks = startPermitHolders();
     ServiceInstance instance = wrapped.getInstance();
     AtomicInteger waitCount = new AtomicInteger();
     Thread testThread = Thread.currentThread();
@@ -151,7 +151,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
       createWait()
           .during(Duration.ofMillis(200))
           .until(() -> instance.getPool().getHikariPoolMXBean().getThreadsAwaitingConnection() > 0);
-      assertSerializationFailure(() -> pinnedRead.runAction(last));
+      assertSerializationFailure(() -> readBesideOpenResult(last));
     }
     writer.commit();
     assertThat(waitCount).hasValue(0);
@@ -169,11 +169,37 @@ final class BusyTableReadTest extends UndecidedWriteTest {
       connection.setAutoCommit(false);
       query.setQueryTimeout(1);
       query.setFetchSize(engine.usesConnectorJ() ? Integer.MIN_VALUE : 1);
-      String sql = "SELECT REPEAT('x', 3000000) FROM stock WHERE id < 4";
+      String sql = "SELECT id, REPEAT('x', 3000000) FROM stock WHERE id < 4";
       assertThat(query.executeQuery(sql).next()).isTrue();
     } finally {
       wrapped.rollBack(writer);
     }
+  }
+
+  private void runRepeatableReport(Connection connection) throws SQLException {
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    connection.setAutoCommit(false);
+    values.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 2"));
+    database.execute("UPDATE stock SET quantity = 21 WHERE id = 2");
+    values.addAll(queryStrings(connection, LATEST + "LIMIT 2"));
+    connection.commit();
+  }
+
+  private static void readBesideOpenResult(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.executeQuery("SELECT 1");
+      queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
+    }
+  }
+
+  /** Takes all permits of queries, until the writer of row 1 ends. */
+  private List<CompletableFuture<?>> startPermitHolders() {
+    List<CompletableFuture<?>> readers = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      readers.add(startReader(Scope.LOCAL, BusyTableReadTest::readBesideOpenResult));
+    }
+    createWait().until(() -> wrapped.readStatus().waiterCount() == readers.size());
+    return readers;
   }
 
   private ConnectionAction collectRows(String query) {
@@ -205,7 +231,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     }
   }
 
-  private static boolean isQueryWait(Method method, Object[] arguments) {
+  static boolean isQueryWait(Method method, Object[] arguments) {
     return DecidedReadTest.isQueryCheck(method) && !arguments[2].equals(Duration.ZERO);
   }
 }

@@ -13,8 +13,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -108,11 +110,8 @@ final class DecidedReadShapeTest extends UndecidedWriteTest {
 
   @Test
   void waitDoesNotRepeatTheWriteOfAFunction() throws Exception {
-    assumeTrue(engine == Engine.POSTGRESQL, "The function uses PostgreSQL's syntax");
     createStock();
-    database.execute(
-        "CREATE TABLE visit (id INT)",
-        "CREATE FUNCTION record_visit(int) RETURNS int LANGUAGE sql AS 'INSERT INTO visit VALUES ($1) RETURNING id'");
+    createVisitFunction();
     GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
     CompletableFuture<Void> reader =
         startWaiter(
@@ -122,6 +121,45 @@ final class DecidedReadShapeTest extends UndecidedWriteTest {
     writer.commit();
     reader.join();
     assertThat(database.queryRows("SELECT id FROM visit")).containsExactly("1");
+  }
+
+  @Test
+  void secondWaitOfATransactionKeepsTheWriteOfAFunction() throws Exception {
+    createStock();
+    createVisitFunction();
+    Deque<GlobalTransaction> writers = new ConcurrentLinkedDeque<>();
+    writers.add(beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1"));
+    writers.add(wrapped.beginTransaction());
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (BusyTableReadTest.isQueryWait(method, arguments) && !writers.isEmpty()) {
+                writers.remove().commit();
+                CompletableFuture<?> reply = (CompletableFuture<?>) invocation.call();
+                reply.join();
+                for (GlobalTransaction next : writers) {
+                  wrapped.executeAsync(next, "UPDATE stock SET quantity = 8 WHERE id = 1").join();
+                }
+                return reply;
+              }
+              return invocation.call();
+            });
+    startReader(
+            Scope.LOCAL,
+            inTransaction(
+                connection ->
+                    queryString(connection, "SELECT record_visit(id) FROM stock WHERE id = 1")))
+        .join();
+    assertThat(writers).isEmpty();
+    assertThat(database.queryRows("SELECT id FROM visit")).containsExactly("1");
+  }
+
+  private void createVisitFunction() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "The function uses PostgreSQL's syntax");
+    database.execute(
+        "CREATE TABLE visit (id INT)",
+        "CREATE FUNCTION record_visit(int) RETURNS int LANGUAGE sql AS 'INSERT INTO visit VALUES ($1) RETURNING id'");
   }
 
   @Override

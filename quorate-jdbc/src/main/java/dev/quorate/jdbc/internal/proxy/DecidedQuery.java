@@ -35,11 +35,18 @@ final class DecidedQuery {
   private final Supplier<ValidatedStep> stepFactory;
   private final boolean hasSideEffect;
   private final boolean isFirstStatement;
+
+  /** Whether the transaction can end without a replay, should it lose its snapshot. */
+  private final boolean canDeferReplay;
+
   private final QueryWait wait;
   private Fetch fetch = Fetch.AS_REQUESTED;
   private int waitCount;
   private int runCount;
   private boolean isRepairable;
+
+  /** Whether the next repair must give up the transaction's snapshot for its wait. */
+  private boolean releasesSnapshot;
 
   /** With {@code hasSideEffect}, the query can run again only after a rollback. */
   DecidedQuery(
@@ -56,6 +63,8 @@ final class DecidedQuery {
     holder = connection.getHolder();
     transaction = connection.getTransaction();
     isFirstStatement = connection.isAutoCommit() || transaction.getLog().isEmpty();
+    canDeferReplay =
+        isFirstStatement || (transaction.getLog().hasOnlyPureQueries() && !holder.hasCursors());
     wait =
         new QueryWait(
             connection.getParticipant(),
@@ -66,6 +75,14 @@ final class DecidedQuery {
 
   /** Returns the run whose result the application gets. */
   QueryRun runQuery() throws SQLException {
+    QueryRun run = repeatUntilDecided();
+    if (!hasSideEffect && !connection.isAutoCommit()) {
+      transaction.getLog().recordPureQuery();
+    }
+    return run;
+  }
+
+  private QueryRun repeatUntilDecided() throws SQLException {
     QueryKeys parameterKeys = QueryKeys.computeForParameters(plan, command.parameters(), holder);
     while (true) {
       Fetch previousFetch = fetch;
@@ -128,9 +145,16 @@ final class DecidedQuery {
         status = wait.tryAwaitWithConnection(read, keys, keepsSnapshot());
       }
     }
+    releasesSnapshot =
+        status == ReadStatus.UNDECIDED
+            && runCount == 0
+            && isRepairable
+            && keepsSnapshot()
+            && !isFirstStatement
+            && canDeferReplay;
     if (status == ReadStatus.VALID) {
       return status;
-    } else if (status == ReadStatus.UNDECIDED) {
+    } else if (status == ReadStatus.UNDECIDED && !releasesSnapshot) {
       return awaitWithoutConnection(run) ? ReadStatus.VALID : status;
     }
     discardRun(run);
@@ -169,7 +193,7 @@ final class DecidedQuery {
       return null;
     }
     if (!connection.isAutoCommit()) {
-      transaction.restoreQuery(run.getStep(), /* needsSnapshot= */ false);
+      transaction.restoreQuery(run.getStep(), releasesSnapshot);
     }
     run.attachRows(rows);
     run.acceptResult(/* hasUnvalidatedKeys= */ true);
@@ -195,7 +219,7 @@ final class DecidedQuery {
       return null;
     }
     removeRun(run);
-    if (!needsSnapshot() && canRestart() && !holder.isPinned()) {
+    if (releasesSnapshot || (!needsSnapshot() && canRestart() && !holder.isPinned())) {
       if (!connection.isAutoCommit()) {
         transaction.suspendForReplay();
       }
@@ -228,7 +252,11 @@ final class DecidedQuery {
   private boolean awaitWithoutConnection(QueryRun run) throws SQLException {
     // A transaction that has lost its snapshot fails at its next statement if the rows differ.
     boolean keepsRows =
-        !holdsLocks() && (needsSnapshot() ? isFirstStatement && waitCount > 2 : waitCount > 1);
+        !holdsLocks()
+            && !hasSideEffect // The rollback reverts it, so the query must run again.
+            && (needsSnapshot()
+                ? canDeferReplay && (!isFirstStatement || waitCount > 2)
+                : waitCount > 1);
     BufferedRows rows = keepsRows && run.canCopyRows() ? run.copyRows() : null;
     removeRun(run);
     if (!connection.isAutoCommit()) {

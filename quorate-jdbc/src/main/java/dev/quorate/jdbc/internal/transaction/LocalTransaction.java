@@ -99,12 +99,14 @@ public final class LocalTransaction {
 
   /**
    * Follows {@link #suspendForReplay}, and adds a {@code query} that ran before it. With {@code
-   * needsSnapshot}, a further step first verifies that its result is unchanged.
+   * defersReplay}, only a further step replays the log, including {@code query}.
    */
-  public void restoreQuery(Step query, boolean needsSnapshot) throws SQLException {
-    resumeTransaction();
+  public void restoreQuery(Step query, boolean defersReplay) throws SQLException {
+    if (!defersReplay) {
+      resumeTransaction();
+    }
     log.addStep(query);
-    isSuspended = needsSnapshot;
+    isSuspended = defersReplay;
   }
 
   /** Replays the log after {@link #suspendForReplay}, and aborts the transaction if that fails. */

@@ -108,7 +108,8 @@ public final class QueryWait {
       return new StaleKeyFinder(participant.resource(), read.getSnapshot())
           .findStaleKeys(
               keys,
-              () -> hasConnection && !hasPermit ? mayWaitWithoutPermit(startNanos) : !isExpired());
+              () ->
+                  (hasConnection && !hasPermit) ? mayWaitWithoutPermit(startNanos) : !isExpired());
     } finally {
       releasePermit(hasPermit);
     }

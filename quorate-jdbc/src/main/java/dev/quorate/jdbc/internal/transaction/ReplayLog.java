@@ -27,6 +27,7 @@ public final class ReplayLog {
   private boolean dependsOnSettings;
 
   private int entryCount;
+  private int pureQueryCount;
   private @Nullable String discardReason;
 
   /** Returns whether steps should still record what the application observes. */
@@ -108,6 +109,16 @@ public final class ReplayLog {
   /** Returns whether the transaction has certainly run no step. */
   public boolean isEmpty() {
     return isRecording() && steps.isEmpty();
+  }
+
+  /** Notes that the last step is a query without a side effect. */
+  public void recordPureQuery() {
+    pureQueryCount++;
+  }
+
+  /** Returns whether a rollback certainly has the same effect as a commit. */
+  public boolean hasOnlyPureQueries() {
+    return isRecording() && steps.size() == pureQueryCount;
   }
 
   /** Forgets {@code step}, if it is the last one. The application has not received its result. */

@@ -417,6 +417,10 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     cursors.add(cursor);
   }
 
+  public boolean hasCursors() {
+    return !cursors.isEmpty();
+  }
+
   public void removeCursor(Cursor cursor) {
     cursors.remove(cursor);
   }
