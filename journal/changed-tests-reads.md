@@ -27,3 +27,8 @@ All were expected to fail. Most saved a literal 7, which the query no longer ret
 
 `SessionKnownIssueTest#saveOfUndoneInsertOnAnotherThreadMatchesNoLaterRow` now saves the versions that it has read, of which there is none.
 `ReadKnownIssueTest#undoneValueOfAnOpenScanIsNotSaved` passes unchanged, because an exhausted result can be compared.
+
+## Independent check
+
+The diff matches this list. The opt-outs changed no assertion, and every removed test was expected to fail, so no guarantee of 0.3 was dropped. The replacements cover decided
+results only: a provisional one can still be cached, or saved on another thread.

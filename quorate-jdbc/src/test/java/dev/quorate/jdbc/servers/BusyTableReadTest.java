@@ -30,18 +30,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class BusyTableReadTest extends UndecidedWriteTest {
   private static final String UPDATE = "UPDATE stock SET quantity = -1 WHERE id = ";
   private static final String LATEST = "SELECT quantity FROM stock ORDER BY id DESC ";
-  private static final IntFunction<String> INSERTS =
-      index -> "INSERT INTO stock VALUES (" + (index + 4) + ", -1, 1)";
 
   private final List<String> values = new CopyOnWriteArrayList<>();
 
   @Test
   void pageIsFullWithoutItsUndoneInserts() throws Exception {
     createStock();
-    runBesideRollbacks(INSERTS, collectRows(LATEST + "LIMIT 2"));
+    runBesideRollbacks(this::formatInsert, collectRows(LATEST + "LIMIT 2"));
     String limit = chooseSql("", "OFFSET 0 ROWS FETCH FIRST ? ROWS ONLY", "LIMIT 0, ?");
     runBesideRollbacks(
-        INSERTS,
+        this::formatInsert,
         inTransaction(
             connection -> {
               try (PreparedStatement query = connection.prepareStatement(LATEST + limit)) {
@@ -63,7 +61,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     values.clear();
     // The first writes move their rows, which a repair must not replace in position.
     runBesideRollbacks(
-        index -> index < 6 ? UPDATE + (index % 2 + 2) : INSERTS.apply(index),
+        index -> index < 6 ? UPDATE + (index % 2 + 2) : formatInsert(index),
         collectRows("SELECT quantity FROM stock ORDER BY quantity"));
     assertThat(values).containsExactly("10", "20", "30");
   }
@@ -75,7 +73,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
         "CREATE TABLE depot (id INT PRIMARY KEY, level " + chooseSql("INT", "TINYINT(1)") + ")",
         "INSERT INTO depot VALUES (1, -3), (2, 2)");
     runBesideRollbacks(
-        INSERTS,
+        this::formatInsert,
         connection -> {
           try (Statement query = connection.createStatement();
               ResultSet rows =
@@ -94,7 +92,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     createStock();
     database.execute("CREATE TABLE note (id INT PRIMARY KEY, stock_id INT)");
     runBesideRollbacks(
-        index -> index < 6 ? "INSERT INTO note VALUES (" + index + ", 2)" : INSERTS.apply(index),
+        index -> index < 6 ? "INSERT INTO note VALUES (" + index + ", 2)" : formatInsert(index),
         collectRows(
             "SELECT COALESCE(n.id, s.quantity) FROM stock s LEFT JOIN note n ON n.stock_id = s.id ORDER BY s.id"));
     assertThat(values).containsExactly("10", "20", "30");
@@ -103,7 +101,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
   @Test
   void repeatableReadKeepsItsSnapshotAfterAnUndoneInsert() throws Exception {
     createStock();
-    runAfterUndo(INSERTS.apply(0), Scope.LOCAL, this::runRepeatableReport);
+    runAfterUndo(formatInsert(0), Scope.LOCAL, this::runRepeatableReport);
     assertThat(values).containsExactly("20", "30", "20");
   }
 
@@ -112,7 +110,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     createStock();
     GlobalTransaction blocker = beginWriter(UPDATE + 1);
     List<CompletableFuture<?>> permitHolders = startPermitHolders();
-    GlobalTransaction writer = beginWriter(INSERTS.apply(0));
+    GlobalTransaction writer = beginWriter(formatInsert(0));
     CompletableFuture<Void> report = startReader(Scope.LOCAL, this::runRepeatableReport);
     // The report has released its connection when only phase two and the permit holders have one.
     createWait()
@@ -163,7 +161,7 @@ final class BusyTableReadTest extends UndecidedWriteTest {
   @ExpectedToFail(withExceptions = SQLException.class)
   void largeStreamIgnoresWritersOfOtherRows() throws Exception {
     createStock();
-    GlobalTransaction writer = beginWriter(INSERTS.apply(0));
+    GlobalTransaction writer = beginWriter(formatInsert(0));
     try (Connection connection = wrapped.getInstance().getDataSource().getConnection();
         Statement query = connection.createStatement()) {
       connection.setAutoCommit(false);
@@ -200,6 +198,10 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     }
     createWait().until(() -> wrapped.readStatus().waiterCount() == readers.size());
     return readers;
+  }
+
+  private String formatInsert(int index) {
+    return "INSERT INTO stock VALUES (" + (index + 4) + ", -1, 1)";
   }
 
   private ConnectionAction collectRows(String query) {

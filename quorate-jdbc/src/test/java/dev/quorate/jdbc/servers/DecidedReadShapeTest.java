@@ -136,8 +136,8 @@ final class DecidedReadShapeTest extends UndecidedWriteTest {
             (method, arguments, invocation) -> {
               if (BusyTableReadTest.isQueryWait(method, arguments) && !writers.isEmpty()) {
                 writers.remove().commit();
-                CompletableFuture<?> reply = (CompletableFuture<?>) invocation.call();
-                reply.join();
+                Object reply = invocation.call();
+                ((CompletableFuture<?>) reply).join();
                 for (GlobalTransaction next : writers) {
                   wrapped.executeAsync(next, "UPDATE stock SET quantity = 8 WHERE id = 1").join();
                 }
