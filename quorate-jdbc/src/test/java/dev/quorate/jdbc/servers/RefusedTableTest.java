@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The options of one instance refuse a table that another one writes in global transactions. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -53,7 +52,6 @@ final class RefusedTableTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void unvalidatedLocalUpdateWaitsForTheUndo() throws SQLException {
     createTrigger();
 
@@ -66,7 +64,6 @@ final class RefusedTableTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void localUpsertWaitsForTheUndo() throws SQLException {
     createTrigger();
 
@@ -74,7 +71,6 @@ final class RefusedTableTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void localUpsertDoesNotTakeTheKeyOfAnUndecidedDelete() throws SQLException {
     createTrigger();
 
@@ -82,7 +78,6 @@ final class RefusedTableTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void tableWithAnUnusableVersionColumnStaysChecked() throws SQLException {
     wrapped.getInstance().getDataSource().addVersionColumn("item", "missing_version");
     createWait().until(wrapped.getInstance().getDataSource()::awaitDeclarations);
@@ -119,7 +114,6 @@ final class RefusedTableTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void globalLockingReadExcludesTheWritesOfTheOtherInstance() throws SQLException {
     createTrigger();
     try (ServiceInstance other =
@@ -134,7 +128,6 @@ final class RefusedTableTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void localWriteStoresNoUndecidedValueOfAnEarlierQuery() throws SQLException {
     createTrigger();
 

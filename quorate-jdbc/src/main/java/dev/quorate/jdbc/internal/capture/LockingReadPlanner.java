@@ -345,7 +345,7 @@ final class LockingReadPlanner {
   }
 
   private static boolean isLockable(Table table) {
-    return table.getPolicy().refusalReason() == null;
+    return table.getPolicy().mayHaveGlobalWriters();
   }
 
   private static boolean isCoveredByClause(LockingRead read, TableReference reference) {

@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * What global transactions may do with a table.
  *
  * @param keyColumns the primary key, or else a unique key without NULLs; empty if there is neither
- * @param refusalReason why they cannot write the table; local writes then need no lock check
+ * @param refusalReason why they cannot write the table through this instance
+ * @param mayHaveGlobalWriters false if every instance refuses the table, whatever its own options
+ *     declare; only then do local writes need no lock check
  * @param defaultRefusal describes a call that may write in a column default, if there is one
  * @param immutableColumns the key, and the columns whose change would cascade to child rows
  * @param lowerBounds the bound of each reservable column, by column index
@@ -43,6 +45,7 @@ public record TablePolicy(
     List<String> keyColumns,
     boolean isExcluded,
     @Nullable String refusalReason,
+    boolean mayHaveGlobalWriters,
     @Nullable String defaultRefusal,
     Set<String> immutableColumns,
     Map<Integer, BigDecimal> lowerBounds,
@@ -71,13 +74,19 @@ public record TablePolicy(
     boolean areTriggersSafe =
         Declarations.containsTable(declarations.tablesWithSafeTriggers(), table.name());
     String refusalReason = table.refusalReason();
-    String keylessProblem = findKeylessProblem(table, declarations);
+    String keylessProblem = findKeylessProblem(table);
     if (isExcluded) {
       refusalReason = "it is excluded from global transactions";
     } else if (belongsToOtherResource) {
       refusalReason = "its schema belongs to another resource; use that resource's data source";
     } else if (refusalReason == null && keyColumns.isEmpty() && keylessProblem != null) {
       refusalReason = "it has no primary key and " + keylessProblem;
+    }
+    // The remaining reasons depend on options in which instances can differ.
+    boolean mayHaveGlobalWriters = refusalReason == null;
+    Declarations.Version declared = declarations.findVersion(table.name());
+    if (refusalReason == null && keyColumns.isEmpty() && declared != null) {
+      refusalReason = "it has no primary key and has a version column";
     } else if (refusalReason == null
         && !table.triggerNames().isEmpty()
         && !canFireDuringUndo(table, triggers, declarations)
@@ -91,7 +100,6 @@ public record TablePolicy(
       String call = CallInspector.describeUnsafeCall(table.listImplicitCalls(), declarations);
       refusalReason = call == null ? null : "of " + call;
     }
-    Declarations.Version declared = declarations.findVersion(table.name());
     VersionColumn version = null;
     if (declared != null && refusalReason == null) {
       int columnIndex =
@@ -138,6 +146,7 @@ public record TablePolicy(
         isExcluded
             && (belongsToOtherResource || !declarations.agreement().ignoresExclusion(table.name())),
         refusalReason,
+        mayHaveGlobalWriters,
         defaultRefusal,
         immutableColumns,
         lowerBounds,
@@ -251,8 +260,7 @@ public record TablePolicy(
         .orElse(List.of());
   }
 
-  private static @Nullable String findKeylessProblem(
-      TableMetadata table, Declarations declarations) {
+  private static @Nullable String findKeylessProblem(TableMetadata table) {
     if (isSequence(table) && table.columns().get(0).name().equalsIgnoreCase("next_val")) {
       return "is a sequence of Hibernate, whose undo would issue ids twice";
     } else if (!table.triggerNames().isEmpty()) {
@@ -261,7 +269,7 @@ public record TablePolicy(
         .anyMatch(key -> key.parentTable().equals(table.name()))) {
       return "is referenced by a foreign key";
     }
-    return declarations.findVersion(table.name()) == null ? null : "has a version column";
+    return null;
   }
 
   private static boolean isNotNull(TableMetadata table, String columnName) {

@@ -69,7 +69,7 @@ public final class ReadPlan {
     readTables =
         Stream.concat(Stream.ofNullable(reads.target), reads.others.getReads().stream())
             .map(TableRead::table)
-            .filter(table -> table.getPolicy().refusalReason() == null)
+            .filter(table -> table.getPolicy().mayHaveGlobalWriters())
             .map(Table::getName)
             .distinct()
             .toList();

@@ -168,7 +168,10 @@ final class StatementAnalysis {
         && !read.lockingClause().text().matches("(?is).*\\bKEY\\b.*\\bSHARE\\b.*")) {
       lockedSources =
           binder.getReads().stream()
-              .filter(source -> source.isOutermost() && isCaptured(source.read().table()))
+              .filter(
+                  source ->
+                      source.isOutermost()
+                          && source.read().table().getPolicy().mayHaveGlobalWriters())
               .toList();
     } else {
       for (RelationName name : effects.writtenRelations()) {
@@ -413,7 +416,10 @@ final class StatementAnalysis {
     if (isCaptured(table)) {
       capturedTables.add(table.getName());
     } else {
-      // No global transaction writes the table itself, but one may write its parents or children.
+      if (table.getPolicy().mayHaveGlobalWriters()) {
+        uncapturedWrites.addRead(TableRead.readAllRows(table));
+      }
+      // A global transaction may write the parents or children of any table.
       constraints.getReads().stream()
           .filter(read -> !read.table().equals(table))
           .forEach(uncapturedWrites::addRead);
