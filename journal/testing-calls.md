@@ -8,8 +8,8 @@
 | A completion without a scope failed a result whose value waited for a transaction, which then committed | Fixed. The refusal takes effect only once no completion is pending |
 | A transaction committed its value for a result that a refusal had already failed | Fixed. It rolls back |
 | An initiator that waited for `allOf` over its own completion blocked forever | Fixed. Five seconds after the timeout the home group is polled, and a rollback fails the result if the method is still running. A participant's wait still lasts until other code completes the future |
-| A worker or a stage that completes a result after the commit, without `runLocal`, causes 500 | Open: `SharedResultTest.workerCompletesResultAfterTheCommitWithoutScope` is expected to fail |
-| The first request to an undeclared `Object` handler or asynchronous route gets 500 after its commit | Open: `AsyncHandlerTest.firstRequestToUndeclaredHandlerReportsItsCommit` is expected to fail |
+| A worker or a stage that completes a result after the commit, without `runLocal`, causes 500 | Fixed later: `bug-refusal-reports-failure-for-commit.md` |
+| The first request to an undeclared `Object` handler or asynchronous route gets 500 after its commit | Fixed later: `bug-refusal-reports-failure-for-commit.md` |
 | An unreported rollback waits for the request's timeout | Unchanged. Failing the result would end a retry with a long backoff |
 | The JDK client's copy has no `localAddress` | Open, without a test. `HttpClient` has no getter for it. A client with `Redirect.NEVER` is not copied |
 

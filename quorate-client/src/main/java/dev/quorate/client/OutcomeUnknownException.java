@@ -9,7 +9,16 @@ import dev.quorate.protocol.TransactionIds;
 public final class OutcomeUnknownException extends QuorateException {
   private static final long serialVersionUID = 1;
 
+  /** The id if the transaction itself is unknown. Its outcome is {@link Outcome#EXPIRED}. */
+  public static final long NO_TRANSACTION_ID = 0;
+
   private final long transactionId;
+
+  /** For work that any transaction, or none, may have performed. */
+  public OutcomeUnknownException(String reason) {
+    super(ErrorCode.OUTCOME_UNKNOWN, "The outcome is unknown. " + reason);
+    transactionId = NO_TRANSACTION_ID;
+  }
 
   public OutcomeUnknownException(long transactionId, QuorateException cause) {
     super(
@@ -22,6 +31,7 @@ public final class OutcomeUnknownException extends QuorateException {
     this.transactionId = transactionId;
   }
 
+  /** Returns {@link #NO_TRANSACTION_ID} if the work cannot be attributed to one transaction. */
   public long getTransactionId() {
     return transactionId;
   }

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.actuate.endpoint.annotation.Endpoint;
 import org.springframework.boot.actuate.endpoint.annotation.ReadOperation;
@@ -234,18 +233,15 @@ class AsyncHandlerTest {
   void handlerThatHidesItsResultTypeRunsOnlyOnce(String path) {
     RUN_COUNT.set(0);
 
-    assertThat(fetchStatus(application, path)).isEqualTo(500);
+    assertThat(fetchStatus(application, path)).isEqualTo(504);
     assertThat(fetchStatus(application, path)).isEqualTo(500);
 
     assertThat(RUN_COUNT).hasValue(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The type of the result is unknown until the handler has run",
-      withExceptions = AssertionError.class)
-  void firstRequestToUndeclaredHandlerReportsItsCommit() {
-    assertThat(fetchStatus(application, "/hidden-commit")).isEqualTo(200);
+  void firstRequestToUndeclaredHandlerReportsUnknownOutcomeAfterItsCommit() {
+    assertThat(fetchStatus(application, "/hidden-commit")).isEqualTo(504);
   }
 
   private static CompletableFuture<String> createOrderResult(boolean fails) {

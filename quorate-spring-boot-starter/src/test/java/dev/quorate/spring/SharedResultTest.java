@@ -8,14 +8,17 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
+import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.spring.async.IndependentResult;
 import dev.quorate.spring.async.TransactionalDeferredResult;
 import dev.quorate.spring.async.TransactionalFuture;
+import dev.quorate.spring.internal.context.DecisionListeners;
 import dev.quorate.spring.internal.context.TransactionOutcome;
 import jakarta.servlet.Filter;
+import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -49,7 +52,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
@@ -63,6 +65,8 @@ import org.springframework.util.function.ThrowingConsumer;
 import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.context.request.RequestContextHolder;
+import org.springframework.web.context.request.ServletRequestAttributes;
 import org.springframework.web.context.request.async.DeferredResult;
 
 /** A transaction completes a handler's result that it takes from a bean, not from an argument. */
@@ -419,11 +423,10 @@ class SharedResultTest {
     transactions.assertRollback(job::completeResults);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A worker after its commit equals one that has lost another transaction",
-      withExceptions = AssertionError.class)
-  void workerCompletesResultAfterTheCommitWithoutScope() throws Exception {
+  /** A worker after its commit equals one that has lost a transaction which then rolls back. */
+  @ParameterizedTest
+  @ValueSource(strings = {"result", "future", "stage"})
+  void completionAfterTheCommitWithoutScopeReportsUnknownOutcome(String kind) throws Exception {
     Job job = new Job();
     Transactions.Work steps =
         () -> {
@@ -432,7 +435,50 @@ class SharedResultTest {
         };
     workers.submit(() -> job.runTransaction(steps)).get();
 
-    assertThat(fetchResponse("result", unused -> job.future).statusCode()).isEqualTo(200);
+    assertUnknownOutcome(fetchResponse("result", unused -> selectResult(job, kind)));
+  }
+
+  @Test
+  void unhandledUnknownOutcomeDiffersFromFailure() throws Exception {
+    OutcomeUnknownException unknown = new OutcomeUnknownException("No decision has arrived");
+
+    assertUnknownOutcome(
+        fetchResponse("result", unused -> CompletableFuture.failedFuture(unknown).get()));
+    assertThat(
+            fetchResponse(
+                    "result",
+                    unused -> CompletableFuture.failedFuture(new IllegalStateException()).get())
+                .statusCode())
+        .isEqualTo(500);
+    assertThat(application.getBean(QuorateClient.class).queryOutcome(unknown.getTransactionId()))
+        .isEqualTo(Outcome.EXPIRED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNDECIDED, 504", "ROLLED_BACK, 500", "COMMITTED, 200"})
+  void servletCompletionReportsTheKnownOutcome(Outcome outcome, int expectedStatus)
+      throws Exception {
+    Handler completingHandler =
+        response -> {
+          HttpServletRequest request =
+              ((ServletRequestAttributes) RequestContextHolder.currentRequestAttributes())
+                  .getRequest();
+          try (GlobalTransaction transaction =
+              application.getBean(QuorateClient.class).begin(Applications.TIMEOUT)) {
+            DecisionListeners listeners =
+                DecisionListeners.attachToInitiator(transaction.getContext());
+            request.startAsync().complete();
+            listeners.notifyListeners(outcome);
+          }
+          return BODY;
+        };
+
+    assertThat(fetchResponse("output", completingHandler).statusCode()).isEqualTo(expectedStatus);
+  }
+
+  private static void assertUnknownOutcome(HttpResponse<String> response) {
+    assertThat(response.statusCode()).isEqualTo(504);
+    assertThat(response.headers().firstValue("Quorate-Outcome")).hasValue("unknown");
   }
 
   private static void assertRefusalOnWorker(Job job, String kind) {
@@ -472,7 +518,7 @@ class SharedResultTest {
     }
 
     assertThatThrownBy(() -> job.future.get(20, TimeUnit.SECONDS))
-        .hasMessageContaining("is unknown");
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
   }
 
   private static void completeWithUnknownOutcome(
@@ -736,7 +782,7 @@ class SharedResultTest {
           }
         });
 
-    assertThat(responses.get(0).get().statusCode()).isEqualTo(500);
+    assertUnknownOutcome(responses.get(0).get());
   }
 
   @ParameterizedTest

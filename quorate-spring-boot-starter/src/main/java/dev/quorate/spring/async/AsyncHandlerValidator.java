@@ -1,5 +1,6 @@
 package dev.quorate.spring.async;
 
+import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.spring.internal.transaction.InitiatorBeans;
 import java.lang.reflect.Method;
 import java.util.List;
@@ -32,7 +33,7 @@ import org.springframework.web.servlet.mvc.method.annotation.ResponseBodyEmitter
 /**
  * For the starter: refuses the handlers whose results a transaction could complete before its
  * decision. Their declared types stop the startup. A handler whose declared type hides its result,
- * as {@code Object} does, fails when it first returns one, and never runs again.
+ * as {@code Object} does, has an unknown outcome when it first returns one, and never runs again.
  */
 public final class AsyncHandlerValidator implements SmartInitializingSingleton {
   private static final String REMEDY =
@@ -124,9 +125,11 @@ public final class AsyncHandlerValidator implements SmartInitializingSingleton {
     }
   }
 
+  /** {@code handler} has run, so its work may have committed, or may still commit. */
   private void refuseHandler(Object handler, String description) {
-    refusalByHandler.put(handler, formatRefusal(Set.of(description)));
-    verifyHandler(handler);
+    String refusal = formatRefusal(Set.of(description));
+    refusalByHandler.put(handler, refusal);
+    throw new OutcomeUnknownException(refusal);
   }
 
   /** A {@code Callable} or a {@code StreamingResponseBody} ends by returning, so needs none. */

@@ -3,6 +3,7 @@ package dev.quorate.spring.async;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.Outcome;
+import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.RequestDispatch;
 import dev.quorate.spring.internal.context.TransactionOutcome;
@@ -78,17 +79,20 @@ final class CompletionQueue {
           && !isOwnerDispatch()
           && !TransactionContext.isInLocalScope()) {
         throw refuseValue(
-            "The thread that completes this result has neither a global transaction nor a local scope, so it may have lost its transaction. Inside a transaction, use an executor that propagates it. After the decision, or without a transaction, complete the result inside TransactionContext.runLocal",
+            new OutcomeUnknownException(
+                "The thread that completes this result has neither a global transaction nor a local scope, so it may have lost its transaction. Inside a transaction, use an executor that propagates it. After the decision, or without a transaction, complete the result inside TransactionContext.runLocal"),
             setFailure);
       }
       return setValue.getAsBoolean();
     }
     for (TransactionContext context : contexts) {
       if (TransactionOutcome.findForContext(context) == null) {
-        context.markRollbackOnly("a result that cannot follow the decision");
+        contexts.forEach(
+            bound -> bound.markRollbackOnly("a result that cannot follow the decision"));
         throw refuseValue(
-            "Transaction %s comes from QuorateClient.begin or TransactionContext.join, so this result cannot follow its decision. Use @GlobalTransactional, or complete the result after the commit, inside TransactionContext.runLocal"
-                .formatted(context),
+            new IllegalStateException(
+                "Transaction %s comes from QuorateClient.begin or TransactionContext.join, so this result cannot follow its decision. Use @GlobalTransactional, or complete the result after the commit, inside TransactionContext.runLocal"
+                    .formatted(context)),
             setFailure);
       }
     }
@@ -103,8 +107,8 @@ final class CompletionQueue {
             case ROLLED_BACK -> discardValue(contexts, setFailure);
             default ->
                 setFailure.accept(
-                    new IllegalStateException(
-                        "The outcome of transactions %s, which completed this result, is unknown"
+                    new OutcomeUnknownException(
+                        "Transactions %s have completed this result, and the client is closed or their decisions have expired"
                             .formatted(contexts)));
           }
         });
@@ -145,8 +149,8 @@ final class CompletionQueue {
   }
 
   /** The result fails too, because an executor may drop the exception. */
-  private IllegalStateException refuseValue(String message, Consumer<RuntimeException> setFailure) {
-    IllegalStateException refusal = new IllegalStateException(message);
+  private RuntimeException refuseValue(
+      RuntimeException refusal, Consumer<RuntimeException> setFailure) {
     failResult(() -> setFailure.accept(refusal));
     return refusal;
   }

@@ -1,5 +1,6 @@
 package dev.quorate.spring.async;
 
+import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.TransactionContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,9 +43,9 @@ public class TransactionalDeferredResult<T> extends DeferredResult<T> {
    * scope. The first result that takes effect wins.
    *
    * @return false if the result is already set or expired
-   * @throws IllegalStateException if {@code result} is no error, and the calling thread has neither
-   *     a transaction nor a local scope ({@link TransactionContext#runLocal}), and is not in the
-   *     handler that created this result; the request then fails too
+   * @throws OutcomeUnknownException if {@code result} is no error, and the calling thread has
+   *     neither a transaction nor a local scope ({@link TransactionContext#runLocal}), and is not
+   *     in the handler that created this result; the request then gets the same exception
    */
   @Override
   public final boolean setResult(@Nullable T result) {

@@ -2,6 +2,7 @@ package dev.quorate.spring.async;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.TransactionContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,9 +51,9 @@ public final class TransactionalFuture<T extends @Nullable Object> extends Compl
    * scope. The first completion that takes effect wins.
    *
    * @return false if this future is already complete
-   * @throws IllegalStateException if the calling thread has neither a transaction nor a local scope
-   *     ({@link TransactionContext#runLocal}), and is not in the handler that created this future;
-   *     this future then fails too
+   * @throws OutcomeUnknownException if the calling thread has neither a transaction nor a local
+   *     scope ({@link TransactionContext#runLocal}), and is not in the handler that created this
+   *     future; this future then gets the same exception
    */
   @Override
   public boolean complete(T value) {

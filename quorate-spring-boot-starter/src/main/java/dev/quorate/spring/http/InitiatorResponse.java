@@ -40,6 +40,9 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   /** Ends an asynchronous request, given whether the transaction has committed. */
   private @Nullable Consumer<Boolean> deferredEnd;
 
+  /** Whether the last transaction that deferred the output is known to have rolled back. */
+  private volatile boolean wasOutputRolledBack;
+
   private record OutputSize(long byteCount, int outputCount) {}
 
   private interface Output {
@@ -109,20 +112,28 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
         });
   }
 
-  /** Runs {@code end} now or after the commit. Any other outcome completes with the status 500. */
+  /**
+   * Runs {@code end} now or after the commit. A rollback completes with the status 500, and an
+   * unknown outcome with 504.
+   */
   void endAfterDecision(AsyncContext context, Runnable end) {
+    List<DecisionListeners> initiators = DecisionListeners.listUndecided();
     Consumer<Boolean> decisionListener =
         isTransactionCommitted -> {
           if (isTransactionCommitted) {
             end.run();
           } else {
             super.resetBuffer();
-            setStatus(SC_INTERNAL_SERVER_ERROR);
+            if (wasOutputRolledBack
+                || initiators.stream().anyMatch(DecisionListeners::isRolledBack)) {
+              setStatus(SC_INTERNAL_SERVER_ERROR);
+            } else {
+              UnknownOutcomes.setStatus(this);
+            }
             context.complete();
           }
         };
-    CompletableFuture<Boolean> validity =
-        DecisionListeners.combineDecisions(DecisionListeners.listUndecided());
+    CompletableFuture<Boolean> validity = DecisionListeners.combineDecisions(initiators);
     lock.lock();
     try {
       if (findDeferredOutputs() != null) {
@@ -174,7 +185,8 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     }
     if (deferredOutputs == null && !initiators.isEmpty()) {
       deferredOutputs = new ArrayList<>();
-      initiators.get(initiators.size() - 1).addListener(this::handleDecision);
+      DecisionListeners outermost = initiators.get(initiators.size() - 1);
+      outermost.addListener(isCommitted -> handleDecision(outermost, isCommitted));
     }
     return deferredOutputs;
   }
@@ -200,7 +212,8 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     }
   }
 
-  private void handleDecision(boolean isTransactionCommitted) {
+  private void handleDecision(DecisionListeners outermost, boolean isTransactionCommitted) {
+    wasOutputRolledBack = outermost.isRolledBack();
     Consumer<Boolean> end;
     lock.lock();
     try {

@@ -94,13 +94,28 @@ final class TransactionFilter extends HttpFilter {
     try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
       if (request.getAttribute(RESPONSE_ATTRIBUTE) instanceof ParticipantResponse deferred) {
         dispatchCall(request, response, deferred, chain);
-      } else if (request.getDispatcherType() == DispatcherType.REQUEST) {
+      } else {
+        dispatchRequest(request, response, chain);
+      }
+    }
+  }
+
+  /** Dispatches a request that has joined no transaction. */
+  private static void dispatchRequest(
+      HttpServletRequest request, HttpServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
+    try {
+      if (request.getDispatcherType() == DispatcherType.REQUEST) {
         InitiatorResponse initiatorResponse = new InitiatorResponse(response);
-        try (RequestDispatch ignoredDispatch = RequestDispatch.beginDispatch()) {
+        try (RequestDispatch ignored = RequestDispatch.beginDispatch()) {
           chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
         }
       } else {
         chain.doFilter(request, response);
+      }
+    } catch (ServletException | RuntimeException failure) {
+      if (!UnknownOutcomes.trySendResponse(response, failure)) {
+        throw failure;
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.quorate.spring.internal.context;
 
+import dev.quorate.client.Outcome;
 import dev.quorate.client.TransactionContext;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +14,7 @@ public final class DecisionListeners {
       new DecisionListeners(CompletableFuture.completedFuture(false));
 
   private final CompletableFuture<Boolean> decision;
+  private volatile boolean isRolledBack;
 
   private DecisionListeners(CompletableFuture<Boolean> decision) {
     this.decision = decision;
@@ -69,7 +71,14 @@ public final class DecisionListeners {
     var unused = decision.thenAccept(listener);
   }
 
-  public void notifyListeners(boolean isCommitted) {
-    decision.complete(isCommitted);
+  /** Returns false after a commit and after an unknown outcome. */
+  public boolean isRolledBack() {
+    return isRolledBack;
+  }
+
+  /** {@code knownOutcome} is {@code UNDECIDED} if the initiator has not learned the outcome. */
+  public void notifyListeners(Outcome knownOutcome) {
+    isRolledBack = knownOutcome == Outcome.ROLLED_BACK;
+    decision.complete(knownOutcome == Outcome.COMMITTED);
   }
 }

@@ -97,7 +97,7 @@ public final class Initiator {
       attempt.runMethod(call);
       return attempt;
     } finally {
-      responses.notifyListeners(attempt.status == STATUS_COMMITTED);
+      responses.notifyListeners(attempt.getKnownOutcome());
       outcome.reportOutcome(attempt.getKnownOutcome());
       observation.lowCardinalityKeyValue(Observations.OUTCOME_KEY, attempt.getOutcomeName());
       if (attempt.status != STATUS_COMMITTED) {
