@@ -20,7 +20,7 @@ A run beside 67 writers passes with probability 13%. `RangeRepair` validates eac
 |---|---|
 | Omit every undone row | An export loses existing rows, and a short page ends a pagination |
 | Mark inserts at the coordinator | Costs every checkout a mark. A lookup by key after the undo costs only the reader |
-| Omit rows that no longer exist, fetch spare rows, and read the others again | Chosen. A row that is read again can be newer than the rest, so REPEATABLE READ transactions only omit |
+| Omit rows that no longer exist, fetch spare rows, and read the others again | Replaced, see busy-ranges.md. A row that is read again can be newer than the rest, so REPEATABLE READ transactions only omit |
 
 ## Other finds
 

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -54,12 +55,38 @@ final class BusyTableReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void exportNeverShowsHalfOfALocalTransaction() throws Exception {
+    createStock();
+    runBesideRollbacks(
+        index -> {
+          transferQuantity();
+          return index < 6 ? UPDATE + 1 : formatInsert(index);
+        },
+        collectRows("SELECT quantity FROM stock"));
+    assertThat(values).hasSize(3).doesNotContain("-1");
+    assertThat(values.stream().mapToInt(Integer::parseInt).sum()).isEqualTo(60);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = CompletionException.class)
+  void exportEndsAlthoughEveryRunContainsAnUndoneUpdate() throws Exception {
+    createStock();
+    runBesideRollbacks(
+        index -> UPDATE + (index % 3 + 1),
+        connection -> {
+          try (Statement query = connection.createStatement()) {
+            query.setQueryTimeout(1);
+            for (ResultSet rows = query.executeQuery(LATEST); rows.next(); ) {
+              values.add(rows.getString(1));
+            }
+          }
+        });
+    assertThat(values).containsExactly("30", "20", "10");
+  }
+
+  @Test
   void exportKeepsTheRowsOfUndoneUpdatesInOrder() throws Exception {
     createStock();
-    runBesideRollbacks(index -> UPDATE + (index % 3 + 1), collectRows(LATEST));
-    assertThat(values).containsExactly("30", "20", "10");
-    values.clear();
-    // The first writes move their rows, which a repair must not replace in position.
     runBesideRollbacks(
         index -> index < 6 ? UPDATE + (index % 2 + 2) : formatInsert(index),
         collectRows("SELECT quantity FROM stock ORDER BY quantity"));
@@ -198,6 +225,15 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     }
     createWait().until(() -> wrapped.readStatus().waiterCount() == readers.size());
     return readers;
+  }
+
+  /** Moves one unit from row 2 to row 1 in one local transaction. */
+  private void transferQuantity() {
+    try {
+      database.execute("UPDATE stock SET quantity = quantity + 3 - 2 * id WHERE id IN (1, 2)");
+    } catch (SQLException failure) {
+      throw new IllegalStateException(failure);
+    }
   }
 
   private String formatInsert(int index) {

@@ -6,9 +6,7 @@ import dev.quorate.jdbc.internal.proxy.QueryRun.Fetch;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.BufferedRows;
-import dev.quorate.jdbc.internal.sql.RowLimit;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
-import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
@@ -178,15 +176,8 @@ final class DecidedQuery {
     if (base == null) {
       return null;
     }
-    Participant participant = connection.getParticipant();
     BufferedRows rows =
-        new RangeRepair(
-                base,
-                wait,
-                participant.outsideReader(),
-                RowLimit.hasOrderBy(command.sql(), participant.sessions().getDialect().getSyntax()),
-                this::readLaterCopy)
-            .repairRows();
+        new RangeRepair(base, wait, connection.getParticipant().outsideReader()).repairRows();
     QueryRun run = base.run();
     if (rows == null) {
       run.getRead().discardKeys();
@@ -198,14 +189,6 @@ final class DecidedQuery {
     run.attachRows(rows);
     run.acceptResult(/* hasUnvalidatedKeys= */ true);
     return run;
-  }
-
-  private @Nullable RangeCopy readLaterCopy() throws SQLException {
-    RangeCopy copy = needsSnapshot() ? null : readCopy();
-    if (copy != null) {
-      copy.run().getRead().discardKeys(); // A write validates the range from the first copy on.
-    }
-    return copy;
   }
 
   /** Runs the query, and then releases the connection unless the application depends on it. */

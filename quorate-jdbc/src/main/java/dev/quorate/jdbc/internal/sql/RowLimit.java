@@ -40,9 +40,4 @@ public record RowLimit(int startOffset, int endOffset, int parameterIndex) {
         ? new RowLimit(count.startOffset(), count.endOffset(), count.parameterIndex())
         : null;
   }
-
-  public static boolean hasOrderBy(String sql, SqlSyntax syntax) throws SQLException {
-    Tokens tokens = Lexer.tokenize(sql, syntax);
-    return tokens.findKeyword(0, "ORDER") < tokens.size();
-  }
 }
