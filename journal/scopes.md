@@ -29,6 +29,11 @@ A suspension, a try, a confirm, a cancel and an outcome callback each gain one. 
 | Suspending functions | Advice adds a `ThreadContextElement` to the continuation | Blocking for the result in the advice can deadlock in an unconfined event loop, so such a function cannot begin a transaction |
 | `runBlocking(Dispatchers.IO)` | Refused without `captureScope()`, also with `strict=false` | The library has no hook for a new root coroutine. Patching a dispatcher captures the scope of the resuming thread, not of the owner |
 
+**Calls of a coroutine.** The refusal first covered only writes. A call went out without the header, and a callee with `strict=false` committed it alone: `CoroutineTest`
+reproduced that with each HTTP client. One predicate, `isInUnscopedCoroutine`, now refuses both, and a captured binding carries it to tasks, circuit breakers and `WebClient` chains.
+An unlisted host is refused as it is inside a transaction, because it may be a participant. `GET` is not exempt, since the method does not bind the callee.
+Exempting the suspending handler of a request without a header was rejected: its binding equals that of a coroutine which a propagating dispatcher has resumed from another thread.
+
 ShardingSphere reads `url` and `username` from a shard by reflection, so `ManagedDataSource` has these getters.
 
 ## Bound resources

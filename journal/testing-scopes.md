@@ -23,4 +23,4 @@ No run with the default settings lost a write or kept one that was rolled back. 
 
 ## Limits found by reading
 
-A coroutine without a scope sends a call without the header, so a callee with `strict=false` commits it alone. A `REQUIRED` method whose caller has lost its transaction begins a new one. The manual states both.
+A coroutine without a scope sent a call without the header, so a callee with `strict=false` committed it alone; `scopes.md` has the fix. A `REQUIRED` method whose caller has lost its transaction begins a new one, as the manual states.

@@ -128,7 +128,7 @@ public final class TransactionContext {
    * themselves, and survive that transaction's rollback.
    */
   public static Scope suspendTransaction() {
-    return new Scope(null, FutureStages.countEnclosingStages(), /* isLocal= */ true);
+    return new Scope(null, FutureStages.countEnclosingStages(), Scope.Kind.LOCAL);
   }
 
   /**
@@ -139,8 +139,21 @@ public final class TransactionContext {
   public static boolean isInLocalScope() {
     Scope scope = findOpenScope();
     return scope != null
-        && scope.isLocal
+        && scope.kind == Scope.Kind.LOCAL
         && FutureStages.countEnclosingStages() <= scope.stageDepth;
+  }
+
+  /**
+   * Returns whether the caller is a Kotlin coroutine, or a task that one has submitted, with
+   * neither a global transaction nor a local scope. Such code may have been started inside a global
+   * transaction, so participants refuse its writes and calls, whether or not they are strict.
+   */
+  public static boolean isInUnscopedCoroutine() {
+    Scope scope = findOpenScope();
+    if (scope != null && scope.kind == Scope.Kind.UNSCOPED_COROUTINE) {
+      return true;
+    }
+    return getCurrent() == null && Coroutines.isInCoroutine() && !isInLocalScope();
   }
 
   /** Returns whether the calling thread has any open {@link Scope}, even of {@code join(null)}. */
@@ -203,6 +216,9 @@ public final class TransactionContext {
   public static Supplier<Scope> captureBinding() {
     if (isInLocalScope()) {
       return TransactionContext::suspendTransaction;
+    }
+    if (Coroutines.HAS_DISPATCHERS && isInUnscopedCoroutine()) {
+      return () -> new Scope(null, 0, Scope.Kind.UNSCOPED_COROUTINE);
     }
     Scope scope = findOpenScope();
     TransactionContext context = scope == null ? null : scope.context;
@@ -436,10 +452,18 @@ public final class TransactionContext {
     /** The depth of a binding that was captured in a dependent stage. Every depth exceeds it. */
     private static final int AMBIGUOUS_STAGE_DEPTH = -1;
 
+    private enum Kind {
+      /** Binds {@link Scope#context}, which may be null. */
+      PLAIN,
+      LOCAL,
+      /** The binding of a task that a coroutine without a scope has submitted. */
+      UNSCOPED_COROUTINE
+    }
+
     private final Thread owner = Thread.currentThread();
     private final @Nullable TransactionContext context;
     private final int stageDepth;
-    private final boolean isLocal;
+    private final Kind kind;
 
     /** Only {@link #owner} uses it. */
     private @Nullable Scope outerScope = findOpenScope();
@@ -451,12 +475,12 @@ public final class TransactionContext {
     }
 
     private Scope(@Nullable TransactionContext context, int stageDepth) {
-      this(context, stageDepth, /* isLocal= */ false);
+      this(context, stageDepth, Kind.PLAIN);
     }
 
-    private Scope(@Nullable TransactionContext context, int stageDepth, boolean isLocal) {
+    private Scope(@Nullable TransactionContext context, int stageDepth, Kind kind) {
       this.context = context;
-      this.isLocal = isLocal;
+      this.kind = kind;
       this.stageDepth = stageDepth;
       INNERMOST_SCOPE.set(this);
     }

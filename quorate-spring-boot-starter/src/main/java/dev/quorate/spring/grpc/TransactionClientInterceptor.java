@@ -39,9 +39,11 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
   public <RequestT, ResponseT> ClientCall<RequestT, ResponseT> interceptCall(
       MethodDescriptor<RequestT, ResponseT> method, CallOptions options, Channel next) {
     TransactionContext context = TransactionContext.getCurrent();
-    if (context == null
-        || options.getOption(IS_INTERCEPTED)
-        || !hosts.isParticipant(context, next.authority())) {
+    if (context == null) {
+      hosts.checkCallWithoutTransaction(next.authority());
+      return next.newCall(method, options);
+    }
+    if (options.getOption(IS_INTERCEPTED) || !hosts.isParticipant(context, next.authority())) {
       return next.newCall(method, options);
     }
     return new SimpleForwardingClientCall<>(

@@ -66,9 +66,15 @@ final class StreamingRequestFactory extends InterceptingClientHttpRequestFactory
       if (!interceptors.stream().allMatch(TransactionRequestInterceptor::isOwnInterceptor)) {
         return super.createRequest(uri, method, target);
       }
-      return TransactionContext.getCurrent() == null
-          ? target.createRequest(uri, method)
-          : new UploadRequest(super.createRequest(uri, method, target), target, interceptors);
+      if (TransactionContext.getCurrent() != null) {
+        return new UploadRequest(super.createRequest(uri, method, target), target, interceptors);
+      }
+      for (ClientHttpRequestInterceptor interceptor : interceptors) {
+        if (interceptor instanceof TransactionRequestInterceptor ownInterceptor) {
+          ownInterceptor.checkCallWithoutTransaction(uri);
+        }
+      }
+      return target.createRequest(uri, method);
     } catch (IOException failure) {
       throw new ResourceAccessException("Could not create a " + method + " request", failure);
     }

@@ -90,7 +90,8 @@ public final class TransactionCapability implements Capability {
       return (proxy, method, arguments) -> {
         TransactionContext context = TransactionContext.getCurrent();
         MethodHandler methodHandler = methodHandlers.get(method);
-        if (context == null || methodHandler == null) {
+        if (methodHandler == null
+            || (context == null && !TransactionContext.isInUnscopedCoroutine())) {
           return ReflectionUtils.isEqualsMethod(method)
               ? isSameObject(proxy, arguments[0])
               : plainHandler.invoke(proxy, method, arguments);
@@ -100,7 +101,8 @@ public final class TransactionCapability implements Capability {
         try {
           return factory.create(target, boundHandlers).invoke(proxy, method, arguments);
         } finally {
-          if (!boundHandler.isFinished
+          if (context != null
+              && !boundHandler.isFinished
               && hosts.get().isParticipant(context, findAuthority(target.url(), arguments))) {
             context.markRollbackOnly(
                 "a circuit breaker or an interceptor rejected or abandoned a call");
@@ -122,7 +124,9 @@ public final class TransactionCapability implements Capability {
       handler.hasReachedClient = true;
     }
     TransactionContext context = TransactionContext.getCurrent();
-    return context == null ? null : participants.beginCall(context, getAuthority(request.url()));
+    return context == null && !TransactionContext.isInUnscopedCoroutine()
+        ? null
+        : participants.beginCall(context, getAuthority(request.url()));
   }
 
   /** An absolute {@code URI} among the {@code arguments} replaces {@code targetUrl}. */

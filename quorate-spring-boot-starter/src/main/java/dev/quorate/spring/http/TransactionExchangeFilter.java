@@ -16,6 +16,7 @@ import reactor.core.publisher.Flux;
 import reactor.core.publisher.Hooks;
 import reactor.core.publisher.Mono;
 import reactor.util.context.Context;
+import reactor.util.context.ContextView;
 
 /**
  * Propagates the subscriber's global transaction through a WebClient.
@@ -36,7 +37,8 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
   private final ParticipantHosts hosts;
   private final Supplier<WebClientRedirects> redirects;
 
-  private record SubscriberBinding(Supplier<TransactionContext.Scope> binding) {}
+  private record SubscriberBinding(
+      Supplier<TransactionContext.Scope> binding, boolean hasTransaction) {}
 
   /** Creates a filter that sends the transaction to {@code quorate.participant-hosts}. */
   public TransactionExchangeFilter() {
@@ -136,15 +138,27 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
         .build();
   }
 
-  /** Hides the emitting thread's transaction from a connector that propagates it. */
+  /**
+   * Hides the emitting thread's transaction from a connector that propagates it. Such a connector
+   * checks the call again, so it gets the subscriber's local scope.
+   */
   private static Mono<ClientResponse> exchangeWithoutTransaction(
       ClientRequest request, ExchangeFunction next) {
-    return Mono.fromDirect(
-        subscriber -> {
-          try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
-            Mono.defer(() -> next.exchange(request)).subscribe(subscriber);
-          }
-        });
+    return Mono.deferContextual(
+        view ->
+            Mono.fromDirect(
+                subscriber -> {
+                  try (TransactionContext.Scope ignored = bindWithoutTransaction(view)) {
+                    Mono.defer(() -> next.exchange(request)).subscribe(subscriber);
+                  }
+                }));
+  }
+
+  private static TransactionContext.Scope bindWithoutTransaction(ContextView view) {
+    return view.<SubscriberBinding>getOrEmpty(SubscriberBinding.class)
+        .filter(subscriber -> !subscriber.hasTransaction())
+        .map(subscriber -> subscriber.binding().get())
+        .orElseGet(() -> TransactionContext.join(null));
   }
 
   private static Mono<ClientResponse> observeResponse(
@@ -162,7 +176,9 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
 
   /** An inner subscription keeps its chain's transaction, whichever thread makes it. */
   private static Publisher<Object> captureTransaction(Publisher<Object> publisher) {
-    SubscriberBinding subscriber = new SubscriberBinding(TransactionContext.captureBinding());
+    SubscriberBinding subscriber =
+        new SubscriberBinding(
+            TransactionContext.captureBinding(), TransactionContext.getCurrent() != null);
     if (publisher instanceof Mono<Object> mono) {
       return mono.contextWrite(context -> putIfAbsent(context, subscriber));
     }

@@ -7,6 +7,7 @@ import dev.quorate.spring.internal.remote.RemoteCall;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,11 +76,14 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
 
   /** Without this interceptor, a participant would write outside the transaction. */
   private void verifyTemplate(RestTemplate template, HttpRequest request) {
+    if (template.getInterceptors().stream()
+        .anyMatch(TransactionRequestInterceptor.class::isInstance)) {
+      return;
+    }
     TransactionContext context = TransactionContext.getCurrent();
-    if (context != null
-        && template.getInterceptors().stream()
-            .noneMatch(TransactionRequestInterceptor.class::isInstance)
-        && hosts.isParticipant(context, request.getURI().getRawAuthority())) {
+    if (context == null) {
+      checkCallWithoutTransaction(request.getURI());
+    } else if (hosts.isParticipant(context, request.getURI().getRawAuthority())) {
       context.markRollbackOnly("a call through a RestTemplate without propagation");
       throw new IllegalTransactionStateException(
           "setInterceptors has removed the TransactionRequestInterceptor of this RestTemplate. Call TransactionRequestInterceptor.addTo afterwards");
@@ -124,6 +128,10 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
             active.getHeaders().getFirst(TransactionContext.TRANSACTION_ID_HEADER))
         && active.getMethod().equals(request.getMethod())
         && active.getURI().equals(request.getURI());
+  }
+
+  void checkCallWithoutTransaction(URI uri) {
+    hosts.checkCallWithoutTransaction(uri.getRawAuthority());
   }
 
   /** A call to a participant that is closed without a response marks its transaction. */

@@ -7,9 +7,6 @@ import java.util.function.Supplier;
 
 /** Refuses a write that may have lost its global transaction. See journal/scopes.md. */
 final class WriteScopes {
-  private static final String CONTINUATION_CLASS_NAME =
-      "kotlin.coroutines.jvm.internal.BaseContinuationImpl";
-
   private WriteScopes() {}
 
   /**
@@ -39,10 +36,7 @@ final class WriteScopes {
       throw SqlErrors.createRefusal(
           "a write without a declared scope on a thread of ShardingSphere. Propagation to its executor needs transmittable-thread-local 2.14 in Quorate's class loader. See docs/scopes.md");
     }
-    if (StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames.anyMatch(frame -> frame.getClassName().equals(CONTINUATION_CLASS_NAME)))) {
+    if (TransactionContext.isInUnscopedCoroutine()) {
       throw SqlErrors.createRefusal(
           "a write without a declared scope in a Kotlin coroutine. Add TransactionCoroutineContext.captureScope() to the coroutine's context. If the write should commit by itself, use @LocalWrites or TransactionContext.runLocal. See docs/scopes.md");
     }

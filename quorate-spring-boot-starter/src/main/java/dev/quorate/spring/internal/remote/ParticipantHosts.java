@@ -47,12 +47,44 @@ public record ParticipantHosts(
     }
   }
 
-  /** Returns null if {@code context} is null or {@code authority} is not that of a participant. */
+  /**
+   * Returns null if {@code context} is null or {@code authority} is not that of a participant.
+   *
+   * @throws IllegalTransactionStateException from {@link #checkCallWithoutTransaction} and {@link
+   *     #isParticipant}
+   */
   public @Nullable RemoteCall beginCall(
       @Nullable TransactionContext context, @Nullable String authority) {
-    return context != null && isParticipant(context, authority)
+    if (context == null) {
+      checkCallWithoutTransaction(authority);
+      return null;
+    }
+    return isParticipant(context, authority)
         ? new RemoteCall(context, resolveHosts(context).transportPatterns)
         : null;
+  }
+
+  /**
+   * Precedes a call on a thread without a global transaction.
+   *
+   * @throws IllegalTransactionStateException if the caller is a coroutine without a scope and
+   *     {@code authority} is not external, because a callee that is not strict would commit by
+   *     itself
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public void checkCallWithoutTransaction(@Nullable String authority) {
+    if (!TransactionContext.isInUnscopedCoroutine()) {
+      return;
+    }
+    ParticipantHosts hosts = this == OF_CONTEXT ? mergeApplicationHosts() : this;
+    String address = getAddress(authority);
+    int externalLength = findLongestMatch(hosts.externalPatterns, address);
+    if (externalLength == 0
+        || findLongestMatch(hosts.participantPatterns, address) > externalLength) {
+      throw new IllegalTransactionStateException(
+          "Quorate refuses a call to %s without a declared scope in a Kotlin coroutine. Add TransactionCoroutineContext.captureScope() to the coroutine's context. If the call belongs to no global transaction, use @LocalWrites or TransactionContext.runLocal. If the host is no participant, list it in quorate.external-hosts. See docs/scopes.md"
+              .formatted(address));
+    }
   }
 
   /**
@@ -63,10 +95,7 @@ public record ParticipantHosts(
    */
   public boolean isParticipant(TransactionContext context, @Nullable String authority) {
     ParticipantHosts hosts = resolveHosts(context);
-    String address =
-        authority == null
-            ? ""
-            : authority.substring(authority.lastIndexOf('@') + 1).toLowerCase(Locale.ROOT);
+    String address = getAddress(authority);
     int participantLength = findLongestMatch(hosts.participantPatterns, address);
     int externalLength = findLongestMatch(hosts.externalPatterns, address);
     if (participantLength == 0 && externalLength == 0) {
@@ -90,6 +119,12 @@ public record ParticipantHosts(
         APPLICATION_HOSTS.stream().flatMap(hosts -> hosts.participantPatterns.stream()).toList(),
         APPLICATION_HOSTS.stream().flatMap(hosts -> hosts.externalPatterns.stream()).toList(),
         APPLICATION_HOSTS.stream().flatMap(hosts -> hosts.transportPatterns.stream()).toList());
+  }
+
+  private static String getAddress(@Nullable String authority) {
+    return authority == null
+        ? ""
+        : authority.substring(authority.lastIndexOf('@') + 1).toLowerCase(Locale.ROOT);
   }
 
   private static int findLongestMatch(List<String> patterns, String address) {
