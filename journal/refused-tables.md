@@ -26,3 +26,21 @@ can time out. Its locking reads have the restrictions of any other table. Statem
 
 **Not changed.** An instance without `declareTriggersSafe` still compares the columns that a trigger assigns during an undo, so it can park the undo of another instance.
 SQLite's implicit row ids of a refused table can still be read.
+
+## During the upgrade
+
+**Problem.** The known issues said that release 0.3 might write a table that 0.4 refuses under any declaration. Comparing the two releases' reasons showed that
+the schema has no such case: each reason of 0.4 that no declaration removes is one of 0.3 too. What 0.4 newly refuses, such as a mutable check, it refuses per
+statement, and those tables keep their locks. The search found two other cases in which an instance assumed that a table has no global writers:
+
+| Case | Wrong result | Test |
+|---|---|---|
+| Before format version 4, an instance trusted its own exclusions. The upgrade steps even recommend new ones | A local insert took the key of an undecided delete, and a local update overwrote an undecided value, on all four databases | `DeclarationSwitchTest` |
+| Row-level security depends on the account, and counted as a reason that all instances share | A global locking read took no global lock. Local writes and queries by key already waited | `RowSecurityTest` |
+
+**Decision.** No instance relies on an exclusion before it is logged. The first set is logged after the switch, in a pause in which no transaction holds a lock, so
+the branches of 0.3 have ended by then. Instances that start after the switch already worked that way. Row-level security leaves `mayHaveGlobalWriters` true.
+
+Treating every refused table as written until the switch was rejected: it would make temporary and MyISAM tables need the coordinator, and protect nothing.
+
+**Cost.** Until the switch, local statements on excluded tables need the coordinator. They still need no scope in strict mode, and may name SQLite's row id.

@@ -32,7 +32,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Declarations before the switch to format version 4, and at it. */
 @ParameterizedClass
@@ -160,6 +162,58 @@ final class DeclarationSwitchTest {
                     .containsExactly(expectedQuantity));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO stock VALUES (2, 1, 1)", DEBIT})
+  void exclusionBeforeTheSwitchDoesNotOverwriteTheWritesOfOtherInstances(String localSql)
+      throws SQLException {
+    GlobalTransaction writer =
+        beginWriter(
+            startInstance(TestCluster.TIMEOUT),
+            "DELETE FROM stock WHERE id = 2",
+            "UPDATE stock SET quantity = 7 WHERE id = 1");
+    QuorateDataSource excluding =
+        startInstance(
+            DataSourceOptions.builder()
+                .setLockWaitTimeout(Duration.ofMillis(200))
+                .excludeTable("stock"));
+
+    try (Connection connection = excluding.getConnection()) {
+      UndecidedWriteTest.assertSerializationFailure(() -> executeSql(connection, localSql));
+    }
+    writer.rollback();
+
+    createWait()
+        .untilAsserted(
+            () ->
+                assertThat(database.queryRows("SELECT * FROM stock ORDER BY id"))
+                    .containsExactly("1,100000,0", "2,100,10"));
+  }
+
+  @Test
+  void excludedTableNeedsNoScopeBeforeAndAfterTheSwitch() throws Exception {
+    // No global transaction could write this table, because it has no key and is referenced.
+    database.execute(
+        "CREATE TABLE audit (id INT UNIQUE)",
+        "CREATE TABLE note (id INT PRIMARY KEY, audit_id INT, FOREIGN KEY (audit_id) REFERENCES audit (id))");
+    QuorateDataSource instance =
+        startInstance(DataSourceOptions.builder().excludeTable("audit").excludeTable("report"));
+
+    try (Connection connection = instance.getConnection()) {
+      executeSql(connection, "INSERT INTO audit VALUES (1)");
+      executeSql(connection, "INSERT INTO report VALUES (1)");
+      if (engine == Engine.SQLITE) {
+        executeSql(connection, "UPDATE report SET amount = amount WHERE rowid = 1");
+      }
+      cluster.enableFormatVersion(FormatVersions.V4);
+      executeSql(connection, "INSERT INTO audit VALUES (2)");
+      executeSql(connection, "INSERT INTO report VALUES (2)");
+    }
+
+    assertThat(database.queryRows("SELECT id FROM audit JOIN report ON amount = id ORDER BY id"))
+        .containsExactly("1", "2");
+    UndecidedWriteTest.catchSqlFailure(() -> beginWriter(instance, "DELETE FROM report"));
+  }
+
   private DeclarationsView readDeclarations() throws IOException {
     return new ResourceAdmin(cluster.getAdminClient(), TestCluster.TIMEOUT)
         .findDeclarations(new ResourceName(database.getName()))
@@ -173,6 +227,10 @@ final class DeclarationSwitchTest {
     for (String column : reservableColumns) {
       options.addReservableColumn("stock", column, 0);
     }
+    return startInstance(options);
+  }
+
+  private QuorateDataSource startInstance(DataSourceOptions.Builder options) throws SQLException {
     QuorateDataSource instance =
         QuorateDataSource.wrap(client, database.getName(), pool, options.build());
     instances.add(instance);

@@ -224,7 +224,7 @@ public final class Planner {
       } else if (table.getPolicy().refusalReason() != null) {
         return new Plan.Uncaptured(
             "a write to " + table + ", because " + table.getPolicy().refusalReason(),
-            table.getPolicy().isExcluded());
+            table.isLocalOnly());
       } else if (statement instanceof Insert insert) {
         ConflictAction action = insert.conflictAction();
         SourceQuery source = SourceQuery.createQuery(insert, table, inspector);
@@ -247,8 +247,7 @@ public final class Planner {
 
     /** Like {@code nextval}, the update of an excluded sequence table is never undone. */
     private static Plan planIdAllocation(Table table) {
-      return table.getPolicy().isExcluded()
-              || table.getPolicy().agreement().isLocalOnly(table.getName())
+      return table.isLocalOnly()
           ? new Plan.Uncaptured(null, true)
           : new Plan.Uncaptured(
               "an update of "
@@ -286,8 +285,7 @@ public final class Planner {
     private Plan planUnsupported(Unsupported statement) throws SQLException {
       boolean isExcluded = !statement.tables().isEmpty();
       for (TableReference reference : statement.tables()) {
-        isExcluded &=
-            resolveTable(reference).filter(table -> table.getPolicy().isExcluded()).isPresent();
+        isExcluded &= resolveTable(reference).filter(Table::isLocalOnly).isPresent();
       }
       if (!isExcluded) {
         throw SqlErrors.createRefusal(statement.construct());

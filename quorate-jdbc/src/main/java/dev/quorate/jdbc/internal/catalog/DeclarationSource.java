@@ -40,8 +40,8 @@ public final class DeclarationSource {
 
   /** Follows the declarations of {@code resource} from now on. */
   public synchronized void attachResource(Resource resource) {
-    // An instance that starts after the format switch relies on no exclusion before it is logged.
-    trustsOwnExclusions = isBeforeSwitch(resource);
+    // Until an exclusion is logged, another instance may write that table in global transactions.
+    trustsOwnExclusions = false;
     loggedSupplier = resource::getDeclarations;
     publishDeclarations(current.agreement().own(), Set.of());
   }

@@ -111,6 +111,11 @@ public final class Table {
     return policy;
   }
 
+  /** Returns whether the logged declarations or this instance's own exclude the table. */
+  public boolean isLocalOnly() {
+    return policy.isExcluded() || policy.agreement().isLocalOnly(getName());
+  }
+
   /** Returns the arguments of each GRANT that the undo of some write needs. */
   public List<String> listMissingGrants() {
     List<String> grants = new ArrayList<>(deniedUndoPrivileges);

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyColumns the primary key, or else a unique key without NULLs; empty if there is neither
  * @param refusalReason why they cannot write the table through this instance
- * @param mayHaveGlobalWriters false if every instance refuses the table, whatever its own options
- *     declare; only then do local writes need no lock check
+ * @param mayHaveGlobalWriters false if every instance refuses the table, whatever its account and
+ *     its options; only then do local writes need no lock check
  * @param defaultRefusal describes a call that may write in a column default, if there is one
  * @param immutableColumns the key, and the columns whose change would cascade to child rows
  * @param lowerBounds the bound of each reservable column, by column index
@@ -82,8 +82,9 @@ public record TablePolicy(
     } else if (refusalReason == null && keyColumns.isEmpty() && keylessProblem != null) {
       refusalReason = "it has no primary key and " + keylessProblem;
     }
-    // The remaining reasons depend on options in which instances can differ.
-    boolean mayHaveGlobalWriters = refusalReason == null;
+    // The remaining reasons depend on options in which instances can differ, as accounts can.
+    boolean mayHaveGlobalWriters =
+        refusalReason == null || refusalReason.equals(TableMetadata.ROW_SECURITY_REASON);
     Declarations.Version declared = declarations.findVersion(table.name());
     if (refusalReason == null && keyColumns.isEmpty() && declared != null) {
       refusalReason = "it has no primary key and has a version column";

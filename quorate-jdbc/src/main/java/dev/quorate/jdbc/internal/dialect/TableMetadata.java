@@ -45,6 +45,9 @@ public record TableMetadata(
     @Nullable DefinitionVersion version,
     ReadDefinition readDefinition,
     UndoLimits undoLimits) {
+  /** The {@link #refusalReason} of a table that accounts which bypass its policies can write. */
+  public static final String ROW_SECURITY_REASON = "row-level security applies to it";
+
   /** Returns the implicit calls of any write to the table, such as those of its constraints. */
   public List<ImplicitCall> listImplicitCalls() {
     if (validityCondition == null || validityCondition.getImplicitCalls().isEmpty()) {

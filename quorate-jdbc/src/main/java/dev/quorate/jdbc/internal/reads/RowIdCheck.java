@@ -59,6 +59,7 @@ final class RowIdCheck {
 
   private static boolean hasUnstableRowId(Table table) {
     return table.getPolicy().refusalReason() == null
+        && !table.isLocalOnly()
         && table.getMetadata().columns().stream().anyMatch(column -> column.hasTrait(Trait.ROW_ID));
   }
 

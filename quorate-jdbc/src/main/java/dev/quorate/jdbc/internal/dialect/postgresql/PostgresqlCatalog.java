@@ -43,7 +43,7 @@ final class PostgresqlCatalog {
         WHEN c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
           THEN 'other tables inherit from it'
         WHEN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'it has rewrite rules'
-        WHEN row_security_active(c.oid) THEN 'row-level security applies to it'
+        WHEN row_security_active(c.oid) THEN '%s'
         WHEN EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisexclusion)
           THEN 'it has an exclusion constraint'
         WHEN c.relkind = 'p' AND EXISTS (SELECT FROM pg_constraint
@@ -65,7 +65,8 @@ final class PostgresqlCatalog {
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE n.nspname = ? AND c.relname = ? AND c.relkind IN ('r', 'p', 'v', 'm', 'f')
       """
-          .formatted(PostgresqlStoredCode.WRITING_C_FUNCTIONS_SQL);
+          .formatted(
+              TableMetadata.ROW_SECURITY_REASON, PostgresqlStoredCode.WRITING_C_FUNCTIONS_SQL);
 
   /** The attributes of a table or an index. The recursion descends from domains to base types. */
   private static final String ATTRIBUTES_SQL =
