@@ -32,6 +32,11 @@ record Carts(Scenario scenario, RandomGenerator random) {
         .collect(Collectors.joining(",", "{\"customerId\":" + customerId + ",\"items\":[", "]}"));
   }
 
+  /** Returns the product of a page view. Popular products are viewed most. */
+  String drawViewedSku() {
+    return "sku-" + drawKey(PRODUCT_EXPONENT);
+  }
+
   /** Inverts the distribution whose density is proportional to {@code key ^ -exponent}. */
   private int drawKey(double exponent) {
     return (int) (Databases.KEY_COUNT * Math.pow(random.nextDouble(), 1 / (1 - exponent)));

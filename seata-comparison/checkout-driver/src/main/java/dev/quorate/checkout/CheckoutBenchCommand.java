@@ -76,7 +76,7 @@ public final class CheckoutBenchCommand implements Callable<Integer> {
       try {
         Deployment deployment = Deployment.start(workspace, mode, scenario, options.serviceOptions);
         System.err.printf("%tT   started%n", System.currentTimeMillis());
-        Load load = workspace.addResource(new Load(deployment.getCheckoutUrl(), scenario, seed));
+        Load load = workspace.addResource(new Load(deployment, scenario, seed));
         Measurement measurement = new Measurement(deployment, load, options);
         Map<Figure, Double> figures = measurement.measureParts(parts);
         System.err.printf("%tT   measured%n", System.currentTimeMillis());

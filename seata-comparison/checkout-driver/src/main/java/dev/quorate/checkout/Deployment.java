@@ -86,4 +86,9 @@ record Deployment(
   String getCheckoutUrl() {
     return services.getFirst().getUrl() + "/orders";
   }
+
+  /** Returns the URL of a product's quantity, without the product. */
+  String getProductUrlPrefix() {
+    return services.get(1).getUrl() + "/stock/";
+  }
 }

@@ -17,6 +17,7 @@ enum Figure {
   PEAK_COMPILER_CPU("    of that, JIT"),
   PEAK_DATABASE_CPU("  databases' CPU"),
   PEAK_COORDINATOR_CPU("  coordinators' CPU"),
+  PAGE_READ_RATE("With 20 page reads (/s)"),
   FLASH_SALE("Flash sale (/s)");
 
   private final String label;
@@ -30,6 +31,6 @@ enum Figure {
   }
 
   boolean isHigherBetter() {
-    return this == RATE || this == FLASH_SALE;
+    return this == RATE || this == PAGE_READ_RATE || this == FLASH_SALE;
   }
 }

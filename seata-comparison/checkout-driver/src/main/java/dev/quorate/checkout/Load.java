@@ -2,6 +2,7 @@ package dev.quorate.checkout;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -13,9 +14,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.impl.classic.BasicHttpClientResponseHandler;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
@@ -39,8 +43,14 @@ final class Load implements AutoCloseable {
    *
    * @param maxOpenCount an arrival is refused while this many checkouts are open
    * @param declinedShare the share of the checkouts that the wallet declines
+   * @param pageReadCount the number of product pages that each shopper reads before the checkout
    */
-  record Step(double durationS, double offeredPerS, int maxOpenCount, double declinedShare) {}
+  record Step(
+      double durationS,
+      double offeredPerS,
+      int maxOpenCount,
+      double declinedShare,
+      int pageReadCount) {}
 
   /**
    * The committed checkouts of a step.
@@ -56,6 +66,7 @@ final class Load implements AutoCloseable {
   }
 
   private final URI url;
+  private final String productUrlPrefix;
   private final RandomGenerator arrivalRandom;
   private final Carts carts;
   private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -70,8 +81,9 @@ final class Load implements AutoCloseable {
   private final AtomicInteger unknownCount = new AtomicInteger();
   private final Map<String, Integer> failureCounts = new ConcurrentHashMap<>();
 
-  Load(String url, Scenario scenario, long seed) {
-    this.url = URI.create(url);
+  Load(Deployment deployment, Scenario scenario, long seed) {
+    url = URI.create(deployment.getCheckoutUrl());
+    productUrlPrefix = deployment.getProductUrlPrefix();
     SplittableRandom random = new SplittableRandom(seed);
     arrivalRandom = random;
     carts = new Carts(scenario, random.split());
@@ -96,9 +108,11 @@ final class Load implements AutoCloseable {
         continue;
       }
       String cart = carts.drawCart(step.declinedShare());
+      List<String> viewedSkus =
+          Stream.generate(carts::drawViewedSku).limit(step.pageReadCount()).toList();
       executor.execute(
           () -> {
-            if (sendCheckout(cart)) {
+            if (viewedSkus.stream().allMatch(this::readProductPage) && sendCheckout(cart)) {
               long nowNs = System.nanoTime();
               latenciesUs.recordValue((nowNs - arrivalNs) / 1_000);
               steadyCount.addAndGet(nowNs >= steadyNs && nowNs < endNs ? 1 : 0);
@@ -138,6 +152,18 @@ final class Load implements AutoCloseable {
   public void close() throws IOException {
     executor.shutdownNow();
     http.close();
+  }
+
+  /** Returns whether the response has a quantity. */
+  private boolean readProductPage(String sku) {
+    try {
+      Long.parseLong(
+          http.execute(new HttpGet(productUrlPrefix + sku), new BasicHttpClientResponseHandler()));
+      return true;
+    } catch (IOException | NumberFormatException e) {
+      recordFailure("page read: " + e);
+      return false;
+    }
   }
 
   /** Returns whether the checkout committed. */

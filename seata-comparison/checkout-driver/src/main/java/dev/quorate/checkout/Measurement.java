@@ -35,6 +35,7 @@ final class Measurement {
   /** A smaller gain of a doubled limit is noise, and would only double the latency. */
   private static final double MIN_SEARCH_GAIN = 1.03;
 
+  private static final int PAGE_READ_COUNT = 20;
   private static final double MEASURED_STEP_S = 6;
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
@@ -42,6 +43,8 @@ final class Measurement {
   private final Load load;
   private final Options options;
   private final Map<Figure, Double> figures = new EnumMap<>(Figure.class);
+
+  private int pageReadCount;
 
   private record Sample(Load.Result result, CpuTimes cpuPerCheckout) {}
 
@@ -58,6 +61,7 @@ final class Measurement {
         case RATE -> measureHighestRate();
         case CPU -> measureCosts();
         case COUNTS -> countWaits();
+        case PAGE_READS -> measureRateWithPageReads();
         case CATALOG -> measureLargeCatalog();
         case PGBOUNCER ->
             figures.put(Figure.PGBOUNCER_CPU, sampleFixedRate().cpuPerCheckout().postgresqlMs());
@@ -90,7 +94,7 @@ final class Measurement {
       int concurrency = elapsedS < 10 ? WARMUP_CONCURRENCY : 2 * WARMUP_CONCURRENCY;
       load.runStep(
           new Load.Step(
-              WARMUP_STEP_S * options.timeScale, OVERLOAD_PER_S, concurrency, declinedShare));
+              WARMUP_STEP_S * options.timeScale, OVERLOAD_PER_S, concurrency, declinedShare, 0));
     }
     System.err.printf(
         "%tT   warmed up with %d checkouts%n",
@@ -106,6 +110,13 @@ final class Measurement {
     figures.put(Figure.PEAK_COMPILER_CPU, cpu.compilersMs());
     figures.put(Figure.PEAK_DATABASE_CPU, cpu.postgresqlMs() + cpu.mysqlMs());
     figures.put(Figure.PEAK_COORDINATOR_CPU, cpu.coordinatorsMs());
+  }
+
+  private void measureRateWithPageReads() {
+    pageReadCount = PAGE_READ_COUNT;
+    load.runStep(createStep(4 * WARMUP_STEP_S, OVERLOAD_PER_S, WARMUP_CONCURRENCY));
+    figures.put(Figure.PAGE_READ_RATE, samplePeak(2 * WARMUP_CONCURRENCY).result().committedPerS());
+    pageReadCount = 0;
   }
 
   private void measureCosts() {
@@ -206,6 +217,7 @@ final class Measurement {
   }
 
   private Load.Step createStep(double durationS, double offeredPerS, int maxOpenCount) {
-    return new Load.Step(durationS * options.timeScale, offeredPerS, maxOpenCount, 0);
+    return new Load.Step(
+        durationS * options.timeScale, offeredPerS, maxOpenCount, 0, pageReadCount);
   }
 }

@@ -5,6 +5,7 @@ enum Part {
   RATE(Scenario.DIRECT),
   CPU(Scenario.DIRECT),
   COUNTS(Scenario.DIRECT),
+  PAGE_READS(Scenario.DIRECT),
   CATALOG(Scenario.DIRECT),
   PGBOUNCER(Scenario.PGBOUNCER),
   FLASH_SALE(Scenario.FLASH_SALE);

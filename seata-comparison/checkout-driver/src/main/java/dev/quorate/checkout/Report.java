@@ -67,6 +67,7 @@ final class Report {
             Figure.PGBOUNCER_CPU,
             Figure.MYSQL_CPU,
             Figure.ROUND_TRIP,
+            Figure.PAGE_READ_RATE,
             Figure.FLASH_SALE,
             Figure.RATE)) {
       summary.put(
@@ -74,6 +75,10 @@ final class Report {
           computeMedian(computeRatios(figure, Mode.NONE)));
     }
     summary.put("rate_over_seata", computeMedian(computeRatios(Figure.RATE, Mode.SEATA)));
+    summary.put("p50_over_seata", computeMedian(computeRatios(Figure.P50, Mode.SEATA)));
+    summary.put("p99_over_seata", computeMedian(computeRatios(Figure.P99, Mode.SEATA)));
+    summary.put(
+        "service_cpu_ratio", computeMedian(computeRatios(Figure.PEAK_SERVICE_CPU, Mode.NONE)));
     summary.put("rate_per_s", computeMedian(getValues(Figure.RATE, Mode.QUORATE)));
     summary.put(
         "coordinator_wait_count", computeMedian(getValues(Figure.COORDINATOR_WAIT, Mode.QUORATE)));
