@@ -25,6 +25,16 @@ The times are those of a prepared keyed read in pgbench on PostgreSQL 15: one cl
 
 If a name has gained its first stored overload, the transaction depends on every writer since its first statement. A replaced function does not count, or an ordinary migration would delay unrelated writes.
 
-**Still open.** A query in a transaction without a write is not verified. If a later transaction stores its value after the undo, that value commits.
+## Local queries
 
-**Test.** `NewOverloadTest`. Expected to fail: `#writeAfterTheUndoNoticesTheFirstOverloadInAnEarlierTransaction`.
+The check with a write left a wrong result: a query in a transaction without a write was not verified, and a later transaction could store its value after the undo.
+So the fingerprint now follows each local query, in its round trip (`LocalCodeCheck`). A run that has used unknown code depends on every writer before it returns.
+
+| Position of the check | Verdict |
+|---|---|
+| Before the query | A query that waits for a migration's table lock resolves its names after the check |
+| After the query | Chosen. Under READ COMMITTED it sees all DDL that the query has seen. Under a fixed snapshot it is repeated on another connection |
+
+The fingerprint no longer hashes 22 built-in functions. `pg_depend` has no rows for them, so only their renaming by a superuser changed that sum.
+
+**Test.** `NewOverloadTest`.

@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.internal.session.CatalogReader;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DDL that makes a planned statement call another function, without changing the former one. */
 @MethodSource("listEngines")
@@ -91,23 +94,69 @@ final class NewOverloadTest extends UndecidedWriteTest {
     assertThat(database.queryRows("SELECT quantity FROM saved")).doesNotContain("7");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT ascii(name) FROM label WHERE id = 1 | CREATE FUNCTION ascii(n VARCHAR) RETURNS INT %s
+          SELECT ascii(name) FROM label WHERE id = 1; -- comment | CREATE FUNCTION ascii(n VARCHAR) RETURNS INT %s
+          SELECT max(ascii(name)) FROM label WHERE id = 1 | CREATE FUNCTION ascii(n VARCHAR) RETURNS INT %s
+          SELECT ascii(name) FROM label | CREATE FUNCTION ascii(n VARCHAR) RETURNS INT %s
+          SELECT ascii(name) FROM label WHERE id = 1 FOR UPDATE | CREATE FUNCTION ascii(n VARCHAR) RETURNS INT %s
+          SELECT ascii(CAST('a' AS VARCHAR)) | CREATE FUNCTION ascii(n VARCHAR) RETURNS INT %s
+          SELECT read_overloaded(1) | CREATE FUNCTION read_overloaded(n INT) RETURNS INT %s
+          SELECT id ^ id FROM label WHERE id = 1 | CREATE FUNCTION read_operands(a INT, b INT) RETURNS INT %s; CREATE OPERATOR ^ (FUNCTION = read_operands, LEFTARG = INT, RIGHTARG = INT)
+          """)
+  void valueOfAnEarlierTransactionIsNotStoredAfterItsUndo(String query, String definitionFormat)
+      throws Exception {
+    startCopy(Scope.LOCAL, query).join();
+    GlobalTransaction writer = beginWriter(WRITE_SQL);
+    database.execute(definitionFormat.formatted(BODY).split(";", -1));
+
+    assertUndoneValueIsNotStored(writer, connection -> queryString(connection, query));
+  }
+
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void writeAfterTheUndoNoticesTheFirstOverloadInAnEarlierTransaction() throws Exception {
+  void queryNoticesAnOverloadThatIsNewerThanItsSnapshot() throws Exception {
     String query = "SELECT ascii(name) FROM label WHERE id = 1";
     startCopy(Scope.LOCAL, query).join();
     GlobalTransaction writer = beginWriter(WRITE_SQL);
-    database.execute("CREATE FUNCTION ascii(n VARCHAR) RETURNS INT" + BODY);
 
+    assertUndoneValueIsNotStored(
+        writer,
+        connection -> {
+          connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+          connection.setAutoCommit(false);
+          queryString(connection, "SELECT id FROM label WHERE id = 1");
+          database.execute("CREATE FUNCTION ascii(n VARCHAR) RETURNS INT" + BODY);
+          String value = queryString(connection, query);
+          connection.setAutoCommit(true);
+          return value;
+        });
+  }
+
+  /**
+   * Rolls {@code writer} back once {@code query} waits or has returned, and then stores its value.
+   */
+  private void assertUndoneValueIsNotStored(
+      GlobalTransaction writer, CatalogReader.CatalogQuery<String> query) throws Exception {
+    AtomicBoolean hasReturned = new AtomicBoolean();
+    CountDownLatch undoLatch = new CountDownLatch(1);
     CompletableFuture<Void> copy =
         startReader(
             Scope.LOCAL,
             connection -> {
-              String value = queryString(connection, query);
-              wrapped.rollBack(writer);
-              startCopy(Scope.LOCAL, query).join(); // This transaction notices the DDL.
+              String value = query.runQuery(connection);
+              hasReturned.set(true);
+              undoLatch.await();
               executeSql(connection, "INSERT INTO saved VALUES (" + value + ")");
             });
+    WrappedDatabase.createWait()
+        .until(() -> hasReturned.get() || copy.isDone() || wrapped.readStatus().waiterCount() > 0);
+    wrapped.rollBack(writer);
+    startCopy(Scope.LOCAL, "SELECT 1").join(); // Another transaction notices the DDL first.
+    undoLatch.countDown();
 
     if (catchThrowable(copy::join) != null) {
       assertSerializationFailure(copy::join);

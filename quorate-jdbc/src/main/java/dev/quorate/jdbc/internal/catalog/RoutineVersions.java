@@ -74,6 +74,17 @@ public final class RoutineVersions {
             && !verifiedCodeVersion.equals(storedCode.getCodeVersion()));
   }
 
+  /**
+   * Returns a condition that proves, after a statement, that the statement has called only recorded
+   * routines. Returns null if no DDL can change what a statement calls.
+   */
+  public @Nullable String formatCondition() {
+    String codeVersion = verifiedCodeVersion;
+    return storedCode == null || codeVersion.equals(CONSTANT_VERSION)
+        ? null
+        : storedCode.formatCurrentVersion(codeVersion);
+  }
+
   /** Makes the next round trip tell {@code listener} whether the fingerprint is unchanged. */
   public void scheduleComparison(Session session, Consumer<Boolean> listener) throws SQLException {
     String condition = verifiedCodeVersion;

@@ -84,6 +84,13 @@ public interface StoredCode {
   }
 
   /**
+   * Returns a condition that is false if {@code codeVersion} is, or if a snapshot can hide that.
+   */
+  default String formatCurrentVersion(String codeVersion) {
+    throw new UnsupportedOperationException("The dialect has no version of its stored code");
+  }
+
+  /**
    * Locks {@code relations} against DDL. Returns the last result of {@link #readCodeVersion} if the
    * same round trip shows that it is current, and otherwise null.
    */

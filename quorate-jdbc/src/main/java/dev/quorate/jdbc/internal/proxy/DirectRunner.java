@@ -125,6 +125,7 @@ record DirectRunner(
     DirectStep step = createStep(Access.LOCK, true);
     ValidatedStep validated =
         new ValidatedStep(getConnection(), step, router.planReads(command), Comparison.CONCLUSIVE);
+    LocalCodeCheck.prepareQuery(getConnection(), validated);
     router.runStep(
         new LockingReadStep(
             getConnection().getParticipant().planner(),
@@ -133,6 +134,7 @@ record DirectRunner(
             plan.getStatement().waitPolicy(),
             validated),
         usedNames);
+    LocalCodeCheck.verifyRun(getConnection(), validated);
     getConnection()
         .getParticipant()
         .recentQueries()
@@ -194,8 +196,10 @@ record DirectRunner(
       ValidatedStep recorded =
           new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
       getHolder().prepareSnapshot();
+      LocalCodeCheck.prepareQuery(connection, recorded);
       recorded.beginRun();
       step.runStatement();
+      LocalCodeCheck.verifyRun(connection, recorded);
       recentQueries.addQuery(getHolder(), null, plan, commands.get(0), recorded.getRead());
       return createExecution(step);
     }
@@ -215,7 +219,9 @@ record DirectRunner(
     try {
       ValidatedStep validated =
           new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
+      LocalCodeCheck.prepareQuery(connection, validated);
       router.runStep(validated, usedNames);
+      LocalCodeCheck.verifyRun(connection, validated);
       recentQueries.addQuery(getHolder(), reads, plan, commands.get(0), validated.getRead());
     } catch (SQLException failure) {
       if (isSkippedInReplay(planned) && !connection.isAutoCommit()) {

@@ -53,6 +53,9 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   private boolean isScrollable;
   private @Nullable SqlAction runListener;
   private @Nullable Statement statement;
+  private String sentSql = "";
+  private @Nullable String trailingCondition;
+  private boolean isConditionUnconfirmed;
   private boolean mayHaveFurtherResults;
   private boolean hasUnrecordedResult;
   private boolean locksReadRows;
@@ -130,6 +133,16 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     isScrollable = scrolls;
     isReusable &= !scrolls;
     results.setAppearance(hiddenColumnCount, request.options.resultSetType());
+  }
+
+  /** Makes further runs of a query evaluate {@code condition} after it, in its round trip. */
+  void setTrailingCondition(String condition) {
+    trailingCondition = condition;
+  }
+
+  /** Returns whether the latest run has not found the trailing condition to be true. */
+  boolean isConditionUnconfirmed() {
+    return isConditionUnconfirmed;
   }
 
   /** Runs {@code listener} after each successful execution. */
@@ -278,7 +291,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     if (closing != null) {
       results.detachDelegate();
       if (isReusable && !results.hasFailed() && session != null) {
-        session.releaseStatement(request.sql, (PreparedStatement) closing);
+        session.releaseStatement(sentSql, (PreparedStatement) closing);
       } else {
         closing.close();
       }
@@ -288,13 +301,20 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   void runStatement() throws SQLException {
     closeCursor();
     Session session = holder.getSession();
-    if (request.isBatch || request.keyRequest.isRequested() || request.options.isCallable()) {
+    boolean acceptsScript =
+        !request.isBatch && !request.keyRequest.isRequested() && !request.options.isCallable();
+    if (!acceptsScript) {
       session.getConnection(); // Sends the leading statements, which the driver would misread.
     }
     LeadingStatements leading = session.takeLeadingStatements(request.sql);
     String text =
         locksReadRows ? Subqueries.addLocks(request.sql, session.getDialect()) : request.sql;
+    boolean sendsCondition = trailingCondition != null && acceptsScript && !mayHaveFurtherResults;
+    if (sendsCondition) {
+      text += "\n; SELECT " + trailingCondition; // The line break ends a comment.
+    }
     String sql = leading.prependTo(new SqlBuilder(text)).getText();
+    sentSql = sql;
     Statement opened = openStatement(session, sql);
     try {
       request.options.applySettings(opened);
@@ -307,6 +327,8 @@ final class DirectStep implements Step, SessionHolder.Cursor {
       }
       session.setActiveStatement(opened);
       ResultSet rows = sendRequest(opened, sql, leading);
+      isConditionUnconfirmed =
+          trailingCondition != null && !(sendsCondition && readTrailingCondition(opened));
       generatedKeys =
           request.keyRequest.isRequested() && access == Access.WRITE
               ? BufferedRows.readAll(opened.getGeneratedKeys())
@@ -343,6 +365,18 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     holder.addCursor(this);
     if (runListener != null) {
       runListener.runAction();
+    }
+  }
+
+  /** Leaves the query's own result open. A comment after its semicolon has an update count. */
+  private static boolean readTrailingCondition(Statement executed) throws SQLException {
+    while (!executed.getMoreResults(Statement.KEEP_CURRENT_RESULT)) {
+      if (executed.getUpdateCount() < 0) {
+        return false;
+      }
+    }
+    try (ResultSet row = executed.getResultSet()) {
+      return row.next() && row.getBoolean(1);
     }
   }
 

@@ -72,6 +72,7 @@ final class QueryRun {
   private final boolean isStreamedRange;
   private final boolean readsRowKeys;
   private QueryKeys keys;
+  private boolean hasRunUnknownCode;
   private boolean isAccepted;
   private boolean isDecided;
 
@@ -128,6 +129,7 @@ final class QueryRun {
   }
 
   private void runStep() throws SQLException {
+    LocalCodeCheck.prepareQuery(connection, step);
     statement.setRunListener(this::computeKeys);
     if (connection.isAutoCommit()) {
       connection.getHolder().prepareSnapshot();
@@ -142,6 +144,7 @@ final class QueryRun {
   boolean isCopyableRange() throws SQLException {
     return readsRowKeys
         && !isEmbedded
+        && !hasRunUnknownCode
         && keys.coverage() != QueryKeys.Coverage.ALL_WRITERS
         && !statement.getRequest().options().limitsRows()
         && canCopyRows();
@@ -184,7 +187,7 @@ final class QueryRun {
       statement.setQuery(sql, original.parameterSets()); // A replay returns no spare rows.
     }
     ResultSet rows = statement.getResults().findDelegate();
-    if (rows == null || !canCopyRows()) {
+    if (rows == null || hasRunUnknownCode || !canCopyRows()) {
       return null;
     }
     RowKeys rowKeys =
@@ -234,6 +237,12 @@ final class QueryRun {
               ? Set.of(ReadKey.EVERY_WRITER)
               : step.getPlan().computeRedefinitionKeys(connection.getHolder()).getKeys());
       keys = new QueryKeys(extended, parameterKeys.coverage(), false);
+    }
+    hasRunUnknownCode = LocalCodeCheck.hasRunUnknownCode(connection, step);
+    if (hasRunUnknownCode) {
+      Set<ReadKey> extended = new HashSet<>(keys.keys());
+      extended.add(ReadKey.EVERY_WRITER);
+      keys = new QueryKeys(extended, keys.coverage(), false);
     }
     if (isAccepted) {
       statement.getResults().setNewRowCheck(this::validateReplayedRows);

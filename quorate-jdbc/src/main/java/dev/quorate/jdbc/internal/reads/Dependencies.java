@@ -81,6 +81,14 @@ final class Dependencies {
     this.routineVersions = routineVersions;
   }
 
+  @Nullable String formatCodeCondition() {
+    return routineVersions == null ? null : routineVersions.formatCondition();
+  }
+
+  boolean hasDefinitions() {
+    return !validityConditions.isEmpty();
+  }
+
   @Nullable RoutineVersions findUnverifiedRoutines() {
     return validityConditions.isEmpty() ? routineVersions : null;
   }

@@ -150,6 +150,16 @@ public final class ReadPlan {
     return reads.others.needsVerification();
   }
 
+  /** See {@link RoutineVersions#formatCondition}. */
+  public @Nullable String formatCodeCondition() {
+    return reads.others.formatCodeCondition();
+  }
+
+  /** Returns whether it was derived from a view, a policy or a routine. */
+  public boolean hasDefinitions() {
+    return reads.others.hasDefinitions();
+  }
+
   /** Returns the routines of its generation, unless each execution verifies them itself. */
   public @Nullable RoutineVersions findUnverifiedRoutines() {
     return reads.others.findUnverifiedRoutines();

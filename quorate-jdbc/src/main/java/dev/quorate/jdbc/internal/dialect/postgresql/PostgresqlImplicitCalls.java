@@ -102,7 +102,7 @@ record PostgresqlImplicitCalls(
           FROM pg_depend WHERE classid = class_id AND objid = id AND deptype IN ('a', 'i')
             AND class_id = ANY ('{pg_constraint, pg_attrdef, pg_policy, pg_rewrite, pg_class}'::regclass[])
         ) AS next)
-      SELECT format('(%%s::oid, %%s::oid)', class_id, id) AS address, needs_write,
+      SELECT format('(%%s::oid, %%s::oid)', class_id, id) AS address, needs_write, id < 16384 AS is_built_in,
         CAST(CAST(class_id AS regclass) AS text) AS catalog_name,
         pg_describe_object(class_id, id, 0) AS description,
         %s AS schema_name, %s AS name, %s AS hash
@@ -113,8 +113,13 @@ record PostgresqlImplicitCalls(
   /** Keywords such as IN, BETWEEN and LIKE also call these operators. */
   private static final Pattern KEYWORD_OPERATOR = Pattern.compile("=|<>|[<>]=?|!?~~?\\*?");
 
+  /** {@code pg_depend} has no rows for a built-in object, so its {@code hash} is constant. */
   private record User(
-      String address, long hash, String description, ImplicitCall.@Nullable Cause cause) {}
+      String address,
+      boolean isBuiltIn,
+      long hash,
+      String description,
+      ImplicitCall.@Nullable Cause cause) {}
 
   /** A function that reaches a writer, and the objects and functions that use it. */
   private record Node(Set<String> writerNames, List<User> users, Set<Routine> callers) {}
@@ -131,7 +136,9 @@ record PostgresqlImplicitCalls(
     nodes.forEach(
         (routine, node) -> {
           for (User user : node.users) {
-            hashes.putIfAbsent(user.address, user.hash);
+            if (!user.isBuiltIn) {
+              hashes.putIfAbsent(user.address, user.hash);
+            }
             if (user.cause != null) {
               calls.add(
                   new ImplicitCall(routine.name(), node.writerNames, user.description, user.cause));
@@ -200,6 +207,7 @@ record PostgresqlImplicitCalls(
     String name = row.getString("name");
     return new User(
         row.getString("address"),
+        row.getBoolean("is_built_in"),
         row.getLong("hash"),
         row.getString("description"),
         name == null ? null : createCause(row, name, routine));

@@ -204,6 +204,11 @@ final class PostgresqlStoredCode implements StoredCode {
   }
 
   @Override
+  public String formatCurrentVersion(String codeVersion) {
+    return IS_READ_COMMITTED_SQL + " AND " + codeVersion;
+  }
+
+  @Override
   public @Nullable String lockAndConfirmCodeVersion(SqlExecutor executor, List<Name> relations)
       throws SQLException {
     List<String> parameters = new ArrayList<>();
@@ -229,7 +234,7 @@ final class PostgresqlStoredCode implements StoredCode {
                 .formatted(String.join(", ", Collections.nCopies(relations.size(), "(?, ?)")));
     String version = getCachedCalls().conditionSql();
     return executor.executeSql(
-            lockSql + "SELECT 1 WHERE " + IS_READ_COMMITTED_SQL + " AND " + version,
+            lockSql + "SELECT 1 WHERE " + formatCurrentVersion(version),
             parameters.toArray(String[]::new))
         ? version
         : null;

@@ -1,0 +1,75 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadStatus;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.catalog.RoutineVersions;
+import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.transaction.QueryWait;
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import java.sql.SQLException;
+import java.util.Set;
+
+/**
+ * Notices that a query outside global transactions has run stored code that its read plan does not
+ * know, such as a new overload. That run depends on every writer. See journal/new-overloads.md.
+ */
+final class LocalCodeCheck {
+  private LocalCodeCheck() {}
+
+  /** Precedes the first run of {@code query}. */
+  static void prepareQuery(LogicalConnection connection, ValidatedStep query) {
+    ReadPlan plan = query.getPlan();
+    DirectStep statement = query.getStatement();
+    StoredCode storedCode = connection.getParticipant().sessions().getDialect().getStoredCode();
+    if (storedCode == null || TransactionContext.getCurrent() != null) {
+      return;
+    }
+    String condition = plan.formatCodeCondition();
+    if (condition != null
+        && (plan.hasDefinitions() || storedCode.mayCallImplicitly(statement.getRequest().sql()))) {
+      statement.setTrailingCondition(condition);
+    }
+  }
+
+  /** Follows a run of {@code query}, and returns whether it may have read any table. */
+  static boolean hasRunUnknownCode(LogicalConnection connection, ValidatedStep query)
+      throws SQLException {
+    SessionHolder holder = connection.getHolder();
+    if (!query.getStatement().isConditionUnconfirmed()
+        || query.getPlan().computeRedefinitionKeys(holder).isEmpty()) {
+      return false;
+    }
+    RoutineVersions routines = query.getPlan().findUnverifiedRoutines();
+    return routines == null || holder.readCatalog(routines::hasFirstOverload);
+  }
+
+  /** Follows the only run of {@code query}, and fails unless its reads are known or decided. */
+  static void verifyRun(LogicalConnection connection, ValidatedStep query) throws SQLException {
+    try {
+      if (hasRunUnknownCode(connection, query)) {
+        QueryWait wait =
+            new QueryWait(
+                connection.getParticipant(),
+                connection.getHolder(),
+                query.getWaitLimit().queryTimeoutSeconds(),
+                /* isRepeatable= */ false);
+        ReadStatus status =
+            wait.awaitWithConnection(
+                query.getRead(),
+                Set.of(ReadKey.EVERY_WRITER),
+                /* holdsLocks= */ !connection.getTransaction().isReadOnly());
+        if (status != ReadStatus.VALID) {
+          throw wait.createFailure(status);
+        }
+      }
+    } catch (SQLException failure) {
+      query.getStatement().closeCursor();
+      if (!connection.isAutoCommit()) {
+        connection.getTransaction().abort(failure);
+      }
+      throw failure;
+    }
+  }
+}
