@@ -13,6 +13,8 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a branch joins its transaction across two groups, and what happens if it cannot. */
 class MembershipTest {
@@ -136,6 +138,24 @@ class MembershipTest {
     assertThat(late.getStatus()).isEqualTo(Status.TRANSACTION_CLOSED);
     assertThat(stock.getStatistics().lockedKeyCount()).isZero();
     assertThat(stock.getStatistics().backlogCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberGetsNoGrantBehindTheOutcome(boolean isOutcomeApplied) {
+    long transactionId = cluster.begin();
+    stock.lock(transactionId, 1);
+    stock.vote(transactionId, Vote.READ_ONLY);
+    cluster.runFor(10);
+    stock.group.isQuorumLost = !isOutcomeApplied;
+    cluster.rollBack(transactionId);
+
+    Call late = stock.lock(transactionId, 2);
+    stock.group.isQuorumLost = false;
+    cluster.runUntilIdle();
+
+    assertThat(late.getStatus()).isEqualTo(Status.TRANSACTION_CLOSED);
+    assertThat(stock.getStatistics().lockedKeyCount()).isZero();
   }
 
   @Test

@@ -178,6 +178,9 @@ public final class Simulation {
       faults.failOneLeader();
       scheduler.runFor(FAILOVER_TRIAL_MS);
     } else {
+      if (scheduler.drawChance(0.3)) {
+        services.scheduleDeclarationChange();
+      }
       faults.start(List.copyOf(scenario.faultKinds()), scenario.meanFaultGapMs());
       scheduler.runFor(scenario.durationMs());
     }

@@ -19,12 +19,14 @@ public final class History {
           new CommitIsComplete(),
           new CommitPrecedesDeadline(),
           new LocksExclude(this),
+          new LockHoldersShareDeclarations(this),
           new RowsMatchReplay(outcomes),
           new ValidReadsSeeNoUndoneWrite(),
           new RaftLogsAgree(),
           new SwitchExcludesOutdatedClients(),
           new ReplacedLeaderConfirmsNothing());
 
+  private Consumer<Observation> listener = _ -> {};
   private boolean isLossExpected;
 
   public History(Scheduler scheduler, @Nullable Consumer<String> trace) {
@@ -39,9 +41,15 @@ public final class History {
       trace.accept(
           "%10.3f %s".formatted(nowNanos / 1e6, observation).replaceAll("\\s*\n\\s*", " "));
     }
+    listener.accept(observation);
     if (!isLossExpected) {
       invariants.forEach(invariant -> invariant.checkObservation(observation, nowNanos));
     }
+  }
+
+  /** Passes every later observation to {@code listener} too. */
+  public void setListener(Consumer<Observation> listener) {
+    this.listener = listener;
   }
 
   /** Disables the invariants, which assume that no committed entry is lost. */

@@ -29,6 +29,14 @@ public sealed interface Observation {
 
   record LocallyCommitted(long transactionId, List<Change> changes) implements Observation {}
 
+  /** An instance has received the declarations of {@code version}. */
+  record DeclarationsReceived(ResourceName database, long version, String content)
+      implements Observation {}
+
+  /** A branch has committed locally with keys that it computed from {@code content}. */
+  record DeclarationsUsed(long transactionId, ResourceName database, String content)
+      implements Observation {}
+
   /** The database has failed over to a standby that lacks {@code commit}. */
   record LocalCommitLost(ResourceName database, LocallyCommitted commit) implements Observation {}
 

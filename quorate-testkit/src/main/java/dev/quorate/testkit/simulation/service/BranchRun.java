@@ -3,6 +3,7 @@ package dev.quorate.testkit.simulation.service;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.LoggedDeclarations;
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
@@ -16,6 +17,7 @@ import dev.quorate.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One branch in a service instance: acquire, local commit and vote, each of which can fail. */
 final class BranchRun {
@@ -33,6 +35,10 @@ final class BranchRun {
   private final List<Change> changes;
   private final boolean isRequired;
   private final Consumer<Response> responder;
+
+  /** Null if the branch's keys do not depend on declarations. */
+  private @Nullable LoggedDeclarations declarations;
+
   private boolean isMember;
   private boolean isReadOnly;
 
@@ -138,9 +144,10 @@ final class BranchRun {
             history,
             branch,
             changes,
-            mayWrite -> {
-              isMember = mayWrite;
-              if (mayWrite) {
+            grantedUnder -> {
+              declarations = grantedUnder;
+              isMember = grantedUnder != null;
+              if (isMember) {
                 runLocalTransaction();
               } else {
                 endBranch(BranchVote.FAILED);
@@ -220,6 +227,11 @@ final class BranchRun {
     boolean isCommitted =
         session.database().commitBranch(branch.getTransactionId(), branch.getBranchId(), changes);
     if (isCommitted) {
+      if (declarations != null) {
+        history.recordObservation(
+            new Observation.DeclarationsUsed(
+                branch.getTransactionId(), session.database().getName(), declarations.content()));
+      }
       recordSuccess();
     }
     return isCommitted;

@@ -58,6 +58,21 @@ public final class Services {
     scheduleArrival(ratePerS);
   }
 
+  /** Lets random instances propose declarations for as long as the load runs. */
+  public void scheduleDeclarationChange() {
+    scheduler.schedule(
+        scheduler.drawDelayNanos(20, 2_000),
+        () -> {
+          if (isLoadRunning) {
+            if (scheduler.drawElement(instances).findSession()
+                instanceof ServiceInstance.Session session) {
+              session.process().execute(() -> proposeDeclarations(session));
+            }
+            scheduleDeclarationChange();
+          }
+        });
+  }
+
   /** Starts an {@link AvailabilityProbe} in every instance. */
   public void startAvailabilityProbes() {
     listSessions().forEach(session -> new AvailabilityProbe(this, session).start());
@@ -178,6 +193,16 @@ public final class Services {
         queryOutcome(session, scheduler.drawElement(recentIds), outcome -> {});
       }
     }
+  }
+
+  private void proposeDeclarations(ServiceInstance.Session session) {
+    var _ =
+        session
+            .resource()
+            .declareAsync(
+                session.resource().getDeclarations().version(),
+                "set " + scheduler.getRandom().nextInt(3),
+                scheduler.drawChance(0.5) ? BranchRun.drawLockWait(scheduler) : Duration.ZERO);
   }
 
   private void checkLock(ServiceInstance.Session session, Row row) {
