@@ -15,6 +15,8 @@ of a delay or a load after 0.5 s. And in the simulator it chose the failed node 
 
 **Fix.** The short wait applies only to a target that was not slow for 30 s and is not chosen by load, and a slow leader considers only reachable targets.
 
+The quarantine of [gray-failures.md](gray-failures.md) has since replaced the 30 s rule.
+
 **What stays.** That did not restore the bound: the survivors lack the capacity. Stolen time (K52) cannot be produced from inside one machine, so no other signal was tried.
 
 **Test.** `LeaderBalanceTest.intermittentlySlowSurvivor*` and `slowSurvivorDoesNotKeep*`. `AdmissionTest.beginsSucceedWithinTwoSecondsIfASurvivorHasLittleCpu` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** Every member relays. With five replicas that triples these messages while a link fails.
 
-**Test.** `RelayTest.everyMemberRelaysIfTheLinkToTheLeaderFails`.
+Superseded by [gray-failures.md](gray-failures.md): every peer relays.
+
+**Test.** `RelayTest.everyPeerRelaysIfTheLinkToTheLeaderFails`.

@@ -39,6 +39,8 @@ the old order fails that test. Both parts are tested as functions. I saw one tra
 
 ## Away from a slow node
 
+Superseded by [gray-failures.md](gray-failures.md), which keeps the timer as one of its two inputs.
+
 With about 10% of the CPU stolen, the p50 at 10,000/s was 69 ms instead of 11. The difficulty is the signal:
 
 | Signal | Flaw |

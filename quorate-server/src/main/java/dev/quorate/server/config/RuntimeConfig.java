@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param eventLoopCount 0 derives it from the processor count
  * @param maxConnectionCount the limit for client connections; peers and operators do not count
  * @param maxBufferMib the limit for the partly received frames and unsent replies of all clients
- * @param balanceLeaders whether the node hands over leadership to even out the leader counts
+ * @param balanceLeaders whether the node hands over leadership to even out the leader counts, and
+ *     replaces slow leaders
  */
 public record RuntimeConfig(
     @Nullable Address listenAddress,

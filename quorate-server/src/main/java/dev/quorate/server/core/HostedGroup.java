@@ -41,7 +41,6 @@ public final class HostedGroup {
   private final GroupClients clients;
 
   private final GroupLoad load;
-  private List<Integer> fastMemberIds = List.of();
   private Role role = Role.FOLLOWER;
   private long announcementCount;
   private boolean isAnnouncementDue;
@@ -131,12 +130,7 @@ public final class HostedGroup {
     coordinator.reportMemoryUse();
   }
 
-  List<Integer> getFastMemberIds() {
-    return fastMemberIds;
-  }
-
   void runMaintenance(long nowMs) {
-    fastMemberIds = router.listFastMembers(groupId);
     load.tick(nowMs);
     RouteRecord route = router.getRoute(groupId);
     isAnnouncementDue |= load.selectBytesPerSecond(route) != route.getCommandBytesPerSecond();
@@ -241,7 +235,7 @@ public final class HostedGroup {
 
     @Override
     public boolean isNodeSlow(int memberId) {
-      return !fastMemberIds.isEmpty() && !fastMemberIds.contains(memberId);
+      return router.getSlowNodes().isSlow(memberId);
     }
 
     @Override

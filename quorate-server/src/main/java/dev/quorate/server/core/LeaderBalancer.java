@@ -8,18 +8,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /**
- * Transfers each group to its {@link PreferredLeaders preferred leader}, unless that node is slow.
+ * Transfers each group to its {@link PreferredLeaders preferred leader}, and away from {@link
+ * SlowNodes slow nodes}.
  */
 final class LeaderBalancer {
   /** A node that has just restarted runs cold code, and one that keeps failing must not lead. */
   private static final long REQUIRED_HEALTH_MS = 10_000;
 
-  /** A node that was slow this recently gets no group early, which could pass it back and forth. */
-  private static final long SLOWNESS_RETENTION_MS = 30_000;
+  /** By node id, when this loop learned that the node is slow, for as long as it is. */
+  private final Map<Integer, Long> slowSinceMsByNodeId = new HashMap<>();
 
-  private final Map<Integer, Long> lastSlowMsByNodeId = new HashMap<>();
   private final int nodeId;
   private final int replicaCount;
   private final long startupEndMs;
@@ -34,7 +35,8 @@ final class LeaderBalancer {
   }
 
   /** Transfers each group whose preferred node has kept up at every call for long enough. */
-  void balanceLeaders(List<HostedGroup> groups, List<RouteRecord> routes, long nowMs) {
+  void balanceLeaders(
+      List<HostedGroup> groups, List<RouteRecord> routes, SlowNodes slowNodes, long nowMs) {
     Map<Integer, Observation> previous = observations;
     observations = new HashMap<>();
     if (routes.stream().anyMatch(route -> route.getLeaderNodeId() == 0)) {
@@ -48,11 +50,18 @@ final class LeaderBalancer {
     List<Integer> preferredLeaders =
         isStartup ? leadersByCount : PreferredLeaders.balanceLoads(routes);
     for (HostedGroup group : groups) {
-      recordSlowNodes(group, routes.get(group.getGroupId()), nowMs);
-      int preferredNodeId = preferredLeaders.get(group.getGroupId());
-      int targetNodeId = isStartup ? preferredNodeId : selectFastNode(group, preferredNodeId);
       Replica replica = group.getReplica();
-      if (targetNodeId == nodeId || !replica.isLeading()) {
+      if (!replica.isLeading()) {
+        continue;
+      }
+      RouteRecord route = routes.get(group.getGroupId());
+      int preferredNodeId = preferredLeaders.get(group.getGroupId());
+      List<Integer> avoidedIds = slowNodes.listAvoidedMembers(route.getMemberNodeIdsList());
+      int targetNodeId =
+          avoidedIds.isEmpty()
+              ? preferredNodeId
+              : selectTarget(replica, route, avoidedIds, preferredNodeId);
+      if (targetNodeId == nodeId) {
         continue;
       }
       ReplicaStatus status = replica.getStatus();
@@ -62,14 +71,42 @@ final class LeaderBalancer {
               ? last.healthySinceMs()
               : nowMs;
       // In an overload, a transfer changes the loads that it was based on.
-      boolean isTargetStable =
-          preferredNodeId == leadersByCount.get(group.getGroupId())
-              && !lastSlowMsByNodeId.containsKey(targetNodeId);
+      boolean isTargetStable = preferredNodeId == leadersByCount.get(group.getGroupId());
       if (nowMs - healthySinceMs < getRequiredHealthMs(status, isTargetStable, nowMs)) {
         observations.put(
             group.getGroupId(), new Observation(targetNodeId, status.lastIndex(), healthySinceMs));
       } else {
         var _ = replica.transferLeadership(targetNodeId);
+      }
+    }
+  }
+
+  /**
+   * Transfers the groups of this node at once if it is slow. Its messages may be too late for that,
+   * so the followers of a slow leader soon start an election, which needs a quorum that agrees.
+   */
+  void replaceSlowLeaders(
+      List<HostedGroup> groups, SlowNodes slowNodes, IntFunction<RouteRecord> routes, long nowMs) {
+    slowSinceMsByNodeId.keySet().removeIf(id -> !slowNodes.isSlow(id));
+    if (slowNodes.agesMs().isEmpty()) {
+      return;
+    }
+    for (HostedGroup group : groups) {
+      Replica replica = group.getReplica();
+      int leaderNodeId = replica.getLeaderNodeId();
+      if (!slowNodes.isSlow(leaderNodeId)) {
+        continue;
+      }
+      RouteRecord route = routes.apply(group.getGroupId());
+      List<Integer> avoidedIds = slowNodes.listAvoidedMembers(route.getMemberNodeIdsList());
+      long slowSinceMs = slowSinceMsByNodeId.computeIfAbsent(leaderNodeId, _ -> nowMs);
+      if (!avoidedIds.contains(leaderNodeId)) {
+        continue;
+      }
+      if (leaderNodeId == nodeId) {
+        var _ = replica.transferLeadership(selectTarget(replica, route, avoidedIds, nodeId));
+      } else if (nowMs - slowSinceMs >= Timeouts.SILENCE_MS) {
+        replica.handlePeerDisconnected(leaderNodeId);
       }
     }
   }
@@ -82,28 +119,21 @@ final class LeaderBalancer {
     return nowMs < startupEndMs;
   }
 
-  private void recordSlowNodes(HostedGroup group, RouteRecord route, long nowMs) {
-    lastSlowMsByNodeId.values().removeIf(slowMs -> nowMs - slowMs > SLOWNESS_RETENTION_MS);
-    List<Integer> fastNodeIds = group.getFastMemberIds();
-    route.getMemberNodeIdsList().stream()
-        .filter(id -> !fastNodeIds.isEmpty() && !fastNodeIds.contains(id))
-        .forEach(id -> lastSlowMsByNodeId.put(id, nowMs));
-  }
-
-  private static int selectFastNode(HostedGroup group, int preferredNodeId) {
-    List<Integer> fastNodeIds = new ArrayList<>(group.getFastMemberIds());
-    boolean isPreferredFast = fastNodeIds.contains(preferredNodeId);
-    if (isPreferredFast && fastNodeIds.contains(group.getReplica().getLeaderNodeId())) {
-      return preferredNodeId;
-    }
-    // A failed node's last report is fast too.
-    group.getReplica().getStatus().followers().stream()
+  /** Returns the preferred node if it can lead, and otherwise spreads the groups over the rest. */
+  private int selectTarget(
+      Replica leader, RouteRecord route, List<Integer> avoidedIds, int preferredNodeId) {
+    List<Integer> candidateIds = new ArrayList<>(route.getMemberNodeIdsList());
+    candidateIds.removeAll(avoidedIds);
+    leader.getStatus().followers().stream()
         .filter(follower -> !follower.isReachable())
         .map(ReplicaStatus.Follower::nodeId)
-        .forEach(fastNodeIds::remove);
-    return fastNodeIds.isEmpty() || fastNodeIds.contains(preferredNodeId)
+        .forEach(candidateIds::remove);
+    if (candidateIds.isEmpty()) {
+      return nodeId;
+    }
+    return candidateIds.contains(preferredNodeId)
         ? preferredNodeId
-        : fastNodeIds.get(group.getGroupId() % fastNodeIds.size());
+        : candidateIds.get(route.getGroupId() % candidateIds.size());
   }
 
   private long getRequiredHealthMs(ReplicaStatus status, boolean isTargetStable, long nowMs) {

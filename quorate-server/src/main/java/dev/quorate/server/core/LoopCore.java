@@ -54,6 +54,7 @@ public final class LoopCore {
   private final MessageRouter router;
   private final RequestQueue requestQueue;
   private final LeaderBalancer balancer;
+  private final LatencyMonitor latencyMonitor;
   private final RevocationSync revocationSync;
   private final RevocationQueries revocationQueries;
 
@@ -108,6 +109,7 @@ public final class LoopCore {
     }
     balancer =
         new LeaderBalancer(config.nodeId(), config.cluster().replicasPerGroup(), nextMaintenanceMs);
+    latencyMonitor = new LatencyMonitor(config.nodeId(), directory, router, runtime);
   }
 
   /** Creates the answer to a Hello that {@link HelloValidator} accepts. */
@@ -170,6 +172,12 @@ public final class LoopCore {
     }
     long nowMs = runtime.getMonotonicTimeMs();
     revocationQueries.continueQueries(nowMs);
+    if (loopIndex == 0) {
+      latencyMonitor.tick(nowMs, balancer.isStarting(nowMs));
+    }
+    if (config.runtime().balanceLeaders()) {
+      balancer.replaceSlowLeaders(groups, router.getSlowNodes(), directory::getRoute, nowMs);
+    }
     if (nowMs >= nextMaintenanceMs) {
       nextMaintenanceMs = nowMs + MAINTENANCE_INTERVAL_MS;
       runMaintenance(nowMs);
@@ -427,6 +435,12 @@ public final class LoopCore {
 
   private void handleGossip(PeerMessage.Gossip gossip) {
     Directory received = gossip.directory();
+    if (received.hasLatencyReport() && gossip.senderNodeId() != config.nodeId()) {
+      if (acceptOrForward(/* groupId= */ 0, gossip)) {
+        latencyMonitor.handleReport(gossip.senderNodeId(), received.getLatencyReport());
+      }
+      return;
+    }
     mergeFormatVersions(received);
     if (received.getRevocationQueryId() != 0) {
       if (revocationSync.isIntactSource()) {
@@ -523,14 +537,13 @@ public final class LoopCore {
 
   private void balanceLeaders(long nowMs) {
     if (config.runtime().balanceLeaders() && !isHandingOver && !groups.isEmpty()) {
-      balancer.balanceLeaders(groups, directory.listRoutes(), nowMs);
+      balancer.balanceLeaders(groups, directory.listRoutes(), router.getSlowNodes(), nowMs);
     }
   }
 
   private void runMaintenance(long nowMs) {
     if (loopIndex == 0) {
       router.runGossipRound();
-      router.reportSchedulingDelay();
       dataDirectory.saveNodes(directory.listNodes());
     }
     revocationSync.recordLedGroups(loopIndex, listLedGroups());

@@ -33,7 +33,7 @@ final class MessageRouter {
   private final Int2ObjectMap<List<PeerMessage.ToLeader>> deferredMessages =
       new Int2ObjectOpenHashMap<>();
 
-  private final NodeDelays nodeDelays = new NodeDelays();
+  private SlowNodes slowNodes = SlowNodes.NONE;
   private int gossipRoundCount;
 
   MessageRouter(
@@ -62,15 +62,14 @@ final class MessageRouter {
 
   /**
    * Drops the message if no leader is known; the sender retransmits when one is announced. Two
-   * leaders with a failed link between them both keep their quorums, so the other members relay
-   * copies.
+   * leaders with a failed link between them both keep their quorums, so other nodes relay copies.
    */
   void sendToLeader(int groupId, byte[] payload) {
     PeerMessage.ToLeader message = new PeerMessage.ToLeader(nodeId, groupId, payload);
     forwardToLeader(message);
-    RouteRecord route = directory.getRoute(groupId);
-    if (runtime.isLinkFailing(route.getLeaderNodeId())) {
-      sendThroughMember(route, new PeerMessage.Relay(message));
+    int leaderNodeId = directory.getRoute(groupId).getLeaderNodeId();
+    if (runtime.isLinkFailing(leaderNodeId)) {
+      sendThroughPeers(leaderNodeId, new PeerMessage.Relay(message));
     }
   }
 
@@ -95,11 +94,14 @@ final class MessageRouter {
     }
   }
 
-  /** Any member may lack a link to the leader. A copy also makes a failed link reconnect. */
-  private void sendThroughMember(RouteRecord route, PeerMessage.Relay relay) {
-    for (int memberId : route.getMemberNodeIdsList()) {
-      if (memberId != nodeId && memberId != route.getLeaderNodeId()) {
-        sendToNode(memberId, relay);
+  /**
+   * Uses every peer, because the sender cannot know which ones reach the leader. A copy also makes
+   * a failed link reconnect.
+   */
+  private void sendThroughPeers(int leaderNodeId, PeerMessage.Relay relay) {
+    for (int peerId : directory.listPeerIds()) {
+      if (peerId != leaderNodeId) {
+        sendToNode(peerId, relay);
       }
     }
   }
@@ -137,27 +139,8 @@ final class MessageRouter {
     return directory.getRoute(groupId);
   }
 
-  List<Integer> listFastMembers(int groupId) {
-    return nodeDelays.listFastMembers(getRoute(groupId).getMemberNodeIdsList());
-  }
-
-  /**
-   * Sends this node's scheduling delay to its loops, and to the nodes that share a group with it.
-   */
-  void reportSchedulingDelay() {
-    PeerMessage report =
-        new PeerMessage.Gossip(
-            nodeId,
-            Directory.newBuilder()
-                .putSchedulingDelaysUs(nodeId, runtime.getSchedulingDelayUs())
-                .build());
-    outboxes.forEach(outbox -> outbox.add(report));
-    directory.listRoutes().stream()
-        .map(RouteRecord::getMemberNodeIdsList)
-        .filter(memberIds -> memberIds.contains(nodeId))
-        .flatMap(List::stream)
-        .distinct()
-        .forEach(memberId -> sendToNode(memberId, report));
+  SlowNodes getSlowNodes() {
+    return slowNodes;
   }
 
   void announceRoute(RouteRecord route) {
@@ -201,7 +184,9 @@ final class MessageRouter {
   void handleGossip(PeerMessage.Gossip gossip) {
     Directory received =
         gossip.senderNodeId() == nodeId ? gossip.directory() : confirmSenderAddress(gossip);
-    nodeDelays.mergeDelays(received.getSchedulingDelaysUsMap());
+    if (received.hasLatencyReport()) {
+      slowNodes = new SlowNodes(received.getLatencyReport().getSlowAgesMsMap());
+    }
     received.getNodesList().forEach(directory::mergeNode);
     directory.mergeRevocations(received.getRevokedSerialNumbersList());
     for (RouteRecord route : received.getRoutesList()) {

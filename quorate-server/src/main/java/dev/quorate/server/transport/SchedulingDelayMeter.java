@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class SchedulingDelayMeter implements Runnable {
   private static final long SLEEP_NANOS = MILLISECONDS.toNanos(2 * LoopCore.TICK_INTERVAL_MS);
-  private static final int AVERAGED_SAMPLE_COUNT = 128;
+  private static final int AVERAGED_SAMPLE_COUNT = 32;
 
   private volatile int delayUs;
   private volatile boolean isStopped;

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Node 1 sends to a group of nodes 2, 3 and 4, which node 2 leads. */
+/** Node 1 sends to a group of nodes 2, 3 and 4, which node 2 leads. Node 5 is no member. */
 class RelayTest {
   @Test
   void healthyLinkNeedsNoRelay() {
@@ -23,19 +23,19 @@ class RelayTest {
   }
 
   @Test
-  void everyMemberRelaysIfTheLinkToTheLeaderFails() {
-    assertThat(listRecipientIds(Set.of(2))).containsExactly(2, 3, 4);
+  void everyPeerRelaysIfTheLinkToTheLeaderFails() {
+    assertThat(listRecipientIds(Set.of(2))).containsExactly(2, 3, 4, 5);
   }
 
   /** A link reconnects only for a message, so an unused one would stay failed forever. */
   @Test
   void failedLinksToMembersAreRetried() {
-    assertThat(listRecipientIds(Set.of(2, 3, 4))).containsExactly(2, 3, 4);
+    assertThat(listRecipientIds(Set.of(2, 3, 4))).containsExactly(2, 3, 4, 5);
   }
 
   private static List<Integer> listRecipientIds(Set<Integer> failingNodeIds) {
     List<Address> addresses =
-        IntStream.rangeClosed(1, 4).mapToObj(port -> new Address("localhost", port)).toList();
+        IntStream.rangeClosed(1, 5).mapToObj(port -> new Address("localhost", port)).toList();
     NodeConfig config =
         NodeConfig.create(1, Path.of("unused"), ClusterConfig.create(addresses, 1, 3));
     ClusterDirectory directory = new ClusterDirectory(config, NodeMetadata.getDefaultInstance());

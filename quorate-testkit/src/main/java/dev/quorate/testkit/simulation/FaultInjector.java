@@ -116,6 +116,8 @@ final class FaultInjector {
           case SPLIT_NETWORK -> splitNetwork();
           case BLOCK_LINK ->
               blockLinks(host -> host == node.getId(), host -> host == anyNode.getId());
+          case SLOW_UPLINK -> limitUplink(node.getId());
+          case LOSSY_NODE -> losePackets(node.getId());
           case RESET_CONNECTIONS -> resetConnections();
           case STALL_CONNECTIONS -> cluster.stallConnections(0.3);
           case RESTART_NODE -> stopNode(node);
@@ -165,6 +167,16 @@ final class FaultInjector {
             scheduler.drawElement(probabilities),
             scheduler.drawElement(List.of(20, 300, 3_000))));
     return () -> network.setConditions(Network.Conditions.RELIABLE);
+  }
+
+  private Runnable limitUplink(int nodeId) {
+    network.limitUplink(nodeId, scheduler.drawElement(List.of(100, 400, 1_600)));
+    return () -> network.limitUplink(nodeId, 0);
+  }
+
+  private Runnable losePackets(int nodeId) {
+    network.setRetransmissionProbability(nodeId, scheduler.drawElement(List.of(0.2, 0.5)));
+    return () -> network.setRetransmissionProbability(nodeId, 0);
   }
 
   private Runnable isolateNode(int nodeId) {

@@ -10,6 +10,10 @@ enum FaultKind {
   SPLIT_NETWORK,
   /** Only the link from one node to another fails. */
   BLOCK_LINK,
+  /** One node's uplink has little bandwidth, so what it sends queues. */
+  SLOW_UPLINK,
+  /** One node's packets are lost at random, and retransmitted. */
+  LOSSY_NODE,
   RESET_CONNECTIONS,
   /** Single client connections deliver nothing for a while, and then all that they held. */
   STALL_CONNECTIONS,

@@ -108,10 +108,11 @@ final class SimulatedLoop implements LoopRuntime {
     return roundTripUs;
   }
 
-  /** The answer is only a hint, so it is random, which also relays copies on healthy links. */
+  /** The answer is only a hint, so it is also true at random for a healthy link. */
   @Override
   public boolean isLinkFailing(int nodeId) {
-    return scheduler.drawChance(LINK_SUSPICION_PROBABILITY);
+    return scheduler.drawChance(LINK_SUSPICION_PROBABILITY)
+        || cluster.getNetwork().isLinkBlocked(process.getHostId(), nodeId);
   }
 
   @Override

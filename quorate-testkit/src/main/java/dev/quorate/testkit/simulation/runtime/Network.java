@@ -15,6 +15,8 @@ public final class Network {
     public static final Conditions RELIABLE = new Conditions(0, 0, 0, 1);
   }
 
+  private static final long MIN_RETRANSMISSION_NANOS = 20_000_000;
+
   private final Scheduler scheduler;
   private final long baseLatencyNanos;
 
@@ -24,6 +26,15 @@ public final class Network {
   /** Keeps the packets of a link in order, unless one is delayed. */
   private final long[][] lastArrivalsNanos;
 
+  // By host: the time that its uplink takes for a packet, and when that has sent its queue.
+  private final long[] packetTimesNanos;
+  private final long[] uplinkIdleTimesNanos;
+
+  private final long[] sentPacketCounts;
+
+  /** By host, the share of its packets in either direction that TCP must retransmit. */
+  private final double[] retransmissionProbabilities;
+
   private Conditions conditions = Conditions.RELIABLE;
 
   public Network(Scheduler scheduler, int hostCount, long baseLatencyNanos) {
@@ -31,6 +42,10 @@ public final class Network {
     this.baseLatencyNanos = baseLatencyNanos;
     blockCounts = new int[hostCount][hostCount];
     lastArrivalsNanos = new long[hostCount][hostCount];
+    sentPacketCounts = new long[hostCount];
+    packetTimesNanos = new long[hostCount];
+    uplinkIdleTimesNanos = new long[hostCount];
+    retransmissionProbabilities = new double[hostCount];
   }
 
   public int getHostCount() {
@@ -39,6 +54,25 @@ public final class Network {
 
   public void setConditions(Conditions conditions) {
     this.conditions = conditions;
+  }
+
+  public long getSentPacketCount(int hostId) {
+    return sentPacketCounts[hostId];
+  }
+
+  /** Queues what {@code hostId} sends beyond {@code packetsPerS}. 0 removes the limit. */
+  public void limitUplink(int hostId, long packetsPerS) {
+    packetTimesNanos[hostId] = packetsPerS == 0 ? 0 : 1_000_000_000 / packetsPerS;
+    uplinkIdleTimesNanos[hostId] = 0;
+  }
+
+  /** Loses packets from and to {@code hostId}, which delays them and all that follow them. */
+  public void setRetransmissionProbability(int hostId, double probability) {
+    retransmissionProbabilities[hostId] = probability;
+  }
+
+  public boolean isLinkBlocked(int sourceHostId, int destinationHostId) {
+    return blockCounts[sourceHostId][destinationHostId] > 0;
   }
 
   public void blockLink(int sourceHostId, int destinationHostId) {
@@ -55,7 +89,9 @@ public final class Network {
       long nowNanos = scheduler.getTimeNanos();
       long[] arrivalsNanos = lastArrivalsNanos[sourceHostId];
       arrivalsNanos[destinationHostId] =
-          Math.max(arrivalsNanos[destinationHostId], nowNanos + drawBaseLatencyNanos());
+          Math.max(
+              arrivalsNanos[destinationHostId],
+              nowNanos + drawLinkLatencyNanos(sourceHostId, destinationHostId));
       scheduler.schedule(
           arrivalsNanos[destinationHostId] - nowNanos + drawExtraDelayNanos(), arrival);
       if (scheduler.drawChance(conditions.duplicationProbability())) {
@@ -68,17 +104,31 @@ public final class Network {
     return new Stream(scheduler, this, sourceHostId, destinationHostId);
   }
 
-  long drawLatencyNanos() {
-    return drawBaseLatencyNanos() + drawExtraDelayNanos();
+  long drawLatencyNanos(int sourceHostId, int destinationHostId) {
+    return drawLinkLatencyNanos(sourceHostId, destinationHostId) + drawExtraDelayNanos();
   }
 
   boolean drawLoss(int sourceHostId, int destinationHostId) {
-    return blockCounts[sourceHostId][destinationHostId] > 0
+    return isLinkBlocked(sourceHostId, destinationHostId)
         || scheduler.drawChance(conditions.lossProbability());
   }
 
-  private long drawBaseLatencyNanos() {
-    return baseLatencyNanos + scheduler.getRandom().nextLong(baseLatencyNanos);
+  private long drawLinkLatencyNanos(int sourceHostId, int destinationHostId) {
+    long nowNanos = scheduler.getTimeNanos();
+    sentPacketCounts[sourceHostId]++;
+    uplinkIdleTimesNanos[sourceHostId] =
+        Math.max(uplinkIdleTimesNanos[sourceHostId], nowNanos) + packetTimesNanos[sourceHostId];
+    long delayNanos = uplinkIdleTimesNanos[sourceHostId] - nowNanos;
+    double probability =
+        Math.max(
+            retransmissionProbabilities[sourceHostId],
+            retransmissionProbabilities[destinationHostId]);
+    for (long timeoutNanos = MIN_RETRANSMISSION_NANOS;
+        probability > 0 && scheduler.drawChance(probability);
+        timeoutNanos = Math.min(2 * timeoutNanos, 16 * MIN_RETRANSMISSION_NANOS)) {
+      delayNanos += timeoutNanos;
+    }
+    return delayNanos + baseLatencyNanos + scheduler.getRandom().nextLong(baseLatencyNanos);
   }
 
   private long drawExtraDelayNanos() {

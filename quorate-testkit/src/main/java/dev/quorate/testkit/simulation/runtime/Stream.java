@@ -26,7 +26,7 @@ public final class Stream {
   }
 
   public void send(Runnable arrival) {
-    long latencyNanos = network.drawLatencyNanos();
+    long latencyNanos = network.drawLatencyNanos(sourceHostId, destinationHostId);
     segments.add(new Segment(scheduler.getTimeNanos() + latencyNanos, arrival));
     if (segments.size() == 1) {
       scheduler.schedule(latencyNanos, this::deliverNext);

@@ -28,15 +28,57 @@ class LeaderBalanceTest {
   }
 
   @Test
-  void leadershipLeavesASlowNodeUntilItHasRecovered() {
+  void leadershipLeavesASlowNodeUntilItsQuarantineHasEnded() {
     cluster.setSchedulingDelayUs(1, 2_000);
-    scheduler.runFor(9_000);
+    scheduler.runFor(900);
     assertThat(listLeaderIds()).containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
-    scheduler.runFor(3_000);
+    scheduler.runFor(4_000);
     assertThat(listLeaderIds()).containsExactlyInAnyOrder(2, 2, 2, 3, 3, 3);
 
     cluster.setSchedulingDelayUs(1, 100);
+    scheduler.runFor(70_000);
+    assertThat(listLeaderIds()).containsExactlyInAnyOrder(2, 2, 2, 3, 3, 3);
+    scheduler.runFor(5_000);
+    assertThat(listLeaderIds()).containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
+  }
+
+  @Test
+  void restartEndsAQuarantine() {
+    cluster.setSchedulingDelayUs(1, 20_000);
+    scheduler.runFor(2_000);
+    assertThat(listLeaderIds()).doesNotContain(1);
+
+    cluster.getNodes().getFirst().crash(/* isPowerLoss= */ false);
+    cluster.setSchedulingDelayUs(1, 0);
+    cluster.getNodes().getFirst().start();
     scheduler.runFor(12_000);
+
+    assertThat(listLeaderIds()).containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
+  }
+
+  @Test
+  void restartedPeerRespectsAQuarantine() {
+    cluster.setSchedulingDelayUs(1, 20_000);
+    scheduler.runFor(2_000);
+    cluster.setSchedulingDelayUs(1, 0);
+    scheduler.runFor(5_000);
+    cluster.getNodes().get(1).crash(/* isPowerLoss= */ false);
+    cluster.getNodes().get(1).start();
+    scheduler.runFor(12_000);
+
+    for (int elapsedS = 0; elapsedS < 25; elapsedS++) {
+      scheduler.runFor(1_000);
+      assertThat(listLeaderIds()).containsExactlyInAnyOrder(2, 2, 2, 3, 3, 3);
+    }
+  }
+
+  @Test
+  void oneOutageCausesNoQuarantine() {
+    cluster.getNodes().getFirst().getProcess().pause();
+    scheduler.runFor(3_000);
+    cluster.getNodes().getFirst().getProcess().resume();
+    scheduler.runFor(12_000);
+
     assertThat(listLeaderIds()).containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
   }
 

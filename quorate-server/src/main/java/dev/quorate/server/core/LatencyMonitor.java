@@ -1,0 +1,120 @@
+package dev.quorate.server.core;
+
+import dev.quorate.protocol.Timeouts;
+import dev.quorate.server.wire.Directory;
+import dev.quorate.server.wire.LatencyReport;
+import dev.quorate.server.wire.RouteRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Exchanges latency reports with the nodes that share a group with this one, and tells every loop
+ * which nodes are slow. It runs on a node's first loop.
+ *
+ * <p>The latencies exclude the wait for an event loop. That wait follows the load, so it would move
+ * with the groups, and in an overload it collects at one node even if all are healthy.
+ */
+final class LatencyMonitor {
+  private static final int INTERVAL_MS = Timeouts.PROBE_MS;
+
+  private final int nodeId;
+  private final ClusterDirectory directory;
+  private final MessageRouter router;
+  private final LoopRuntime runtime;
+  private final SlowNodeDetector detector = new SlowNodeDetector();
+  private final Map<Integer, PeerLatency> peers = new TreeMap<>();
+  private long lastTickMs;
+  private long tickDelayMs;
+  private long nextReportMs;
+  private boolean hasPublishedSlowNode;
+
+  LatencyMonitor(
+      int nodeId, ClusterDirectory directory, MessageRouter router, LoopRuntime runtime) {
+    this.nodeId = nodeId;
+    this.directory = directory;
+    this.router = router;
+    this.runtime = runtime;
+    lastTickMs = runtime.getMonotonicTimeMs();
+    nextReportMs = lastTickMs;
+  }
+
+  void handleReport(int senderNodeId, LatencyReport report) {
+    if (peers.get(senderNodeId) instanceof PeerLatency peer) {
+      long nowMs = runtime.getMonotonicTimeMs();
+      peer.recordReport(report, nowMs - Math.max(tickDelayMs, measureTickDelayMs(nowMs)));
+    }
+  }
+
+  void tick(long nowMs, boolean isStarting) {
+    tickDelayMs = measureTickDelayMs(nowMs);
+    lastTickMs = nowMs;
+    if (nowMs < nextReportMs) {
+      return;
+    }
+    nextReportMs = nowMs + INTERVAL_MS;
+    List<List<Integer>> memberLists =
+        directory.listRoutes().stream()
+            .map(RouteRecord::getMemberNodeIdsList)
+            .filter(memberIds -> memberIds.contains(nodeId))
+            .distinct()
+            .toList();
+    List<Integer> peerIds =
+        memberLists.stream().flatMap(List::stream).distinct().filter(id -> id != nodeId).toList();
+    peers.keySet().retainAll(peerIds);
+    peerIds.forEach(id -> peers.computeIfAbsent(id, _ -> new PeerLatency()).finishInterval());
+
+    LatencyReport.Builder ownReport =
+        LatencyReport.newBuilder()
+            .setSchedulingDelayUs(runtime.getSchedulingDelayUs())
+            .setIsStarting(isStarting);
+    Map<Integer, LatencyReport> reports = new HashMap<>();
+    peers.forEach(
+        (id, peer) -> {
+          if (peer.isReporting(nowMs)) {
+            ownReport.putRoundTripsUs(id, peer.getRoundTripUs());
+            reports.put(id, peer.getReport());
+          }
+        });
+    reports.put(nodeId, ownReport.build());
+    detector.recordInterval(memberLists, reports, nowMs);
+    LatencyReport judgedReport = ownReport.putAllSlowAgesMs(detector.listSlowAgesMs(nowMs)).build();
+    reports.put(nodeId, judgedReport);
+    sendReports(judgedReport);
+    publishSlowNodes(reports);
+  }
+
+  private long measureTickDelayMs(long nowMs) {
+    return Math.max(0, nowMs - lastTickMs - LoopCore.TICK_INTERVAL_MS);
+  }
+
+  /** Writes at once, so that the rest of the turn is no part of the round trip. */
+  private void sendReports(LatencyReport report) {
+    peers.forEach(
+        (id, peer) -> {
+          Directory records =
+              Directory.newBuilder()
+                  .setLatencyReport(peer.addTimes(report, runtime.getMonotonicTimeMs()))
+                  .putSchedulingDelaysUs(nodeId, report.getSchedulingDelayUs())
+                  .build();
+          router.sendToNode(id, new PeerMessage.Gossip(nodeId, records));
+        });
+    runtime.flushPeerMessages();
+  }
+
+  /** Includes the peers' verdicts, or a node that missed the evidence would return the groups. */
+  private void publishSlowNodes(Map<Integer, LatencyReport> reports) {
+    Map<Integer, Integer> agesMs = new HashMap<>();
+    for (LatencyReport report : reports.values()) {
+      report.getSlowAgesMsMap().forEach((id, ageMs) -> agesMs.merge(id, ageMs, Math::min));
+    }
+    if (hasPublishedSlowNode || !agesMs.isEmpty()) {
+      hasPublishedSlowNode = !agesMs.isEmpty();
+      router.sendToLocalLoops(
+          Directory.newBuilder()
+              .setLatencyReport(LatencyReport.newBuilder().putAllSlowAgesMs(agesMs))
+              .build());
+    }
+  }
+}
