@@ -80,10 +80,13 @@ class EventCrashTest {
     ClientConfig config =
         ClientConfig.builder().setSeeds(List.of(cluster.seed().split(",", -1))).build();
     try (QuorateClient client = QuorateClient.connect(config)) {
-      idsByOutcome =
-          listTransactionIds("attempt").stream().collect(groupingBy(client::queryOutcome));
+      List<Long> attemptIds = listTransactionIds("attempt");
+      // An initiator that was killed before its branch leaves no row that the relay waits for, and
+      // its transaction stays undecided until its timeout.
+      attemptIds.forEach(id -> waitUntilDecided(client, id));
+      idsByOutcome = attemptIds.stream().collect(groupingBy(client::queryOutcome));
     }
-    assertThat(idsByOutcome).containsOnlyKeys(Outcome.COMMITTED, Outcome.ROLLED_BACK);
+    assertThat(idsByOutcome.keySet()).containsOnly(Outcome.COMMITTED, Outcome.ROLLED_BACK);
     List<Long> committedIds = idsByOutcome.get(Outcome.COMMITTED);
     assertThat(listTransactionIds("purchase")).isEqualTo(committedIds);
     assertThat(listTransactionIds("publication")).as("the polling relay").isEqualTo(committedIds);
@@ -174,6 +177,12 @@ class EventCrashTest {
 
   private int countRows(String table) {
     return jdbc.queryForObject("SELECT count(*) FROM " + table, Integer.class);
+  }
+
+  private static void waitUntilDecided(QuorateClient client, long transactionId) {
+    if (client.queryOutcome(transactionId) == Outcome.UNDECIDED) {
+      waitUntil(() -> client.queryOutcome(transactionId) != Outcome.UNDECIDED);
+    }
   }
 
   private static void waitUntil(Callable<Boolean> condition) {
