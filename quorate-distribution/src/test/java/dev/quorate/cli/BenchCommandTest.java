@@ -88,6 +88,8 @@ class BenchCommandTest extends EndToEndFixture {
             "missed_targets",
             "subsets");
     assertThat(report.get("failover_p99_ms").isNull()).isTrue();
+    assertThat(report.get("begin_p50_ms").asDouble()).isPositive();
+    assertThat(report.get("floor_ms").asDouble()).isPositive();
     assertThat(report.get("failed_expectations")).hasSize(4);
     assertThat(report.get("failed_expectations").toString())
         .contains(

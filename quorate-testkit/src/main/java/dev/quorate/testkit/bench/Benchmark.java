@@ -3,6 +3,7 @@ package dev.quorate.testkit.bench;
 import dev.quorate.cli.ClusterFiles;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.raft.storage.disk.FileSystemDisk;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.TlsCredentials;
@@ -21,6 +22,7 @@ import dev.quorate.testkit.cluster.Directories;
 import dev.quorate.testkit.cluster.Ports;
 import dev.quorate.testkit.cluster.Workspace;
 import dev.quorate.testkit.fault.FaultRunner;
+import dev.quorate.testkit.floor.WaitFloor;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.report.HistoryAnalysis;
 import dev.quorate.testkit.report.Report;
@@ -178,6 +180,10 @@ public final class Benchmark implements AutoCloseable {
 
   private Report checkRun(LoadDriver driver, LoadDriver.Outcome outcome, boolean usesTls)
       throws IOException {
+    Double floorMs =
+        plans.size() == 1
+            ? WaitFloor.measureMedianMs(new FileSystemDisk(), output.getDataDirectory())
+            : null;
     progress.printLine("Checking the history against the databases");
     List<String> failures = new ArrayList<>(outcome.failures());
     driver.deployment().runOnHosts(HostPlan::hasLoadWorker, Host::probeCluster);
@@ -202,7 +208,8 @@ public final class Benchmark implements AutoCloseable {
             plans.size(),
             Runtime.getRuntime().availableProcessors());
     Report report =
-        Report.create(outcome.log(), setup, analysis.computeFigures(), checkResult, failures);
+        Report.create(
+            outcome.log(), setup, analysis.computeFigures(), floorMs, checkResult, failures);
     Files.write(
         output.getFaultFile(), outcome.log().faultEvents().stream().map(String::valueOf).toList());
     Files.writeString(output.getReportFile(), report.formatJson() + "\n");

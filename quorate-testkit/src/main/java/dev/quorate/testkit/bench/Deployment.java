@@ -13,6 +13,7 @@ import dev.quorate.testkit.cluster.ProcessException;
 import dev.quorate.testkit.cluster.Tasks;
 import dev.quorate.testkit.fault.FaultActuator;
 import dev.quorate.testkit.fault.FaultStage;
+import dev.quorate.testkit.history.AcquireRecord;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DeliveryRecord;
 import dev.quorate.testkit.history.TransactionRecord;
@@ -124,7 +125,8 @@ record Deployment(List<Machine> machines, Catalog catalog, OutputDirectory outpu
         host -> {
           for (String name : host.listHistoryFiles()) {
             if (name.endsWith("." + TransactionRecord.FORMAT.extension())
-                || name.endsWith("." + DeliveryRecord.FORMAT.extension())) {
+                || name.endsWith("." + DeliveryRecord.FORMAT.extension())
+                || name.endsWith("." + AcquireRecord.FORMAT.extension())) {
               Path copy = directory.resolve(name);
               copyHistoryFile(
                   host,

@@ -20,6 +20,7 @@ public record History(Path directory, long startTimeUs) {
           TransactionRecord.FORMAT,
           OutcomeRecord.FORMAT,
           DeliveryRecord.FORMAT,
+          AcquireRecord.FORMAT,
           ProbeRecord.FORMAT,
           DatabaseEntry.FORMAT);
 

@@ -14,6 +14,8 @@ public record Figures(
     @Nullable Double p50Ms,
     @Nullable Double p99Ms,
     @Nullable Double p999Ms,
+    @Nullable Double beginP50Ms,
+    @Nullable Double acquireP50Ms,
     double maxBeginMs,
     double maxOutageMs,
     @Nullable Double failoverP99Ms,

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.report;
 
+import dev.quorate.testkit.history.AcquireRecord;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DeliveryRecord;
@@ -51,6 +52,7 @@ public final class HistoryAnalysis {
   private final LongAdder undecidedCommitCount = new LongAdder();
   private final LongAccumulator firstBacklogRefusalUs =
       new LongAccumulator(Math::min, HistoryClock.NEVER);
+  private final LatencyHistogram beginLatencies = new LatencyHistogram();
   private final LatencyHistogram failoverLatencies = new LatencyHistogram();
   private final LatencyHistogram recoveryLatencies = new LatencyHistogram();
 
@@ -108,6 +110,8 @@ public final class HistoryAnalysis {
         overall.p50Ms(),
         overall.p99Ms(),
         overallMeter.computeCommitPercentileMs(99.9),
+        beginLatencies.computePercentileMs(50),
+        computeAcquireP50Ms(),
         beginMeter.computeMaxBeginMs(List.of(measuredInterval)).getFirst(),
         outageMeter.computeMaxOutageMs(),
         failoverLatencies.computePercentileMs(99),
@@ -161,6 +165,9 @@ public final class HistoryAnalysis {
     begunCount.add(transaction.hasBegun() ? 1 : 0);
     settledCommitCount.add(observation.isSettledCommit() ? 1 : 0);
     beginMeter.recordTransaction(transaction);
+    if (transaction.hasBegun()) {
+      beginLatencies.recordLatencyUs(transaction.beginTimeUs() - transaction.arrivalTimeUs());
+    }
     boolean isDue =
         transaction.scriptedEnding() != Ending.ABANDON
             && transaction.arrivalTimeUs() + transaction.scriptedDelayUs()
@@ -201,6 +208,15 @@ public final class HistoryAnalysis {
                     && !impact.getExemptions().overlapsRange(timeUs, timeUs))
         .map(timeUs -> new Interval(timeUs - FAILOVER_LEAD_US, timeUs + FAILOVER_TRIAL_US))
         .toList();
+  }
+
+  private @Nullable Double computeAcquireP50Ms() {
+    LatencyHistogram latencies = new LatencyHistogram();
+    history
+        .streamRecords(AcquireRecord.FORMAT)
+        .filter(acquire -> measuredInterval.containsTime(acquire.startTimeUs()))
+        .forEach(acquire -> latencies.recordLatencyUs(acquire.latencyUs()));
+    return latencies.computePercentileMs(50);
   }
 
   private @Nullable Double computeMaxRefusalMs() {

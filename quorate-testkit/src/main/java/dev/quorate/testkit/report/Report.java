@@ -11,17 +11,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a benchmark. The component names are keys of the JSON report, so they must stay
  * stable.
  *
+ * @param floorMs the latency of a bare replicated, synced operation, or null on several machines
  * @param safetyViolations descriptions of the first violations
  * @param overlappingDeltaCount permitted overlaps of two deltas on a reservable column
  */
 public record Report(
     String workload,
     @JsonUnwrapped Figures figures,
+    @Nullable Double floorMs,
     long safetyViolationCount,
     List<String> safetyViolations,
     long overlappingDeltaCount,
@@ -52,7 +55,12 @@ public record Report(
    * @param runFailures problems that the controller saw, such as a process that exited
    */
   public static Report create(
-      RunLog log, Setup setup, Figures figures, CheckResult checkResult, List<String> runFailures) {
+      RunLog log,
+      Setup setup,
+      Figures figures,
+      @Nullable Double floorMs,
+      CheckResult checkResult,
+      List<String> runFailures) {
     Verdict verdict = Verdict.evaluateFigures(log.workload().expectations(), figures);
     List<String> failures = new ArrayList<>(runFailures);
     log.streamEvents(FaultEvent.InjectionFailure.class)
@@ -82,6 +90,7 @@ public record Report(
     return new Report(
         log.workload().name(),
         figures,
+        floorMs,
         checkResult.countViolations() + grants.size(),
         Stream.concat(grants.stream().distinct(), checkResult.examples().stream()).toList(),
         checkResult.overlappingDeltaCount(),
@@ -115,6 +124,12 @@ public record Report(
                 Verdict.formatNumber(figures.p50Ms()),
                 Verdict.formatNumber(figures.p99Ms()),
                 Verdict.formatNumber(figures.p999Ms())));
+    lines.add(
+        "One wait    begin %s, acquire %s, floor %s (p50, ms)"
+            .formatted(
+                Verdict.formatNumber(figures.beginP50Ms()),
+                Verdict.formatNumber(figures.acquireP50Ms()),
+                Verdict.formatNumber(floorMs)));
     lines.add(
         String.format(
             Locale.ROOT,

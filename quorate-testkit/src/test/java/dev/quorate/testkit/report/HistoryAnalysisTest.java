@@ -3,6 +3,7 @@ package dev.quorate.testkit.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.quorate.testkit.history.AcquireRecord;
 import dev.quorate.testkit.history.BranchRecord;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.BranchWrite;
@@ -103,6 +104,20 @@ class HistoryAnalysisTest {
     assertThat(figures.failoverP99Ms()).isNull();
     assertThat(Verdict.evaluateFigures(WORKLOAD.expectations(), figures).failedExpectations())
         .isEmpty();
+  }
+
+  @Test
+  void latenciesOfOneWaitOmitTheWarmup() {
+    try (var acquires = new RecordWriter<>(AcquireRecord.FORMAT, directory, "memory")) {
+      acquires.writeRecord(new AcquireRecord(toTimeUs(0), 9_000));
+      acquires.writeRecord(new AcquireRecord(toTimeUs(1), 9_000));
+      acquires.writeRecord(new AcquireRecord(toTimeUs(3_000), 2_000));
+    }
+
+    Figures figures = measureHistory(_ -> {});
+
+    assertThat(figures.beginP50Ms()).isEqualTo(1);
+    assertThat(figures.acquireP50Ms()).isEqualTo(2);
   }
 
   @Test

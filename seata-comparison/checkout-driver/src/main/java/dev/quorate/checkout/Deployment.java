@@ -1,5 +1,6 @@
 package dev.quorate.checkout;
 
+import java.nio.file.Path;
 import com.sun.management.OperatingSystemMXBean;
 import dev.quorate.testdatabases.DatabaseServer;
 import dev.quorate.testkit.cluster.ProcessException;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 
 /** New databases, coordinators and services for one run. */
 record Deployment(
-    Mode mode, Databases databases, Coordinators coordinators, List<Service> services) {
+    Path directory, Mode mode, Databases databases, Coordinators coordinators, List<Service> services) {
   /** The heap of a Seata server, which is twice that of a service. */
   static final long HEAP_SIZE_MIB =
       Math.clamp(
@@ -80,7 +81,7 @@ record Deployment(
     if (!Tasks.waitUntil(START_TIMEOUT, () -> services.stream().allMatch(Service::isListening))) {
       throw new ProcessException("the services did not listen within " + START_TIMEOUT);
     }
-    return new Deployment(mode, databases, coordinators, services);
+    return new Deployment(workspace.getDirectory(), mode, databases, coordinators, services);
   }
 
   String getCheckoutUrl() {

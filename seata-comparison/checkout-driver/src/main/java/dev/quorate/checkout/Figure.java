@@ -8,6 +8,8 @@ enum Figure {
   MYSQL_CPU("MySQL CPU (ms)"),
   ROUND_TRIP("Round trips, phase one"),
   COORDINATOR_WAIT("Coordinator waits"),
+  WAIT_P50("  p50 of one (ms)"),
+  WAIT_FLOOR("  its floor (ms)"),
   P50("p50 (ms)"),
   P99("p99 (ms)"),
   CREATE_VIEW_STALL("Max after CREATE VIEW"),

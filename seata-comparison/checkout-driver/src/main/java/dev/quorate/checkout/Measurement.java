@@ -1,5 +1,7 @@
 package dev.quorate.checkout;
 
+import dev.quorate.testkit.floor.WaitFloor;
+import dev.quorate.raft.storage.disk.FileSystemDisk;
 import dev.quorate.testkit.cluster.ProcessException;
 import dev.quorate.testkit.cluster.Tasks;
 import java.io.IOException;
@@ -137,6 +139,10 @@ final class Measurement {
     }
     figures.put(Figure.ROUND_TRIP, counter.getRoundTripCount() / checkoutCount);
     figures.put(Figure.COORDINATOR_WAIT, counter.getCoordinatorWaitCount() / checkoutCount);
+    if (deployment.mode() != Mode.NONE) {
+      figures.put(Figure.WAIT_P50, counter.computeMedianWaitMs());
+      figures.put(Figure.WAIT_FLOOR, WaitFloor.measureMedianMs(new FileSystemDisk(), deployment.directory()));
+    }
   }
 
   private void measureLargeCatalog() {

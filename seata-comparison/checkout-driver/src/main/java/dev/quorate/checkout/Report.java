@@ -82,6 +82,8 @@ final class Report {
     summary.put("rate_per_s", computeMedian(getValues(Figure.RATE, Mode.QUORATE)));
     summary.put(
         "coordinator_wait_count", computeMedian(getValues(Figure.COORDINATOR_WAIT, Mode.QUORATE)));
+    summary.put("wait_p50_ms", computeMedian(getValues(Figure.WAIT_P50, Mode.QUORATE)));
+    summary.put("floor_ms", computeMedian(getValues(Figure.WAIT_FLOOR, Mode.QUORATE)));
     summary.put(
         "create_view_stall_ms", computeMedian(getValues(Figure.CREATE_VIEW_STALL, Mode.QUORATE)));
     summary.put("violation_count", countViolations());

@@ -1,5 +1,6 @@
 package dev.quorate.checkout;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,8 +26,8 @@ final class WaitCounter {
   private static final Pattern REQUEST_THREAD_NAME = Pattern.compile("http-nio-.*-exec-\\d+");
 
   private final Set<Integer> databasePorts;
+  private final List<Duration> coordinatorWaits = new ArrayList<>();
   private int roundTripCount;
-  private int coordinatorWaitCount;
 
   WaitCounter(Databases databases) {
     databasePorts = Set.of(databases.postgresql().getPort(), databases.mysql().getPort());
@@ -43,7 +44,9 @@ final class WaitCounter {
       }
       String type = event.getEventType().getName();
       if (type.equals("jdk.ThreadPark")) {
-        coordinatorWaitCount += isFutureWait(event) ? 1 : 0;
+        if (isFutureWait(event)) {
+ coordinatorWaits.add(event.getDuration());
+}
       } else if (databasePorts.contains(event.getInt("port"))) {
         if (type.equals("jdk.SocketWrite")) {
           threadsAwaitingReply.add(threadName);
@@ -60,7 +63,17 @@ final class WaitCounter {
   }
 
   int getCoordinatorWaitCount() {
-    return coordinatorWaitCount;
+    return coordinatorWaits.size();
+  }
+
+  /** Returns the median wait for the coordinator, or 0 if there was none. */
+  double computeMedianWaitMs() {
+    return coordinatorWaits.stream()
+        .sorted()
+        .skip(coordinatorWaits.size() / 2)
+        .mapToDouble(wait -> (double) wait.toNanos() / 1e6)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Both coordinators' clients block on a future, and nothing else in the services does. */

@@ -9,9 +9,12 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.testkit.history.AcquireRecord;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DeliveryRecord;
+import dev.quorate.testkit.history.HistoryClock;
+import dev.quorate.testkit.history.RecordWriter;
 import dev.quorate.testkit.history.StripedRecordWriter;
 import dev.quorate.testkit.participant.BatchingExecutor;
 import dev.quorate.testkit.participant.BranchCall;
@@ -51,7 +54,8 @@ final class MemoryInstance {
   record Environment(
       List<TableLocks> tableLocks,
       ScheduledExecutorService timer,
-      StripedRecordWriter<DeliveryRecord> deliveryWriter) {}
+      StripedRecordWriter<DeliveryRecord> deliveryWriter,
+      RecordWriter<AcquireRecord> acquireWriter) {}
 
   private final Environment environment;
   private final MemoryDatabase database;
@@ -150,13 +154,21 @@ final class MemoryInstance {
     TableLocks locks = environment.tableLocks().get(call.write().tableIndex());
     TransactionContext context = call.createContext();
     Branch branch = resource.openBranch(context);
+    boolean isSampled = AcquireRecord.isSampled(call.transactionId());
+    long startUs = isSampled ? HistoryClock.getTimeUs() : 0;
     CompletableFuture<AcquireResult> grant =
         branch.acquireAsync(locks.createRequest(call), LOCK_WAIT);
     grant.whenComplete(
-        (_, failure) ->
-            scheduleStep(
-                failure == null ? call.localCommitDelayUs() + faults.getCommitDelayUs() : 0,
-                () -> finishBranch(call, context, branch, failure, callback)));
+        (_, failure) -> {
+          if (isSampled && failure == null) {
+            environment
+                .acquireWriter()
+                .writeRecord(new AcquireRecord(startUs, HistoryClock.getTimeUs() - startUs));
+          }
+          scheduleStep(
+              failure == null ? call.localCommitDelayUs() + faults.getCommitDelayUs() : 0,
+              () -> finishBranch(call, context, branch, failure, callback));
+        });
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

@@ -2,8 +2,10 @@ package dev.quorate.testkit.participant.memory;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.testkit.history.AcquireRecord;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DeliveryRecord;
+import dev.quorate.testkit.history.RecordWriter;
 import dev.quorate.testkit.history.StripedRecordWriter;
 import dev.quorate.testkit.participant.BranchCall;
 import dev.quorate.testkit.participant.BranchCallback;
@@ -60,7 +62,9 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
             Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("memory-commit-delay").daemon().factory()),
             new StripedRecordWriter<>(
-                DeliveryRecord.FORMAT, historyDirectory, "memory-" + partition.index()));
+                DeliveryRecord.FORMAT, historyDirectory, "memory-" + partition.index()),
+            new RecordWriter<>(
+                AcquireRecord.FORMAT, historyDirectory, "memory-" + partition.index()));
     databases =
         catalog.listDatabases().stream()
             .filter(database -> partition.containsDatabase(database.indexInService()))
@@ -134,6 +138,7 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
   @Override
   public void flushHistory() {
     environment.deliveryWriter().flush();
+    environment.acquireWriter().flush();
   }
 
   @Override
@@ -141,6 +146,7 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
     streamInstanceIndexes().forEach(this::killInstance);
     environment.timer().shutdownNow();
     environment.deliveryWriter().close();
+    environment.acquireWriter().close();
     databases.values().forEach(MemoryDatabase::close);
   }
 
