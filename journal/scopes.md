@@ -18,7 +18,7 @@ A local scope is a binding like a global transaction, and strict mode is the def
 | A query that calls a routine | A write if the routine may write, as a global transaction judges it | `ReadPlan.hasUncapturedWrites` alone, the first attempt, is also true for any body that cannot be read, such as an extension's function in C |
 
 **Cost.** A local scope walks the stack when it opens, at each write and at each submitted task. A global transaction's begin, statements and commit gain no walk.
-A suspension, a try, a confirm, a cancel and an outcome callback each gain one. The time of a walk was not measured.
+A suspension, a try, a confirm, a cancel and an outcome callback each gain one. `stack-inspection.md` has since removed some of them, and measured the rest.
 
 ## Frameworks
 

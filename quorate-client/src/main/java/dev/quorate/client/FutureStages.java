@@ -1,11 +1,15 @@
 package dev.quorate.client;
 
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects the dependent stages of a {@link CompletableFuture}. The thread that completes a future
@@ -14,10 +18,19 @@ import java.util.regex.Pattern;
  * ForkJoinPool} with its queued tasks while it waits for a future. Guava's futures and sequential
  * executors, and the resumption of a Kotlin coroutine, run other threads' callbacks in the same
  * way.
+ *
+ * <p>Only the stack shows a stage, so each write and call inspects it. That inspection resolves no
+ * methods unless it finds a class that can run stages, and ends at the frame of an {@link Anchor}.
+ * See journal/stack-inspection.md.
  */
 final class FutureStages {
   private static final StackWalker WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  /** About the number of frames between a servlet filter and a JDBC call. */
+  private static final int ESTIMATED_FRAME_COUNT = 48;
+
+  private static final StackWalker CLASS_WALKER = createClassWalker();
 
   private static final String REACTOR_PACKAGE = "reactor.core.publisher.";
   private static final Pattern SHARED_EMITTER =
@@ -50,19 +63,73 @@ final class FutureStages {
         }
       };
 
-  private FutureStages() {}
+  /** Whether {@link #countStages} can count a frame of each class. */
+  private static final ClassValue<Boolean> RUNNER_FLAGS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return type == ForkJoinPool.class
+              || type.getName().startsWith(REACTOR_PACKAGE)
+              || !RUNNER_METHOD_NAMES.get(type).isEmpty();
+        }
+      };
 
-  /** Returns how many futures are running their dependent stages on the calling thread. */
-  static int countEnclosingStages() {
-    return WALKER.walk(frames -> countStages(frames.iterator()));
+  /** Marks the position of a scope on the stack, so that opening it needs no inspection. */
+  static final class Anchor {
+    private Anchor() {}
+
+    static <T extends @Nullable Object, E extends Throwable> T callAction(
+        TransactionContext.LocalCallable<T, E> action) throws E {
+      return action.call();
+    }
   }
 
-  private static int countStages(Iterator<StackWalker.StackFrame> frames) {
+  private FutureStages() {}
+
+  /**
+   * Returns how many futures are running their dependent stages on the calling thread. With {@code
+   * endsAtAnchor}, it counts only those that the innermost {@link Anchor} encloses.
+   */
+  static int countEnclosingStages(boolean endsAtAnchor) {
+    Class<?> lastClass = endsAtAnchor ? Anchor.class : null;
+    return CLASS_WALKER.walk(frames -> hasRunnerClass(frames.iterator(), lastClass))
+        ? WALKER.walk(frames -> countStages(frames.iterator(), lastClass))
+        : 0;
+  }
+
+  /** Java 22 added the option that omits methods, which are most of the cost of a frame. */
+  private static StackWalker createClassWalker() {
+    Set<StackWalker.Option> options =
+        EnumSet.of(
+            StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.SHOW_REFLECT_FRAMES);
+    Arrays.stream(StackWalker.Option.values())
+        .filter(option -> option.name().equals("DROP_METHOD_INFO"))
+        .forEach(options::add);
+    return StackWalker.getInstance(options, ESTIMATED_FRAME_COUNT);
+  }
+
+  private static boolean hasRunnerClass(
+      Iterator<StackWalker.StackFrame> frames, @Nullable Class<?> lastClass) {
+    while (frames.hasNext()) {
+      Class<?> type = frames.next().getDeclaringClass();
+      if (type == lastClass) {
+        return false;
+      } else if (RUNNER_FLAGS.get(type)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int countStages(
+      Iterator<StackWalker.StackFrame> frames, @Nullable Class<?> lastClass) {
     int stageCount = 0;
     boolean callsTask = false;
     while (frames.hasNext()) {
       StackWalker.StackFrame frame = frames.next();
-      if (runsStages(frame) || (callsTask && stealsTasks(frame))) {
+      if (frame.getDeclaringClass() == lastClass) {
+        break;
+      } else if (runsStages(frame) || (callsTask && stealsTasks(frame))) {
         stageCount++;
       }
       callsTask =

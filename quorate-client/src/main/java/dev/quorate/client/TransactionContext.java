@@ -104,20 +104,25 @@ public final class TransactionContext {
   public static Scope openLocalScope() {
     Scope outer = findOpenScope();
     return outer != null && outer.context != null
-        ? new Scope(outer.context, outer.stageDepth)
+        ? new Scope(outer.context, outer.stageDepth, Scope.Kind.PLAIN, outer.position.forCopy())
         : suspendTransaction();
   }
 
   /** Runs {@code action} inside {@link #openLocalScope}. */
   public static <E extends Throwable> void runLocal(LocalRunnable<E> action) throws E {
-    try (Scope ignored = openLocalScope()) {
-      action.run();
-    }
+    TransactionContext.<@Nullable Void, E>callLocal(
+        () -> {
+          action.run();
+          return null;
+        });
   }
 
   /** Like {@link #runLocal}, and returns the result of {@code action}. */
   public static <T extends @Nullable Object, E extends Throwable> T callLocal(
       LocalCallable<T, E> action) throws E {
+    if (getCurrent() == null) {
+      return callAnchored(null, Scope.Kind.LOCAL, action);
+    }
     try (Scope ignored = openLocalScope()) {
       return action.call();
     }
@@ -128,7 +133,11 @@ public final class TransactionContext {
    * themselves, and survive that transaction's rollback.
    */
   public static Scope suspendTransaction() {
-    return new Scope(null, FutureStages.countEnclosingStages(), Scope.Kind.LOCAL);
+    return new Scope(
+        null,
+        FutureStages.countEnclosingStages(/* endsAtAnchor= */ false),
+        Scope.Kind.LOCAL,
+        Position.COUNTED);
   }
 
   /**
@@ -138,9 +147,7 @@ public final class TransactionContext {
    */
   public static boolean isInLocalScope() {
     Scope scope = findOpenScope();
-    return scope != null
-        && scope.kind == Scope.Kind.LOCAL
-        && FutureStages.countEnclosingStages() <= scope.stageDepth;
+    return scope != null && scope.kind == Scope.Kind.LOCAL && !scope.hasInnerStage();
   }
 
   /**
@@ -218,7 +225,7 @@ public final class TransactionContext {
       return TransactionContext::suspendTransaction;
     }
     if (Coroutines.HAS_DISPATCHERS && isInUnscopedCoroutine()) {
-      return () -> new Scope(null, 0, Scope.Kind.UNSCOPED_COROUTINE);
+      return () -> new Scope(null, 0, Scope.Kind.UNSCOPED_COROUTINE, Position.COUNTED);
     }
     Scope scope = findOpenScope();
     TransactionContext context = scope == null ? null : scope.context;
@@ -301,6 +308,15 @@ public final class TransactionContext {
   /** Binds this context to the calling thread until the scope is closed. */
   public Scope bind() {
     return new Scope(this);
+  }
+
+  /**
+   * Runs {@code action} with this context bound to the calling thread. It is cheaper than {@link
+   * #bind}, and so is each write and call of {@code action}.
+   */
+  public <T extends @Nullable Object, E extends Throwable> T callBound(LocalCallable<T, E> action)
+      throws E {
+    return callAnchored(this, Scope.Kind.PLAIN, action);
   }
 
   public long getTransactionId() {
@@ -423,6 +439,13 @@ public final class TransactionContext {
     return TransactionIds.format(transactionId);
   }
 
+  private static <T extends @Nullable Object, E extends Throwable> T callAnchored(
+      @Nullable TransactionContext context, Scope.Kind kind, LocalCallable<T, E> action) throws E {
+    try (Scope ignored = new Scope(context, 0, kind, Position.ANCHOR)) {
+      return FutureStages.Anchor.callAction(action);
+    }
+  }
+
   private static @Nullable Scope findOpenScope() {
     return skipClosedScopes(INNERMOST_SCOPE.get());
   }
@@ -435,13 +458,27 @@ public final class TransactionContext {
     return scope;
   }
 
+  /** How a scope knows which stages were running when it was opened. */
+  private enum Position {
+    /** It has counted those of the whole stack. */
+    COUNTED,
+    /** It lasts exactly as long as its anchor's frame, and ignores the stages around that. */
+    ANCHOR,
+    /** It repeats the binding of the innermost anchor. */
+    ANCHOR_COPY;
+
+    Position forCopy() {
+      return this == COUNTED ? COUNTED : ANCHOR_COPY;
+    }
+  }
+
   /** The argument of {@link #runLocal}. */
   @FunctionalInterface
   public interface LocalRunnable<E extends Throwable> {
     void run() throws E;
   }
 
-  /** The argument of {@link #callLocal}. */
+  /** The argument of {@link #callLocal} and {@link #callBound}. */
   @FunctionalInterface
   public interface LocalCallable<T extends @Nullable Object, E extends Throwable> {
     T call() throws E;
@@ -464,6 +501,7 @@ public final class TransactionContext {
     private final @Nullable TransactionContext context;
     private final int stageDepth;
     private final Kind kind;
+    private final Position position;
 
     /** Only {@link #owner} uses it. */
     private @Nullable Scope outerScope = findOpenScope();
@@ -471,16 +509,20 @@ public final class TransactionContext {
     private volatile boolean isClosed;
 
     private Scope(@Nullable TransactionContext context) {
-      this(context, context == null ? 0 : FutureStages.countEnclosingStages());
+      this(
+          context,
+          context == null ? 0 : FutureStages.countEnclosingStages(/* endsAtAnchor= */ false));
     }
 
     private Scope(@Nullable TransactionContext context, int stageDepth) {
-      this(context, stageDepth, Kind.PLAIN);
+      this(context, stageDepth, Kind.PLAIN, Position.COUNTED);
     }
 
-    private Scope(@Nullable TransactionContext context, int stageDepth, Kind kind) {
+    private Scope(
+        @Nullable TransactionContext context, int stageDepth, Kind kind, Position position) {
       this.context = context;
       this.kind = kind;
+      this.position = position;
       this.stageDepth = stageDepth;
       INNERMOST_SCOPE.set(this);
     }
@@ -516,14 +558,21 @@ public final class TransactionContext {
         for (Scope inner = INNERMOST_SCOPE.get();
             inner != null && !inner.equals(this);
             inner = inner.outerScope) {
-          inner.isClosed = true;
+          // An anchor whose frame is still on the stack would end the inspections of outer scopes.
+          if (inner.position != Position.ANCHOR) {
+            inner.isClosed = true;
+          }
         }
       }
       removeBinding();
     }
 
     private boolean isAmbiguous() {
-      return context != null && FutureStages.countEnclosingStages() > stageDepth;
+      return context != null && hasInnerStage();
+    }
+
+    private boolean hasInnerStage() {
+      return FutureStages.countEnclosingStages(position != Position.COUNTED) > stageDepth;
     }
 
     private static void unlinkClosedScopes() {

@@ -30,6 +30,71 @@ class TransactionContextTest {
     assertThat(TransactionContext.getCurrent()).isNull();
   }
 
+  @Test
+  void stageInsideBoundCallCannotWrite() {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    CompletableFuture<Void> stage = future.thenRun(context::verifyBinding);
+    CompletableFuture<Void> declaredStage =
+        future.thenRun(() -> TransactionContext.runLocal(context::verifyBinding));
+
+    context.callBound(() -> future.complete(null));
+
+    assertThatThrownBy(stage::join).hasMessageContaining("A dependent stage");
+    assertThatThrownBy(declaredStage::join).hasMessageContaining("A dependent stage");
+  }
+
+  @Test
+  void boundCallInsideStageCanWrite() {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    CompletableFuture<Boolean> stage =
+        future.thenApply(
+            value ->
+                context.callBound(
+                    () -> {
+                      context.verifyBinding();
+                      TransactionContext.runLocal(context::verifyBinding);
+                      return true;
+                    }));
+
+    TransactionContext.forTransaction(43).callBound(() -> future.complete(null));
+
+    assertThat(stage.join()).isTrue();
+    assertThat(context.isRollbackOnly()).isFalse();
+  }
+
+  @Test
+  void stageIsInLocalScopeOnlyIfItDeclaresOne() {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    CompletableFuture<Boolean> stage =
+        future.thenApply(value -> TransactionContext.isInLocalScope());
+    CompletableFuture<Boolean> declaredStage =
+        future.thenApply(value -> TransactionContext.callLocal(TransactionContext::isInLocalScope));
+
+    TransactionContext.runLocal(() -> future.complete(null));
+
+    assertThat(stage.join()).isFalse();
+    assertThat(declaredStage.join()).isTrue();
+  }
+
+  /** Otherwise the inner call's anchor would hide the stage from the outer call's binding. */
+  @Test
+  void boundCallOutlastsTheScopeAroundIt() {
+    TransactionContext inner = TransactionContext.forTransaction(43);
+
+    TransactionContext current =
+        context.callBound(
+            () -> {
+              TransactionContext.Scope middle = TransactionContext.join(null);
+              return inner.callBound(
+                  () -> {
+                    middle.close();
+                    return TransactionContext.getCurrent();
+                  });
+            });
+
+    assertThat(current).isSameAs(inner);
+  }
+
   /** The other worker runs the awaited task, and blocks until its queued task was stolen. */
   @Test
   void taskThatAWorkerStealsWhileItJoinsATaskCannotWrite() throws Exception {

@@ -43,6 +43,24 @@ class KnownIssueTest {
   }
 
   @Test
+  void stageDoesNotWriteInTheOpenBranchOfTheCompletingThread() {
+    CompletableFuture<String> sharedFuture = new CompletableFuture<>();
+    CompletableFuture<Void> stage =
+        sharedFuture.thenAccept(name -> Applications.insertEntry(database, name));
+    Transactions.Work work =
+        () -> {
+          Applications.insertEntry(database, "completer");
+          sharedFuture.complete("stage");
+        };
+
+    assertThatThrownBy(() -> transactions.runGlobal(() -> transactions.runLocal(work)))
+        .isInstanceOf(RuntimeException.class);
+
+    assertThatThrownBy(stage::join).hasStackTraceContaining("A dependent stage");
+    assertThat(Applications.readSettledEntries(database)).doesNotContain("completer", "stage");
+  }
+
+  @Test
   void queuedTaskDoesNotWriteInTheOpenBranchOfItsWorker() {
     ForkJoinPool pool = new ForkJoinPool(1);
     AtomicBoolean isConfirmed = new AtomicBoolean();

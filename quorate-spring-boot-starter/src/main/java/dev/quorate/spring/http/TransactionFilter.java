@@ -5,7 +5,6 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.RequestDispatch;
-import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.IncomingCall;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
@@ -55,8 +54,19 @@ final class TransactionFilter extends HttpFilter {
       throws IOException, ServletException {
     if (request.getAttribute(RESPONSE_ATTRIBUTE) instanceof ParticipantResponse deferred) {
       boolean hasPrincipal = ((HttpServletRequest) request).getUserPrincipal() != null;
-      try (TransactionScope ignored = deferred.getCall().joinTransaction(hasPrincipal)) {
-        chain.doFilter(request, response);
+      try {
+        deferred
+            .getCall()
+            .<Boolean, Exception>callInTransaction(
+                hasPrincipal,
+                () -> {
+                  chain.doFilter(request, response);
+                  return true;
+                });
+      } catch (IOException | ServletException | RuntimeException failure) {
+        throw failure;
+      } catch (Exception undeclared) {
+        throw new ServletException(undeclared);
       }
     } else {
       chain.doFilter(request, response);

@@ -150,7 +150,8 @@ public final class LocalTransaction {
     try {
       TransactionContext context = TransactionContext.getCurrent();
       if (context != null) {
-        if (step.getAccess() == Access.WRITE) {
+        // Opening the branch verifies the binding of the first write.
+        if (step.getAccess() == Access.WRITE && conditions != null) {
           context.verifyBinding();
         }
         reads.joinContext(context);

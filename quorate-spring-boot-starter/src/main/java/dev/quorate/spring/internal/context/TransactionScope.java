@@ -22,6 +22,18 @@ public final class TransactionScope implements AutoCloseable {
     return new TransactionScope(context.bind());
   }
 
+  /** Like {@link #bindContext} around {@code action}; see {@link TransactionContext#callBound}. */
+  public static <T extends @Nullable Object, E extends Throwable> T callBound(
+      TransactionContext context, TransactionContext.LocalCallable<T, E> action) throws E {
+    String outerId = MDC.get(LOGGING_KEY);
+    setLoggedId(context.toString());
+    try {
+      return context.callBound(action);
+    } finally {
+      setLoggedId(outerId);
+    }
+  }
+
   /** {@code binding} is from {@link TransactionContext#captureBinding}. */
   public static TransactionScope restoreBinding(Supplier<TransactionContext.Scope> binding) {
     return new TransactionScope(binding.get());

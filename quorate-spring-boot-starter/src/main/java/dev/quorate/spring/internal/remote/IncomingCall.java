@@ -10,6 +10,7 @@ import dev.quorate.spring.internal.context.TransactionOutcome;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import java.net.HttpURLConnection;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.transaction.IllegalTransactionStateException;
@@ -59,6 +60,14 @@ public final class IncomingCall {
     this.hasPrincipal = hasPrincipal;
     isJoined = true;
     return TransactionScope.bindContext(context);
+  }
+
+  /** Like {@link #joinTransaction} around {@code action}, and cheaper for a deep stack. */
+  public <T extends @Nullable Object, E extends Throwable> T callInTransaction(
+      boolean hasPrincipal, TransactionContext.LocalCallable<T, E> action) throws E {
+    this.hasPrincipal = hasPrincipal;
+    isJoined = true;
+    return TransactionScope.callBound(context, action);
   }
 
   public void markRollbackOnly(String reason) {

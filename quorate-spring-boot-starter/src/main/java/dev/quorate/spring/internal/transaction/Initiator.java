@@ -122,16 +122,9 @@ public final class Initiator {
     }
 
     void runMethod(ProxyMethodInvocation call) throws Throwable {
-      try (transaction;
-          TransactionScope ignored = TransactionScope.bindContext(transaction.getContext())) {
-        PersistenceContexts.addEntityReads(transaction.getContext(), failureActions);
-        result = invokeMethod(call);
-        if (!MethodResults.isFailedResult(call, result)) {
-          MethodResults.refuseDeferredWork(call, result);
-          PendingWork.waitUntilFinished(transaction.getContext());
-          UnmanagedEntities.forContext(transaction.getContext()).verifyInnerEntities();
-          commit();
-        }
+      try (transaction) {
+        TransactionScope.<@Nullable Object, Throwable>callBound(
+            transaction.getContext(), () -> invokeAndCommit(call));
       } catch (Throwable failure) {
         LOGGER.info(
             "Transaction {} has the outcome {} after {}",
@@ -166,6 +159,18 @@ public final class Initiator {
       } catch (TransactionRolledBackException rollback) {
         return false;
       }
+    }
+
+    private @Nullable Object invokeAndCommit(ProxyMethodInvocation call) throws Throwable {
+      PersistenceContexts.addEntityReads(transaction.getContext(), failureActions);
+      result = invokeMethod(call);
+      if (!MethodResults.isFailedResult(call, result)) {
+        MethodResults.refuseDeferredWork(call, result);
+        PendingWork.waitUntilFinished(transaction.getContext());
+        UnmanagedEntities.forContext(transaction.getContext()).verifyInnerEntities();
+        commit();
+      }
+      return result;
     }
 
     private @Nullable Object invokeMethod(ProxyMethodInvocation call) throws Throwable {

@@ -109,19 +109,18 @@ final class SqlInstance implements AutoCloseable {
     threads.execute(
         () -> {
           TransactionContext context = call.createContext();
-          BranchResult result = runBranch(call, context);
+          BranchResult result = context.callBound(() -> runBranch(call));
           callback.handleResponse(result, context.createReceipt());
         });
   }
 
-  private BranchResult runBranch(BranchCall call, TransactionContext context) {
+  private BranchResult runBranch(BranchCall call) {
     if (isAudited) {
       BRANCH_CONTEXT.set(AuditContext.forBranch(call));
     }
     TableStatements table = tables.get(call.write().tableIndex());
     long commitDelayUs = call.localCommitDelayUs() + faults.getCommitDelayUs();
-    try (var _ = context.bind();
-        Connection connection = dataSource.getConnection()) {
+    try (Connection connection = dataSource.getConnection()) {
       if (call.write().rows().size() == 1 && commitDelayUs == 0 && !call.isProbe()) {
         connection.setAutoCommit(true);
         return table.executeWrite(connection, call.write());
