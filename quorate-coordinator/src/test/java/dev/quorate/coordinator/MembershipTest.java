@@ -140,6 +140,33 @@ class MembershipTest {
     assertThat(stock.getStatistics().backlogCount()).isEqualTo(1);
   }
 
+  @Test
+  void acceptedBranchAcquiresWithoutItsHomeGroup() {
+    long transactionId = cluster.begin();
+    stock.lock(transactionId, 1);
+    cluster.unreachableGroupIds = Set.of(0);
+
+    assertThat(stock.lock(transactionId, 2).getStatus()).isEqualTo(Status.OK);
+    assertThat(stock.acquire(stock.createAcquire(transactionId).setBranchId(99)).isAnswered())
+        .isFalse();
+  }
+
+  @Test
+  void acceptanceThatTheOutcomeHasOvertakenIsNotReused() {
+    long transactionId = cluster.begin();
+    cluster.unreachableGroupIds = Set.of(1);
+    stock.lock(transactionId, 1);
+    Runnable sendAcceptance = cluster.copyMessages();
+    cluster.dropMessages();
+    cluster.unreachableGroupIds = Set.of();
+    cluster.rollBack(transactionId);
+    sendAcceptance.run();
+    cluster.runUntilIdle();
+    stock.applyOrders();
+
+    assertThat(stock.lock(transactionId, 2).getStatus()).isEqualTo(Status.TRANSACTION_CLOSED);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void memberGetsNoGrantBehindTheOutcome(boolean isOutcomeApplied) {

@@ -37,19 +37,20 @@ class PhaseTwoTest {
   private final TestInstance stock = cluster.connectInstance(1);
 
   @Test
-  void newLeaderRaisesTheTermThroughTheFirstPollAfterAQuorumRound() {
+  void newLeaderRaisesTheTermThroughTheFirstPollAndOneQuorumRound() {
     long firstTerm = stock.applyOrders().getTerm();
     stock.group.electLeader();
     TestInstance reconnected = cluster.connectInstance(1);
 
     stock.group.isQuorumLost = true;
-    Call poll = reconnected.poll();
+    assertThat(reconnected.poll().getReply().getOrders().getTerm()).isGreaterThan(firstTerm);
+    Call check = reconnected.call((batch, id) -> batch.addLeaderChecksBuilder().setRequestId(id));
     cluster.runFor(100);
-    assertThat(poll.isAnswered()).isFalse();
+    assertThat(check.isAnswered()).isFalse();
 
     stock.group.isQuorumLost = false;
     cluster.runUntilIdle();
-    assertThat(poll.getReply().getOrders().getTerm()).isGreaterThan(firstTerm);
+    assertThat(check.getStatus()).isEqualTo(Status.OK);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.quorate.coordinator.leader.context;
 
 import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.leader.channel.GroupChannel;
 import dev.quorate.coordinator.leader.channel.GroupChannels;
@@ -24,6 +25,7 @@ public final class LeaderContext {
   public final GroupChannels channels;
   public final MemoryAdmission memory;
   public final ContentionSignal contention = new ContentionSignal(this);
+  public final EnlistedBranches enlistedBranches = new EnlistedBranches();
   public final AlertLog alerts = new AlertLog();
 
   /** The group time, read once per batch of work. */
@@ -64,6 +66,12 @@ public final class LeaderContext {
   public boolean isWellFormed(long transactionId) {
     return TransactionIds.getGroupId(transactionId) < groupCount
         && TransactionIds.getSequence(transactionId) > 0;
+  }
+
+  /** Frees what the transaction holds in a resource that no outcome will reach (R5). */
+  public void discardBranches(Enlistment nonMember) {
+    enlistedBranches.removeBranches(nonMember.resourceId(), nonMember.transactionId());
+    proposals.add().addDiscardedBranches(nonMember.toBranch());
   }
 
   public GroupChannel getHomeChannel(long transactionId) {

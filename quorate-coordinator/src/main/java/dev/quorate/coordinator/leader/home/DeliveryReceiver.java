@@ -1,5 +1,7 @@
 package dev.quorate.coordinator.leader.home;
 
+import dev.quorate.coordinator.command.Resolve;
+import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.format.Acknowledgement;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.home.EnlistmentResult;
@@ -19,6 +21,10 @@ public final class DeliveryReceiver implements DeliveryObserver {
 
   public void handleDelivery(Delivery delivery) {
     if (context.channels.get(delivery.getSourceGroupId()).receiveDelivery(delivery)) {
+      for (WordReader resolves = new WordReader(delivery.getResolves()); resolves.hasNext(); ) {
+        Resolve outcome = Resolve.readFrom(resolves);
+        context.enlistedBranches.removeBranches(outcome.resourceId(), outcome.transactionId());
+      }
       context.proposals.addDelivery(delivery);
     }
   }

@@ -5,6 +5,7 @@ import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.home.EnlistmentResult;
+import dev.quorate.coordinator.leader.context.EnlistedBranches;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.lock.QueueAdmission.HotKey;
 import dev.quorate.coordinator.leader.session.ClientSession;
@@ -82,7 +83,7 @@ public final class LockService {
       requestKeys(pending, command, earlier);
     } else if (acquire.getWaitMs() == 0 || validation.isAnyReadStale()) {
       context.runtime.runLinearizableRead(() -> pending.setLockStatus(Status.LOCK_CONFLICT));
-      sendEnlistment(pending);
+      enlistBranch(pending);
     } else if (RequestLimits.checkWaitCount(request, resource, validation)) {
       validation.startWait(pending::answerIfComplete);
       waitMonitor.watch(pending);
@@ -147,16 +148,33 @@ public final class LockService {
         command.withPriority(pending.priority), outcome -> handleOutcome(pending, outcome));
     // The enlistment leaves after the append and does not wait for the commit. Any outcome that
     // follows its acceptance therefore comes later in this log than the branch does (R1).
-    sendEnlistment(pending);
+    enlistBranch(pending);
   }
 
-  private void sendEnlistment(PendingAcquire pending) {
+  private void enlistBranch(PendingAcquire pending) {
     AcquireRequest acquire = pending.message;
+    EnlistedBranches.Entry branch =
+        context.enlistedBranches.findOrAddBranch(
+            acquire.getResourceId(), acquire.getTransactionId(), acquire.getBranchId());
+    if (branch.isAccepted) {
+      handleAcceptance(pending);
+      return;
+    }
     Enlistment enlistment =
-        new Enlistment(acquire.getResourceId(), acquire.getTransactionId(), acquire.getBranchId());
+        new Enlistment(branch.resourceId, branch.transactionId, branch.branchId);
     context
-        .getHomeChannel(acquire.getTransactionId())
-        .sendEnlistment(enlistment, result -> handleEnlistmentResult(pending, enlistment, result));
+        .getHomeChannel(branch.transactionId)
+        .sendEnlistment(
+            enlistment,
+            result -> {
+              if (result == EnlistmentResult.ACCEPTED) {
+                branch.isAccepted = true;
+                handleAcceptance(pending);
+              } else {
+                context.enlistedBranches.removeRefusedBranch(branch);
+                handleRefusal(pending, enlistment, result);
+              }
+            });
   }
 
   private void handleOutcome(PendingAcquire pending, AcquireOutcome outcome) {
@@ -216,23 +234,23 @@ public final class LockService {
     pending.setLockStatus(Status.OK);
   }
 
-  private void handleEnlistmentResult(
+  private void handleAcceptance(PendingAcquire pending) {
+    pending.markAccepted();
+    waitMonitor.startProbe(pending);
+  }
+
+  private void handleRefusal(
       PendingAcquire pending, Enlistment enlistment, EnlistmentResult result) {
-    if (result == EnlistmentResult.ACCEPTED) {
-      pending.markAccepted();
-      waitMonitor.startProbe(pending);
-      return;
-    }
     if (result == EnlistmentResult.OVER_LIMIT) {
       pending.refuse(
           Status.LIMIT_EXCEEDED,
           "A transaction has at most " + Limits.MAX_BRANCH_COUNT + " branches");
-      sendEnlistment(pending); // Its result says whether the branch must be discarded (R5).
+      enlistBranch(pending); // Its result says whether the branch must be discarded (R5).
       return;
     }
     pending.refuse(Status.TRANSACTION_CLOSED);
     if (result == EnlistmentResult.NOT_MEMBER) {
-      context.proposals.add().addDiscardedBranches(enlistment.toBranch());
+      context.discardBranches(enlistment);
     }
   }
 

@@ -67,7 +67,7 @@ public final class OrphanSweep {
         enlistment,
         result -> {
           if (result == EnlistmentResult.NOT_MEMBER) {
-            context.proposals.add().addDiscardedBranches(enlistment.toBranch());
+            context.discardBranches(enlistment);
           }
         });
   }

@@ -55,7 +55,8 @@ public final class PhaseTwoDispatcher {
   /** An idle database then gets a batch that only reads its checkpoint, which reveals a restore. */
   private long nextInspectionMs;
 
-  private boolean isAwaitingQuorum;
+  /** The next batch waits until blocked deletions are queued again, so that it includes them. */
+  private boolean isRequeueUnapplied;
 
   /** Whether the database has seen this leader's term, and so refuses earlier leaders (R8). */
   private boolean isFenced;
@@ -152,11 +153,8 @@ public final class PhaseTwoDispatcher {
       batch.isOverdue = true;
       recordFailure("an instance", "no report for at least " + REPORT_TIMEOUT_MS + " ms");
     }
-    if (!isAwaitingQuorum && polls.getPollCount() > 0 && isDeliveryDue()) {
-      // A quorum confirms this leader after the poll arrived and just before the orders leave (R8).
-      Request poll = isRetryDue() ? polls.takeRetryPoll() : polls.takePoll();
-      isAwaitingQuorum = true;
-      context.runtime.runLinearizableRead(() -> deliverBatch(poll));
+    if (polls.getPollCount() > 0 && isDeliveryDue()) {
+      deliverBatch(isRetryDue() ? polls.takeRetryPoll() : polls.takePoll());
     }
   }
 
@@ -171,9 +169,7 @@ public final class PhaseTwoDispatcher {
   }
 
   private int countInstances() {
-    return polls.getPollCount()
-        + (batch == null ? 0 : batch.sendTimesMs.size())
-        + (isAwaitingQuorum ? 1 : 0);
+    return polls.getPollCount() + (batch == null ? 0 : batch.sendTimesMs.size());
   }
 
   /** What arrives while no instance polls is a backlog, of which a batch takes only a window. */
@@ -185,7 +181,7 @@ public final class PhaseTwoDispatcher {
 
   private boolean isDeliveryDue() {
     long nowMs = context.nowMs;
-    if (!batchBackoff.hasElapsed(nowMs) || !window.isOpen(nowMs)) {
+    if (isRequeueUnapplied || !batchBackoff.hasElapsed(nowMs) || !window.isOpen(nowMs)) {
       return false;
     } else if (batch != null) {
       return batch.isOverdue;
@@ -217,14 +213,15 @@ public final class PhaseTwoDispatcher {
         : backlog.orders.hasBlockedOrders() && retryBackoff.hasElapsed(context.nowMs);
   }
 
+  /** This leader may have been replaced. The instance finds that out before it applies (R8). */
   private void deliverBatch(Request poll) {
-    isAwaitingQuorum = false;
-    context.updateTime();
     if (!binder.hasSession(poll.session())) {
       return;
     }
-    boolean isDue = isDeliveryDue() && binder.mayReceiveOrders(poll.session());
-    SentBatch sent = !isDue ? null : batch != null ? batch : createBatch(poll.session());
+    SentBatch sent =
+        !binder.mayReceiveOrders(poll.session())
+            ? null
+            : batch != null ? batch : createBatch(poll.session());
     if (sent == null) {
       handlePoll(poll);
       return;
@@ -340,6 +337,12 @@ public final class PhaseTwoDispatcher {
       batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
     }
     context.proposals.addDeferrable(result.getSerializedSize()).addPhaseTwoResults(result);
+    if (result.getVerification().getRequeuedElementsCount()
+            + result.getCleanup().getRequeuedElementsCount()
+        > 0) {
+      isRequeueUnapplied = true;
+      context.proposals.runAfterApply(() -> isRequeueUnapplied = false);
+    }
     for (Conflict conflict : result.getConflictsList()) {
       raiseAlert(Counter.UNDO_CONFLICTS, conflict.getTransactionId(), "is parked on a conflict");
     }

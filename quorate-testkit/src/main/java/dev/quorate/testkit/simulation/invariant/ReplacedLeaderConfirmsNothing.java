@@ -10,8 +10,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * A leader begins, grants, orders and reads nothing for a request that arrives after a leader of a
- * later term has answered any client, and its orders carry its term. An instance starts no batch
+ * A leader begins, grants, confirms and reads nothing for a request that arrives after a leader of
+ * a later term has answered any client, and its orders carry its term. An instance starts no batch
  * that it received after a later leader's first append request (R8).
  */
 final class ReplacedLeaderConfirmsNothing implements Invariant {
@@ -41,7 +41,9 @@ final class ReplacedLeaderConfirmsNothing implements Invariant {
       RequestBatch requests = arrived.requests();
       requests.getBeginsList().forEach(request -> addRequest(arrived, request.getRequestId()));
       requests.getAcquiresList().forEach(request -> addRequest(arrived, request.getRequestId()));
-      requests.getPollsList().forEach(request -> addRequest(arrived, request.getRequestId()));
+      requests
+          .getLeaderChecksList()
+          .forEach(request -> addRequest(arrived, request.getRequestId()));
       requests.getLockChecksList().forEach(request -> addRequest(arrived, request.getRequestId()));
       requests
           .getOutcomeQueriesList()

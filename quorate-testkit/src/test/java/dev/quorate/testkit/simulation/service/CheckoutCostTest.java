@@ -81,7 +81,7 @@ class CheckoutCostTest {
                 "acquire",
                 13,
                 "enlistment",
-                13,
+                4,
                 "vote",
                 4,
                 "decide",
@@ -94,7 +94,7 @@ class CheckoutCostTest {
                 1,
                 "acknowledgement",
                 1));
-    assertThat(leaderMessageCount).isEqualTo(40);
+    assertThat(leaderMessageCount).isEqualTo(22);
   }
 
   /** Names that end in consecutive numbers have different groups. */
