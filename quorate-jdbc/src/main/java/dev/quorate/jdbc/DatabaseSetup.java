@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** What a data source learns about its database, and checks, before it serves a connection. */
 record DatabaseSetup(
@@ -78,6 +79,9 @@ record DatabaseSetup(
       // The tables would make the owner park its undos. The second check finds a concurrent claim.
       schemaOwners.verifyHomeSchema(connection);
       ensureTables(connection, provider, dialect, options.createsTables());
+      if (options.createsTables()) {
+        createOptionalRoutines(connection, provider, dialect.getHomeSchema());
+      }
       if (options.createsTables()
           && dialect.getConstraintControl() == ConstraintControl.POSTGRESQL) {
         DdlGuard.installIfPermitted(connection);
@@ -124,6 +128,24 @@ record DatabaseSetup(
     if (!provider.listMissingFunctions(connection, dialect.getHomeSchema()).isEmpty()
         && Collections.disjoint(listMissingObjects(connection, provider, dialect), TABLE_NAMES)) {
       ensureTables(connection, provider, dialect, /* createsTables= */ true);
+    }
+  }
+
+  /** A database of an earlier release lacks them, and the account may be unable to create them. */
+  private static void createOptionalRoutines(
+      Connection connection, DialectProvider provider, String schema) throws SQLException {
+    List<String> statements = provider.listOptionalStatements(connection, schema);
+    try {
+      if (!statements.isEmpty()) {
+        provider.createObjects(connection, schema, statements);
+      }
+    } catch (SQLException failure) {
+      LoggerFactory.getLogger(DatabaseSetup.class)
+          .info(
+              "Transactions in schema {} take more round trips until it has the routines that `quorate schema {}` prints, and the account may execute them: {}",
+              schema,
+              provider.getNames().get(0),
+              failure.getMessage());
     }
   }
 

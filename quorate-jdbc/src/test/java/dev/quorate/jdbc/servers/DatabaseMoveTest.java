@@ -200,7 +200,8 @@ final class DatabaseMoveTest {
       createAccount(database.getUrl());
       String debitSql = "UPDATE account SET balance = balance - 10 WHERE id = 1";
       wrapped.assertUndone("account", debitSql);
-      database.execute("DROP PROCEDURE quorate_insert_undo", "DROP PROCEDURE quorate_begin_branch");
+      dropUndoFunction(Engine.MYSQL, database);
+      database.execute("DROP PROCEDURE quorate_begin_branch");
 
       // The write that detects the missing procedures may fail.
       GlobalTransaction first = wrapped.beginTransaction();
@@ -572,9 +573,10 @@ final class DatabaseMoveTest {
 
   private static void dropUndoFunction(Engine engine, ScratchDatabase database)
       throws SQLException {
-    database.execute(
-        engine.isMysql()
-            ? "DROP PROCEDURE quorate_insert_undo"
-            : "DROP SEQUENCE quorate_undo_sequence");
+    if (engine.isMysql()) {
+      database.execute("DROP PROCEDURE quorate_insert_undo", "DROP PROCEDURE quorate_commit_write");
+    } else {
+      database.execute("DROP SEQUENCE quorate_undo_sequence");
+    }
   }
 }

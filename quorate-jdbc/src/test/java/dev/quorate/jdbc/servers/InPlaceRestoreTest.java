@@ -33,6 +33,17 @@ final class InPlaceRestoreTest extends EngineTest {
   }
 
   @Test
+  void localWriteIsRefused() throws SQLException {
+    restoreCheckpoint();
+
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      assertThatThrownBy(() -> executeSql(connection, UPDATE_SQL))
+          .hasMessageContaining("lacks commits");
+    }
+    assertThat(database.queryRows(QUANTITY_SQL)).containsExactly("10");
+  }
+
+  @Test
   void serializableLocalWriteIsRefused() throws SQLException {
     restoreCheckpoint();
 

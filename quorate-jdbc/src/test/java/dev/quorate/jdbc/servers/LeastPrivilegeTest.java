@@ -31,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An account with grants on single tables, which may not execute {@code quorate_begin_branch}. */
+/** An account with grants on single tables, which may not execute the optional procedures. */
 @ParameterizedClass
 @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
 final class LeastPrivilegeTest {
@@ -466,6 +466,7 @@ final class LeastPrivilegeTest {
     grantPrivileges("EXECUTE", "FUNCTION clear_journal");
     if (engine.isMysql()) {
       grantPrivileges("EXECUTE", "PROCEDURE quorate_begin_branch");
+      grantPrivileges("EXECUTE", "PROCEDURE quorate_commit_write");
     }
 
     try (Connection connection = wrapped.getInstance().getPool().getConnection()) {

@@ -137,6 +137,30 @@ final class MigrationOverlapTest {
     }
   }
 
+  /** One statement checks the keys and commits, and its insert waits for a gap lock. */
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
+  void migrationWaitsForBranchThatHasFoundItsKeysFree(Engine engine) throws Exception {
+    String insertSql =
+        "SELECT 1 FROM information_schema.processlist"
+            + " WHERE db = DATABASE() AND info LIKE 'INSERT INTO %quorate_undo%'";
+    try (WrappedDatabase wrapped = createDatabase(engine, SHORT_TIMEOUT);
+        Connection blocker = DriverManager.getConnection(wrapped.getDatabase().getUrl())) {
+      blocker.setAutoCommit(false);
+      executeSql(blocker, "SELECT * FROM quorate_undo FOR UPDATE");
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      CompletableFuture<Void> commit = wrapped.executeAsync(transaction, UPDATE_SQL);
+      createWait().until(() -> !wrapped.getDatabase().queryRows(insertSql).isEmpty());
+
+      assertThatThrownBy(() -> runGuarded(wrapped, CALL_SQL, SHORT_TIMEOUT, () -> {}))
+          .hasMessageContaining("could invalidate the undo");
+
+      blocker.rollback();
+      commit.join();
+      wrapped.rollBack(transaction);
+    }
+  }
+
   @Test
   void readerCanWriteWhileDdlWaitsForIt() throws Exception {
     String waitersSql = "SELECT 1 FROM pg_locks WHERE relation = 'stock'::regclass AND NOT granted";

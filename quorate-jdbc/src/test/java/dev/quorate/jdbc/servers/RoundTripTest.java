@@ -27,7 +27,7 @@ class RoundTripTest {
   /** Each borrow reads the namespace. A branch that starts with a write borrows twice. */
   private static final int BORROW_COUNT = 2;
 
-  /** The commit of a write reads the checkpoint. */
+  /** If the driver can reconnect, the commit cannot carry the read of the checkpoint. */
   private static final int CHECKPOINT_COUNT = 1;
 
   private static final String READ = "SELECT quantity FROM stock WHERE id = 1";
@@ -54,7 +54,6 @@ class RoundTripTest {
       // Connector/J commits again after a merged commit, unless SQL has begun the transaction.
       int expectedCount =
           BORROW_COUNT
-              + CHECKPOINT_COUNT
               + rollbackCount
               + switch (engine) {
                 case MARIADB -> isPoolAutoCommit ? 4 : 3;
@@ -78,15 +77,14 @@ class RoundTripTest {
           };
       assertThat(countRoundTrips(wrapped, counter, false, readAndUpdate))
           .isEqualTo(
-              CHECKPOINT_COUNT
-                  + switch (engine) {
-                    case POSTGRESQL -> 6;
-                    default ->
-                        6
-                            + (isPoolAutoCommit ? 1 : 0)
-                            + (engine.usesConnectorJ() ? 1 : 0)
-                            + (engine.isMysql() ? 1 : 0);
-                  });
+              switch (engine) {
+                case POSTGRESQL -> 6;
+                default ->
+                    6
+                        + (isPoolAutoCommit ? 1 : 0)
+                        + (engine.usesConnectorJ() ? 1 : 0)
+                        + (engine.isMysql() ? 1 : 0);
+              });
     }
   }
 
@@ -121,6 +119,35 @@ class RoundTripTest {
     }
   }
 
+  /** The first branch on a table also checks the migration keys. */
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
+  void preconditionsOfTheCommitTakeNoRoundTrip(Engine engine) throws Exception {
+    try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
+        WrappedDatabase wrapped = wrapDatabase(engine, counter, pool -> {})) {
+      int laterBranchCount = countRoundTrips(wrapped, counter, true, UPDATE::execute);
+      List<Integer> firstBranchCounts = new ArrayList<>();
+      for (int index = 0; index < WARMUP_COUNT; index++) {
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        counter.takeCount();
+        wrapped.runInTransaction(transaction, UPDATE::execute);
+        firstBranchCounts.add(counter.takeCount());
+        transaction.commit();
+      }
+      wrapped.waitUntilSettled();
+      List<Integer> localCounts = new ArrayList<>();
+      try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+        for (int index = 0; index < WARMUP_COUNT; index++) {
+          UPDATE.execute(connection);
+          localCounts.add(counter.takeCount());
+        }
+      }
+
+      assertThat(Collections.min(firstBranchCounts)).isEqualTo(laterBranchCount);
+      assertThat(Collections.min(localCounts)).isEqualTo(engine.isMysqlFamily() ? 4 : 2);
+    }
+  }
+
   @Test
   void publicationAndTimeZoneChecksTakeNoRoundTrip() throws Exception {
     Engine engine = Engine.POSTGRESQL;
@@ -150,7 +177,7 @@ class RoundTripTest {
           };
 
       assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
-          .isEqualTo(BORROW_COUNT + CHECKPOINT_COUNT + 3);
+          .isEqualTo(BORROW_COUNT + 3);
       // A further batch also took two in release 0.3, which did not check publications.
       assertThat(countRoundTrips(wrapped, counter, false, twoBatches))
           .isEqualTo(countRoundTrips(wrapped, counter, false, batch) + 2);

@@ -52,7 +52,7 @@ public interface DefinitionProbes {
   /** Returns a statement that runs {@code checks} and then returns the rows of {@code querySql}. */
   String formatCheckedQuery(Checks checks, String querySql);
 
-  /** Returns whether {@link Dialect#getInsertUndoSql} can include {@code checks}. */
+  /** Returns whether a statement of {@link CommitSql} can include {@code checks}. */
   boolean canPrecedeUndoInsert(Checks checks);
 
   /** Returns whether a check has failed, in which case its statement had no effect. */

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.dialect;
 
-import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
@@ -271,24 +270,9 @@ public interface Dialect {
         && !table.equals(resolveTable(connection, new Identifier(getHomeSchema(), true), name));
   }
 
-  /**
-   * Returns the insert of an undo record, with the parameters transaction id, branch id and
-   * payload. It assigns a sequence number above that of every committed record of the same
-   * transaction, fails on a duplicate key, and leaves the session's last generated key unchanged.
-   *
-   * @param checks run first; empty without {@link #getDefinitionProbes}
-   * @param commit is {@code NONE} unless {@link #canCommitWithUndo}
-   */
-  String getInsertUndoSql(Checks checks, UndoCommit commit);
+  CommitSql getCommitSql();
 
-  /**
-   * Like {@link #getInsertUndoSql}, with {@code writeSql} after the probes. Unless that counts
-   * exactly one row, the statement fails like a check. Called only if {@link #canWriteWithUndo}.
-   */
-  default String getWritingInsertUndoSql(String writeSql, Checks checks, UndoCommit commit) {
-    throw new UnsupportedOperationException("The undo insert cannot include " + writeSql);
-  }
-
+  /** Returns whether the statement that inserts an undo record can include the write. */
   default boolean canWriteWithUndo() {
     return false;
   }

@@ -35,6 +35,12 @@ public interface DialectProvider {
     return List.of();
   }
 
+  /** Returns that DDL for the routines that only save round trips, if {@code schema} lacks them. */
+  default List<String> listOptionalStatements(Connection connection, String schema)
+      throws SQLException {
+    return List.of();
+  }
+
   /** Runs that DDL for {@code homeSchema}. {@code connection} is in autocommit mode. */
   default void createObjects(Connection connection, String homeSchema, List<String> statements)
       throws SQLException {

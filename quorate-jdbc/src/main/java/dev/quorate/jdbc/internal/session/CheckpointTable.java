@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.session;
 
+import dev.quorate.jdbc.internal.dialect.CommitPreconditions.CheckpointRange;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
@@ -27,6 +28,7 @@ public final class CheckpointTable {
   private record PositionRow(String signedPosition, long checkpoint) {}
 
   private final String sqlName;
+  private final String readSql;
   private final String checkpointPlaceholder;
   private final String resourceName;
   private final String clusterId;
@@ -37,6 +39,7 @@ public final class CheckpointTable {
 
   public CheckpointTable(Dialect dialect, String resourceName, String clusterId) {
     this.sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
+    this.readSql = "SELECT COALESCE(MAX(log_index), 0) FROM " + sqlName + KEY_PREDICATE;
     this.checkpointPlaceholder = dialect.formatDurableValue("?");
     this.resourceName = resourceName;
     this.clusterId = clusterId;
@@ -68,9 +71,21 @@ public final class CheckpointTable {
 
   /** Returns 0 if the resource has no row. */
   long readCheckpoint(Connection connection) throws SQLException {
-    String sql = "SELECT COALESCE(MAX(log_index), 0) FROM " + sqlName + KEY_PREDICATE;
-    return Queries.queryRows(connection, sql, row -> row.getLong(1), resourceName, clusterId)
+    return Queries.queryRows(connection, readSql, row -> row.getLong(1), resourceName, clusterId)
         .get(0);
+  }
+
+  /** Like {@link #readCheckpoint(Connection)}, with the statement cache of {@code session}. */
+  long readCheckpoint(Session session) throws SQLException {
+    return session.executeQuery(
+        new SqlBuilder(readSql)
+            .addBinding((statement, index) -> statement.setString(index, resourceName))
+            .addBinding((statement, index) -> statement.setString(index, clusterId)),
+        rows -> rows.next() ? rows.getLong(1) : 0);
+  }
+
+  CheckpointRange createRange(long min, long max) {
+    return new CheckpointRange(resourceName, clusterId, min, max);
   }
 
   /** Of two concurrent calls, one fails. */

@@ -8,6 +8,8 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
+import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.ServerInspector;
@@ -20,6 +22,7 @@ import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.sql.SQLTransientException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -48,8 +51,13 @@ public final class DatabaseGuard {
    */
   private static final long MAX_CHECKPOINT_LEAD = 1L << 36;
 
-  /** {@code endpoint} is the connection's own address, since phase two may have another pool. */
-  private record Route(String server, String endpoint, boolean keepsServer) {}
+  /**
+   * Where a connection leads.
+   *
+   * @param description the part of {@code server} that the inspector has read
+   * @param endpoint the connection's own address, since phase two may have another pool
+   */
+  private record Route(String server, String description, String endpoint, boolean keepsServer) {}
 
   private final QuorateClient client;
   private final ResourceName resourceName;
@@ -119,8 +127,11 @@ public final class DatabaseGuard {
   /** Returns whether {@code connection} is known to reach the bound database. It runs no SQL. */
   private boolean isAccepted(Connection connection) throws SQLException {
     Route route = findRoute(connection);
-    return route != null
-        && route.server.equals(acceptedServer)
+    return route != null && isAccepted(route);
+  }
+
+  private boolean isAccepted(Route route) {
+    return route.server.equals(acceptedServer)
         && route.server.equals(acceptedServersByEndpoint.get(route.endpoint));
   }
 
@@ -190,6 +201,31 @@ public final class DatabaseGuard {
   }
 
   /**
+   * Returns the conditions under which {@link #verifyTransaction} and {@link #verifyCheckpoint}
+   * would have nothing to do, or null if the server needs a claim. It runs no SQL.
+   *
+   * @param readsLatestRows if false, the checkpoint may be as old as for {@link
+   *     #hasRecentCheckpoint}
+   */
+  public @Nullable CommitPreconditions createPreconditions(
+      Session session, List<Long> migrationKeys, long minCheckpoint, boolean readsLatestRows)
+      throws SQLException {
+    Route route = findRoute(session.getConnectionForSettings());
+    if (route == null || !isAccepted(route)) {
+      return null;
+    }
+    long min =
+        readsLatestRows
+            ? minCheckpoint
+            : checkpointSamples.addSample(minCheckpoint, System.nanoTime());
+    return new CommitPreconditions(
+        Checks.NONE,
+        migrationKeys,
+        checkpoints.createRange(min, computeMaxCheckpoint(min)),
+        route.keepsServer ? null : route.description);
+  }
+
+  /**
    * Fails if a backup without {@code minCheckpoint} has replaced the database's content, or if a
    * forced recovery has superseded the client's group. {@code connection} must read the latest
    * rows.
@@ -197,6 +233,13 @@ public final class DatabaseGuard {
   public void verifyCheckpoint(Connection connection, long minCheckpoint) throws SQLException {
     if (!isExpected(checkpoints.readCheckpoint(connection), minCheckpoint)) {
       claimDatabase(connection);
+    }
+  }
+
+  /** Like {@link #verifyCheckpoint(Connection, long)}, with the statement cache of SQLite. */
+  public void verifyCheckpoint(Session session, long minCheckpoint) throws SQLException {
+    if (!isExpected(checkpoints.readCheckpoint(session), minCheckpoint)) {
+      claimDatabase(session.getConnection());
     }
   }
 
@@ -210,10 +253,13 @@ public final class DatabaseGuard {
     return isExpected(checkpoints.readCheckpoint(connection), recentCheckpoint);
   }
 
-  /** Only the leader can tell whether its own log has issued a checkpoint that is far ahead. */
   private boolean isExpected(long checkpoint, long minCheckpoint) {
-    return checkpoint >= minCheckpoint
-        && checkpoint - Math.max(minCheckpoint, claimedCheckpoint) < MAX_CHECKPOINT_LEAD;
+    return checkpoint >= minCheckpoint && checkpoint <= computeMaxCheckpoint(minCheckpoint);
+  }
+
+  /** Only the leader can tell whether its own log has issued a checkpoint that is far ahead. */
+  private long computeMaxCheckpoint(long minCheckpoint) {
+    return Math.max(minCheckpoint, claimedCheckpoint) + MAX_CHECKPOINT_LEAD - 1;
   }
 
   /** Makes {@link #checkDurability} follow the settings of the database behind {@code pool}. */
@@ -305,12 +351,17 @@ public final class DatabaseGuard {
   }
 
   private Route readRoute(Connection connection) throws SQLException {
-    String server = "[" + contentName + inspector.describeServer(connection) + "]";
+    String description = inspector.describeServer(connection);
+    String server = "[" + contentName + description + "]";
     Route route = findRoute(connection);
     if (route == null || !route.server.equals(server)) {
       String url = String.valueOf(connection.getMetaData().getURL()).replaceFirst("\\?.*", "");
       route =
-          new Route(server, contentName + url, route == null && inspector.keepsServer(connection));
+          new Route(
+              server,
+              description,
+              contentName + url,
+              route == null && inspector.keepsServer(connection));
       serversByDriverConnection.put(connection.unwrap(Connection.class), route);
     }
     return route;

@@ -13,7 +13,7 @@ import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
-import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
@@ -207,12 +207,12 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
         .collect(Collectors.toSet());
   }
 
-  void writeUndoRecord(Session session, Checks checks) throws SQLException {
+  void writeUndoRecord(Session session, CommitPreconditions preconditions) throws SQLException {
     try {
       if (overlappedAcquire != null) {
         overlappedAcquire.guardCommit(session, undoTable);
       }
-      undoTable.insertRecord(session, createUndoRow(undoRecord), checks);
+      undoTable.insertRecord(session, createUndoRow(undoRecord), preconditions);
     } catch (SQLException failure) {
       FailureKind kind = session.getDialect().classifyFailure(failure);
       if (!UndoTable.isMissingRecord(failure)

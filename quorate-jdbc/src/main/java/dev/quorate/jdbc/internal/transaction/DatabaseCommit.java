@@ -2,12 +2,14 @@ package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.BranchVote;
 import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.phasetwo.UndoTrial;
-import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
+import dev.quorate.jdbc.internal.session.PreconditionException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.session.WrittenTables;
@@ -15,189 +17,229 @@ import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLTransientException;
 import org.jspecify.annotations.Nullable;
 
-/** The database's part of one local commit, which follows the coordinator's confirmation. */
+/**
+ * The database's part of one local commit, which follows the coordinator's confirmation: verify,
+ * write the undo record, commit. A stage that needs a replay throws, and {@link #runCommit} has the
+ * only loop. See journal/commit-preconditions.md.
+ */
 final class DatabaseCommit {
+  /** What the transaction has done, and so what its commit must verify. */
+  enum Kind {
+    /** It has only read, and holds no lock. */
+    QUERY,
+    /** It has locked rows, or has asked the coordinator to validate its reads. */
+    LOCKING_READ,
+    WRITE,
+    /** It has run DDL outside a global transaction, which would fail the definition checks. */
+    SCHEMA_CHANGE
+  }
+
+  private enum State {
+    /** Nothing that could commit has been sent, or the database has rejected it. */
+    UNSENT,
+    SENT
+  }
+
+  private static final class RunningMigrationException extends SQLTransientException {
+    private static final long serialVersionUID = 1;
+
+    RunningMigrationException() {
+      super("A migration uses a written table", "40001");
+    }
+  }
+
   private final Participant participant;
   private final LocalTransaction transaction;
   private final SessionHolder holder;
-  private final @Nullable GlobalLocks locks;
-  private boolean mayHaveCommitted;
+  private final Kind kind;
+  private final @Nullable BranchLocks branch;
+  private final DatabasePreconditions preconditions;
+  private final long startNanos = System.nanoTime();
+  private MigrationKeys migrationKeys;
+  private State state = State.UNSENT;
+  private boolean hasRejectedPreconditions;
+  private int staleAttemptCount;
 
   DatabaseCommit(
       Participant participant,
       LocalTransaction transaction,
       SessionHolder holder,
-      @Nullable GlobalLocks locks) {
+      Kind kind,
+      @Nullable BranchLocks branch) {
     this.participant = participant;
     this.transaction = transaction;
     this.holder = holder;
-    this.locks = locks;
+    this.kind = kind;
+    this.branch = branch;
+    preconditions = new DatabasePreconditions(participant, holder);
+    migrationKeys = MigrationKeys.createEmpty(participant.sessions().getDialect());
   }
 
-  void runCommit(boolean hasAttemptedWrite, boolean hasChangedSchema) throws SQLException {
-    if (hasAttemptedWrite) {
-      verifyDatabase();
+  void runCommit() throws SQLException {
+    for (boolean isWritten = false; !isWritten; ) {
+      try {
+        CommitPreconditions remaining = verifyDatabase();
+        verifyStatements();
+        completeRecords();
+        writeRecord(remaining);
+        isWritten = true;
+      } catch (SQLException failure) {
+        isWritten = recoverFrom(failure);
+      }
     }
-    prepareCommit(hasAttemptedWrite, hasChangedSchema);
-    mayHaveCommitted = true;
-    holder.getSession().commit();
+    state = State.SENT;
+    holder.getSession().commit(); // It sends nothing if the last statement has committed.
   }
 
   /** Returns whether the database may have committed despite {@code failure}. */
   boolean hasUnknownResult(Throwable failure) {
-    return mayHaveCommitted
+    return state == State.SENT
         && !(failure instanceof SQLException rejection && isRejection(rejection));
   }
 
-  private void verifyDatabase() throws SQLException {
+  /** Returns the preconditions that are left to the statement that commits. */
+  private CommitPreconditions verifyDatabase() throws SQLException {
+    if (kind == Kind.QUERY || kind == Kind.LOCKING_READ) {
+      return CommitPreconditions.NONE;
+    }
+    holder.getSession().getDiagnostics().recordInternalQuery();
+    Dialect dialect = participant.sessions().getDialect();
+    if (branch != null && dialect.getSingleWriter().isEmpty()) {
+      migrationKeys = branch.createMigrationKeys(dialect);
+    }
+    CommitPreconditions combined =
+        kind == Kind.SCHEMA_CHANGE || hasRejectedPreconditions
+            ? null
+            : preconditions.tryCombine(migrationKeys, transaction.getLog().isRecording());
+    if (combined == null) {
+      verifyPreconditionsSeparately();
+    }
+    return combined == null ? CommitPreconditions.NONE : combined;
+  }
+
+  private void verifyPreconditionsSeparately() throws SQLException {
+    if (!preconditions.verifySeparately(migrationKeys)) {
+      throw new RunningMigrationException();
+    }
+  }
+
+  /** Verifies the functions that the statements have called, and the tables that they have read. */
+  private void verifyStatements() throws SQLException {
+    Session session = holder.getSession();
     try {
-      awaitMigrations();
-      Session session = holder.getSession();
-      session.getDiagnostics().recordInternalQuery();
-      participant.guard().verifyTransaction(session);
-      if (session.isWriting()) {
-        verifyCheckpoint(session);
+      participant.catalog().getSchema().getCallInspector().verifyCalls(session, holder);
+    } catch (SQLFeatureNotSupportedException refusal) {
+      transaction.recordRefusedWrite();
+      throw refusal;
+    }
+    if (!hasRecord()) {
+      session.getWriteCounter().scheduleVerification(); // An undo insert does that itself.
+    }
+    if (kind != Kind.SCHEMA_CHANGE) {
+      transaction.getReads().verifyTableNames(/* precedesCommit= */ true);
+    }
+  }
+
+  /** Adds to the undo record what needs the final rows, and inserts the events. */
+  private void completeRecords() throws SQLException {
+    Session session = holder.getSession();
+    if (branch != null) {
+      Schema schema = participant.catalog().getSchema();
+      boolean mayHideOrphans = branch.completeUndoRecord(session, schema);
+      UndoTrial.verifyUndo(session, schema, branch.getUndoRecord(), mayHideOrphans);
+    }
+    transaction.getEvents().insertEvents(session, branch);
+  }
+
+  /** Verifies the written tables' definitions, and sends the undo record and {@code remaining}. */
+  private void writeRecord(CommitPreconditions remaining) throws SQLException {
+    if (kind == Kind.QUERY || kind == Kind.SCHEMA_CHANGE) {
+      return;
+    }
+    Session session = holder.getSession();
+    WrittenTables tables = session.getWrittenTables();
+    boolean hasStatement = hasRecord() || remaining.checkpoint() != null;
+    tables.verifyDefinitions(
+        tables.isEmpty() ? null : holder.findOutsideReader(),
+        hasStatement ? checks -> sendGuardedStatement(remaining, checks) : null);
+    if (!hasStatement && kind == Kind.WRITE) {
+      session.getConnection(); // Sends the scheduled checks while a replay is still possible.
+    }
+  }
+
+  /** A rejection that leaves the transaction open needs no replay, unless a migration caused it. */
+  private void sendGuardedStatement(CommitPreconditions remaining, Checks checks)
+      throws SQLException {
+    CommitPreconditions due = hasRejectedPreconditions ? CommitPreconditions.NONE : remaining;
+    try {
+      sendStatement(due.addDefinitionChecks(checks));
+    } catch (PreconditionException rejection) {
+      state = State.UNSENT;
+      if (participant.sessions().getDialect().getCommitSql().abortsOnFailure()) {
+        throw rejection;
       }
-    } catch (SQLException failure) {
-      throwUnlessAborted(failure);
+      verifyPreconditionsSeparately();
+      hasRejectedPreconditions = true;
+      sendStatement(CommitPreconditions.NONE.addDefinitionChecks(checks));
     }
   }
 
-  /** Rolls a branch back while a migration uses its tables, and then replays it. */
-  private void awaitMigrations() throws SQLException {
-    long deadlineNanos = System.nanoTime() + participant.lockWaitTimeout().toNanos();
-    while (locks instanceof BranchLocks branch) {
-      MigrationKeys keys = branch.createMigrationKeys(participant.sessions().getDialect());
-      if (keys.tryShareKeys(holder.getSession().getConnectionForSettings())) {
-        return;
-      }
-      transaction.replayTransaction(
-          new StaleSchemaException("A migration uses a written table"),
-          () -> keys.awaitRelease(holder.getSession().getConnection(), deadlineNanos));
-    }
-  }
-
-  /** Fails if the transaction has written to a restored backup. */
-  private void verifyCheckpoint(Session session) throws SQLException {
-    DatabaseGuard guard = participant.guard();
-    long minCheckpoint = participant.resource().getMinCheckpoint();
-    Connection connection = session.getConnectionForSettings();
-    // A serializable read would conflict with phase two, and another role may lack the privilege.
-    boolean canReadCheckpoint =
-        holder.getIsolationLevel() != Connection.TRANSACTION_SERIALIZABLE
-            && !holder.isSessionModified()
-            && holder.getNamespace().equals(participant.poolDefaults().namespace());
-    if (session.getDialect().getSingleWriter().isPresent()
-        || (canReadCheckpoint && holder.hasStatementSnapshots())) {
-      guard.verifyCheckpoint(connection, minCheckpoint);
-    } else if (canReadCheckpoint
-        ? !guard.hasRecentCheckpoint(connection, minCheckpoint)
-        : participant.outsideReader().retainsConnection()) {
-      participant
-          .outsideReader()
-          .readCatalog(
-              other -> {
-                guard.verifyCheckpoint(other, minCheckpoint);
-                return true;
-              });
-    }
-  }
-
-  /** The commit of a transaction that the server has aborted is a rollback. */
-  private static void throwUnlessAborted(SQLException failure) throws SQLException {
-    if (!"25P02".equals(failure.getSQLState())) {
-      throw failure;
+  private void sendStatement(CommitPreconditions due) throws SQLException {
+    Session session = holder.getSession();
+    state = session.getUndoCommit() == UndoCommit.NONE ? State.UNSENT : State.SENT;
+    if (branch != null && hasRecord()) {
+      branch.writeUndoRecord(session, due);
+    } else {
+      participant.undoTable().commitWithoutRecord(session, due);
     }
   }
 
   /**
-   * Verifies the calls and the written tables and inserts the undo record, after a replay if DDL
-   * requires one.
+   * Replays the transaction and returns false, or rethrows {@code failure}. Returns true if the
+   * server had aborted a transaction without a record, whose commit is then a rollback.
    */
-  private void prepareCommit(boolean hasAttemptedWrite, boolean hasChangedSchema)
-      throws SQLException {
-    verifyCalls();
-    scheduleWriteCount();
-    // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
-    if (hasChangedSchema && !(locks instanceof BranchLocks)) {
-      transaction.getEvents().insertEvents(holder.getSession(), locks);
-      return;
-    }
-    transaction.getReads().verifyTableNames(/* precedesCommit= */ true);
-    for (int attemptCount = 1; locks != null; attemptCount++) {
-      WrittenTables tables = holder.getSession().getWrittenTables();
-      try {
-        if (locks instanceof BranchLocks branch) {
-          Schema schema = participant.catalog().getSchema();
-          boolean mayHideOrphans = branch.completeUndoRecord(holder.getSession(), schema);
-          UndoTrial.verifyUndo(holder.getSession(), schema, branch.getUndoRecord(), mayHideOrphans);
-        }
-        transaction.getEvents().insertEvents(holder.getSession(), locks);
-        tables.verifyDefinitions(
-            tables.isEmpty() ? null : holder.findOutsideReader(),
-            transaction.getCommitVote() == BranchVote.READ_ONLY ? null : this::writeUndoRecord);
-        if (hasAttemptedWrite) {
-          // Without an undo insert, sends the verification while a replay is still possible.
-          holder.getSession().getConnection();
-        }
-        return;
-      } catch (DeferredWriteException failure) {
-        mayHaveCommitted = false;
-        transaction.repeatOnlyStep();
-      } catch (StaleSchemaException stale) {
-        mayHaveCommitted = false;
-        if (attemptCount >= StepRunner.MAX_FAILED_ATTEMPT_COUNT) {
-          throw stale;
-        }
-        transaction.replayTransaction(stale);
-        verifyDatabase();
-        transaction.getReads().verifyTableNames(/* precedesCommit= */ true);
-        verifyCalls();
-        scheduleWriteCount();
-      } catch (SQLException failure) {
-        if (locks instanceof BranchLocks) {
-          throw failure;
-        }
-        throwUnlessAborted(failure);
-        holder.getSession().rollback();
-        return;
+  private boolean recoverFrom(SQLException failure) throws SQLException {
+    if ("25P02".equals(failure.getSQLState()) && !hasRecord()) {
+      holder.getSession().rollback();
+      return true;
+    } else if (failure instanceof DeferredWriteException) {
+      state = State.UNSENT;
+      transaction.repeatOnlyStep();
+    } else if (failure instanceof PreconditionException
+        || failure instanceof RunningMigrationException) {
+      hasRejectedPreconditions = true;
+      transaction.replayTransaction(
+          new StaleSchemaException(String.valueOf(failure.getMessage())), this::awaitMigration);
+    } else if (failure instanceof StaleSchemaException stale
+        && (kind == Kind.WRITE || kind == Kind.LOCKING_READ)) {
+      state = State.UNSENT;
+      if (++staleAttemptCount >= StepRunner.MAX_FAILED_ATTEMPT_COUNT) {
+        throw stale;
       }
+      transaction.replayTransaction(stale);
+    } else {
+      throw failure;
     }
+    return false;
   }
 
-  /** An undo insert verifies the count itself. */
-  private void scheduleWriteCount() throws SQLException {
-    if (transaction.getCommitVote() == BranchVote.READ_ONLY) {
-      holder.getSession().getWriteCounter().scheduleVerification();
-    }
+  private void awaitMigration() throws SQLException {
+    Connection connection = holder.getSession().getConnection();
+    migrationKeys.awaitRelease(connection, startNanos + participant.lockWaitTimeout().toNanos());
   }
 
-  private void verifyCalls() throws SQLException {
-    try {
-      participant.catalog().getSchema().getCallInspector().verifyCalls(holder.getSession(), holder);
-    } catch (SQLFeatureNotSupportedException refusal) {
-      transaction.recordRefusedWrite();
-      throw refusal;
-    } catch (SQLException failure) {
-      throwUnlessAborted(failure);
-    }
-  }
-
-  private void writeUndoRecord(Checks checks) throws SQLException {
-    if (locks instanceof BranchLocks branch) {
-      Session session = holder.getSession();
-      mayHaveCommitted = session.getUndoCommit() != UndoCommit.NONE;
-      branch.writeUndoRecord(session, checks);
-    }
+  private boolean hasRecord() {
+    return transaction.getCommitVote() != BranchVote.READ_ONLY;
   }
 
   /** Returns whether a failed commit certainly had no effect. */
   private boolean isRejection(SQLException failure) {
-    FailureKind kind = participant.sessions().recordFailure(failure);
-    return kind == FailureKind.CONSTRAINT
-        || kind == FailureKind.DUPLICATE_KEY
+    FailureKind failureKind = participant.sessions().recordFailure(failure);
+    return failureKind == FailureKind.CONSTRAINT
+        || failureKind == FailureKind.DUPLICATE_KEY
         || "40001".equals(failure.getSQLState())
         || (failure.getCause() instanceof SQLException cause && isRejection(cause));
   }

@@ -298,8 +298,9 @@ public final class LocalTransaction {
       }
       if (holder.findSession() != null) {
         applyFollowers();
-        databaseCommit = new DatabaseCommit(participant, this, holder, locks);
-        databaseCommit.runCommit(hasAttemptedWrite, hasChangedSchema);
+        BranchLocks branch = locks instanceof BranchLocks own ? own : null;
+        databaseCommit = new DatabaseCommit(participant, this, holder, getCommitKind(), branch);
+        databaseCommit.runCommit();
         if (hasAttemptedWrite) {
           participant.sessions().recordSuccess();
         }
@@ -324,6 +325,16 @@ public final class LocalTransaction {
     reads.recordCommit();
     endTransaction(debitOutcome == Outcome.COMMITTED ? BranchVote.PREPARED : getCommitVote());
     holder.recordTransactionEnd();
+  }
+
+  /** The DDL of a branch was refused, and so did not run. */
+  private DatabaseCommit.Kind getCommitKind() {
+    if (hasChangedSchema && !(locks instanceof BranchLocks)) {
+      return hasAttemptedWrite ? DatabaseCommit.Kind.SCHEMA_CHANGE : DatabaseCommit.Kind.QUERY;
+    } else if (hasAttemptedWrite) {
+      return DatabaseCommit.Kind.WRITE;
+    }
+    return locks == null ? DatabaseCommit.Kind.QUERY : DatabaseCommit.Kind.LOCKING_READ;
   }
 
   private void reportUnknownCommit() {

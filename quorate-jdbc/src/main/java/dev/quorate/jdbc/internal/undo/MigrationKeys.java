@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.Collection;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -32,6 +33,14 @@ public final class MigrationKeys {
     if (includesAnyTable) {
       keys.add(Digests.computeHash(prefix) >>> 1);
     }
+  }
+
+  public static MigrationKeys createEmpty(Dialect dialect) {
+    return new MigrationKeys(dialect, List.of(), /* includesAnyTable= */ false);
+  }
+
+  public List<Long> listKeys() {
+    return List.copyOf(keys);
   }
 
   /**

@@ -1,11 +1,11 @@
 package dev.quorate.jdbc.internal.undo;
 
-import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
+import dev.quorate.jdbc.internal.dialect.CommitSql.EncodedRecord;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.session.Session;
-import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.undo.UndoTable.Row;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -39,11 +39,13 @@ public final class RecordBatch {
   private static boolean tryInsertRecord(Session session, Row row) throws SQLException {
     byte[] payload = row.encodePayload(session.getDialect());
     try {
+      EncodedRecord record = new EncodedRecord(row.transactionId(), row.branchId(), payload);
       session.executeUpdate(
-          new SqlBuilder(session.getDialect().getInsertUndoSql(Checks.NONE, UndoCommit.NONE))
-              .addLong(row.transactionId())
-              .addLong(row.branchId())
-              .addBinding((statement, index) -> statement.setBytes(index, payload)));
+          UndoTable.bindStatement(
+              session
+                  .getDialect()
+                  .getCommitSql()
+                  .composeInsert(CommitPreconditions.NONE, null, record, UndoCommit.NONE)));
       return true;
     } catch (SQLException failure) {
       if (session.getDialect().classifyFailure(failure) == FailureKind.DUPLICATE_KEY) {

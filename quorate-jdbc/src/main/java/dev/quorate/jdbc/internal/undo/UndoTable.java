@@ -4,16 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
+import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
+import dev.quorate.jdbc.internal.dialect.CommitSql.BoundSql;
+import dev.quorate.jdbc.internal.dialect.CommitSql.EncodedRecord;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
-import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.BranchPredicate;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
+import dev.quorate.jdbc.internal.session.PreconditionException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import java.sql.ResultSet;
@@ -45,7 +47,6 @@ public final class UndoTable {
   }
 
   private final Dialect dialect;
-  private final String uncheckedInsertSql;
   private final String selectRecordsSql;
   private final String lockBranchesSql;
 
@@ -56,7 +57,6 @@ public final class UndoTable {
   public UndoTable(Dialect dialect) {
     this.dialect = dialect;
     sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
-    uncheckedInsertSql = dialect.getInsertUndoSql(Checks.NONE, UndoCommit.NONE);
     selectRecordsSql =
         "SELECT payload FROM "
             + sqlName
@@ -74,10 +74,13 @@ public final class UndoTable {
   }
 
   /**
-   * Fails with a duplicate key if an undo has written the branch's barrier, and with a NULL {@code
-   * branch_id} from {@code deadlineS} on. {@code checks} run first.
+   * Fails with a duplicate key if an undo has written the branch's barrier. It commits as {@link
+   * Session#getUndoCommit} says.
+   *
+   * @throws PreconditionException if it has had no effect because of {@code preconditions}
    */
-  public void insertRecord(Session session, Row row, Checks checks) throws SQLException {
+  public void insertRecord(Session session, Row row, CommitPreconditions preconditions)
+      throws SQLException {
     byte[] payload = row.encodePayload(dialect);
     if (payload.length > dialect.getMaxUndoPayloadBytes()) {
       throw new SQLDataException(
@@ -92,15 +95,23 @@ public final class UndoTable {
       if (dialect.isSequenceAdvancePending()) {
         dialect.completeSequenceAdvance(session.getConnection());
       }
-      session
-          .getWriteCounter()
-          .executeLastInsert(
-              beginInsert(write, checks, session.getUndoCommit())
-                  .addLong(row.transactionId)
-                  .addLong(row.branchId)
-                  .addBinding((statement, index) -> statement.setBytes(index, payload)));
+      BoundSql insert =
+          dialect
+              .getCommitSql()
+              .composeInsert(
+                  preconditions,
+                  write == null ? null : new BoundSql(write.getText(), List.of(write), false),
+                  new EncodedRecord(row.transactionId, row.branchId, payload),
+                  session.getUndoCommit());
+      session.getWriteCounter().executeLastInsert(bindStatement(insert));
       session.recordUndoInsert();
     } catch (SQLException failure) {
+      if (isRejected(preconditions, failure)) {
+        if (write != null) {
+          session.deferWrite(write);
+        }
+        throw new PreconditionException(failure);
+      }
       if (dialect.classifyFailure(failure) == FailureKind.SCHEMA) {
         hasSchemaFailure = true;
       }
@@ -108,6 +119,32 @@ public final class UndoTable {
           ? new DeferredWriteException(failure)
           : failure;
     }
+  }
+
+  /**
+   * Like {@link #insertRecord}, for a transaction without a record. If {@code preconditions} have
+   * no checkpoint, it only runs their definition checks.
+   */
+  public void commitWithoutRecord(Session session, CommitPreconditions preconditions)
+      throws SQLException {
+    if (preconditions.checkpoint() == null) {
+      if (!preconditions.definitionChecks().isEmpty()) {
+        requireNonNull(dialect.getDefinitionProbes())
+            .runChecks(session, preconditions.definitionChecks());
+      }
+      return;
+    }
+    BoundSql commit = dialect.getCommitSql().composeCommit(preconditions, session.getUndoCommit());
+    try {
+      if (commit.returnsRows()) {
+        session.executeQuery(bindStatement(commit), rows -> true);
+      } else {
+        session.executeUpdate(bindStatement(commit));
+      }
+    } catch (SQLException failure) {
+      throw isRejected(preconditions, failure) ? new PreconditionException(failure) : failure;
+    }
+    session.recordUndoInsert();
   }
 
   /** Returns whether {@link #insertRecord} has missed an object since the last reset. */
@@ -287,15 +324,25 @@ public final class UndoTable {
     return foundIds;
   }
 
-  private SqlBuilder beginInsert(@Nullable SqlBuilder write, Checks checks, UndoCommit commit) {
-    if (write != null) {
-      return new SqlBuilder(dialect.getWritingInsertUndoSql(write.getText(), checks, commit))
-          .addBindings(write);
+  static SqlBuilder bindStatement(BoundSql statement) {
+    SqlBuilder sql = new SqlBuilder(statement.text());
+    for (Object value : statement.parameters()) {
+      if (value instanceof SqlBuilder write) {
+        sql.addBindings(write);
+      } else if (value instanceof Long number) {
+        sql.addLong(number);
+      } else if (value instanceof byte[] bytes) {
+        sql.addBinding((prepared, index) -> prepared.setBytes(index, bytes));
+      } else {
+        sql.addBinding((prepared, index) -> prepared.setObject(index, value));
+      }
     }
-    return new SqlBuilder(
-        commit == UndoCommit.NONE && checks.isEmpty()
-            ? uncheckedInsertSql
-            : dialect.getInsertUndoSql(checks, commit));
+    return sql;
+  }
+
+  private boolean isRejected(CommitPreconditions preconditions, SQLException failure) {
+    return preconditions.checkpoint() != null
+        && dialect.getCommitSql().recordPreconditionFailure(failure);
   }
 
   /** Returns whether no commit can have raised {@code failure}, nor preceded it. */

@@ -2,9 +2,9 @@ package dev.quorate.jdbc.internal.dialect.mysql;
 
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.CommitSql;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
-import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
@@ -15,7 +15,6 @@ import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -40,10 +39,6 @@ final class MysqlDialect implements Dialect {
   private static final int MAX_PARAMETER_COUNT = 65_535;
 
   private static final Pattern INDEX_PREFIX = Pattern.compile("LEFT\\((`.+`), (\\d+)\\)");
-  private static final String ROW_COUNT_CHECK =
-      MysqlProbes.formatCheck(
-          "ROW_COUNT() <> 1 OR @@warning_count > 0",
-          "The write has warnings or did not count one row");
 
   /** Space in a packet for the text of the undo insert. */
   private static final int STATEMENT_OVERHEAD_BYTES = 1_024;
@@ -53,7 +48,7 @@ final class MysqlDialect implements Dialect {
   private final MysqlCatalog catalog;
   private final StoredCode storedCode;
   private final DefinitionProbes probes;
-  private final String insertUndoPrefix;
+  private final CommitSql commitSql;
   private final AtomicLong pendingSequenceValue = new AtomicLong();
   private volatile boolean acceptsScripts;
 
@@ -63,12 +58,10 @@ final class MysqlDialect implements Dialect {
     catalog = new MysqlCatalog(settings);
     storedCode = new MysqlStoredCode(settings);
     probes = new MysqlProbes(settings);
-    insertUndoPrefix =
+    commitSql =
         settings.isMariadb()
-            ? "INSERT INTO %s (transaction_id, branch_id, payload, sequence_number) VALUES (?, ?, ?, NEXTVAL(%s))"
-                .formatted(
-                    quoteHomeObject("quorate_undo"), quoteHomeObject("quorate_undo_sequence"))
-            : "CALL " + quoteHomeObject("quorate_insert_undo") + "(?, ?, ?, ";
+            ? new MariadbCommitSql(settings.homeSchema())
+            : new MysqlCommitSql(settings.homeSchema());
   }
 
   static String quoteName(String catalogName) {
@@ -376,33 +369,13 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
-  public String getInsertUndoSql(Checks checks, UndoCommit commit) {
-    if (!settings.isMariadb()) {
-      return insertUndoPrefix + MysqlProbes.computeMask(checks) + ", '" + commit + "')";
-    }
-    return formatCompoundUndoInsert("", checks, commit);
+  public CommitSql getCommitSql() {
+    return commitSql;
   }
 
   @Override
   public boolean canWriteWithUndo() {
     return settings.isMariadb();
-  }
-
-  @Override
-  public String getWritingInsertUndoSql(String writeSql, Checks checks, UndoCommit commit) {
-    return formatCompoundUndoInsert(writeSql + "; " + ROW_COUNT_CHECK + "; ", checks, commit);
-  }
-
-  private String formatCompoundUndoInsert(String writeSql, Checks checks, UndoCommit commit) {
-    return MysqlProbes.beginCompoundStatement(writeSql, checks)
-        .append(insertUndoPrefix)
-        .append(
-            switch (commit) {
-              case NONE -> "; END";
-              case COMMIT -> "; COMMIT; END";
-              case ENABLE_AUTOCOMMIT -> "; SET autocommit = 1; END";
-            })
-        .toString();
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Provides the MySQL dialect. */
 public final class MysqlDialectProvider extends MysqlFamilyProvider {
-  private static final String UNDO_PROCEDURE_NAME = "quorate_insert_undo";
+  private static final String UNDO_PROCEDURE_NAME = MysqlCommitSql.UNDO_PROCEDURE_NAME;
   private static final int MISSING_PROCEDURE_ERROR = 1305;
   private static final int WRONG_ARGUMENT_COUNT_ERROR = 1318;
   private static final int PROCEDURE_ACCESS_ERROR = 1370;
@@ -16,12 +16,7 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
     super(ServerProduct.MYSQL);
   }
 
-  /**
-   * MySQL has no sequences, and an auto-increment value replaces the {@code LAST_INSERT_ID()} that
-   * the application may read next. The undo procedure restores it within the same round trip, in
-   * which it also runs the probes of the written tables. The other procedure merges a probe with
-   * the start of the transaction.
-   */
+  /** The first procedure merges a probe with the start of the transaction. */
   @Override
   public List<String> getSchemaStatements() {
     return List.of(
@@ -34,22 +29,8 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
         END\
         """
             .formatted(MysqlProbes.formatMaskDispatch("probe_mask")),
-        """
-        CREATE PROCEDURE IF NOT EXISTS quorate_insert_undo(
-          new_transaction_id BIGINT, new_branch_id BIGINT, new_payload LONGBLOB,
-          probe_mask BIGINT, undo_commit VARCHAR(20))
-        MODIFIES SQL DATA SQL SECURITY INVOKER
-        BEGIN
-          DECLARE previous_id BIGINT UNSIGNED DEFAULT LAST_INSERT_ID();
-          %s
-          INSERT INTO quorate_undo (transaction_id, branch_id, payload)
-            VALUES (new_transaction_id, new_branch_id, new_payload);
-          DO LAST_INSERT_ID(previous_id);
-          IF undo_commit = 'COMMIT' THEN COMMIT; END IF;
-          IF undo_commit = 'ENABLE_AUTOCOMMIT' THEN SET autocommit = 1; END IF;
-        END\
-        """
-            .formatted(MysqlProbes.formatMaskDispatch("probe_mask")),
+        MysqlCommitSql.UNDO_PROCEDURE_SQL,
+        MysqlCommitSql.COMMIT_PROCEDURE_SQL,
         """
         CREATE TABLE IF NOT EXISTS quorate_undo (
           transaction_id BIGINT NOT NULL,
@@ -63,6 +44,14 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
         RESOURCE_TABLE_SQL);
   }
 
+  @Override
+  public List<String> listOptionalStatements(Connection connection, String schema)
+      throws SQLException {
+    return isVisible(connection, schema, MysqlCommitSql.COMMIT_PROCEDURE_NAME)
+        ? List.of()
+        : List.of(MysqlCommitSql.COMMIT_PROCEDURE_SQL);
+  }
+
   /**
    * The catalog hides a procedure from an account without {@code EXECUTE}, which only a global
    * write needs. A call without arguments runs nothing, and its error tells the two cases apart.
@@ -70,10 +59,7 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
   @Override
   public List<String> listMissingFunctions(Connection connection, String schema)
       throws SQLException {
-    String listSql =
-        "SELECT routine_name FROM information_schema.routines"
-            + " WHERE routine_schema = ? AND routine_name = ? AND routine_type = 'PROCEDURE'";
-    if (Queries.queryStrings(connection, listSql, schema, UNDO_PROCEDURE_NAME).isEmpty()) {
+    if (!isVisible(connection, schema, UNDO_PROCEDURE_NAME)) {
       try {
         Queries.executeSql(
             connection,
@@ -89,5 +75,13 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
       }
     }
     return List.of();
+  }
+
+  private static boolean isVisible(Connection connection, String schema, String procedureName)
+      throws SQLException {
+    String sql =
+        "SELECT routine_name FROM information_schema.routines"
+            + " WHERE routine_schema = ? AND routine_name = ? AND routine_type = 'PROCEDURE'";
+    return !Queries.queryStrings(connection, sql, schema, procedureName).isEmpty();
   }
 }

@@ -27,6 +27,8 @@ final class MysqlProbes implements DefinitionProbes {
   /** ER_UNKNOWN_STMT_HANDLER, after a pool has reset the connection. */
   private static final int UNKNOWN_STATEMENT = 1243;
 
+  static final String COMPOUND_PREFIX = "BEGIN NOT ATOMIC ";
+
   private static final String NAME_PREFIX = "quorate_probe_";
 
   /** MySQL's procedure cannot compute a statement's name, so it lists this many. */
@@ -82,7 +84,7 @@ final class MysqlProbes implements DefinitionProbes {
    * the reference checks.
    */
   static StringBuilder beginCompoundStatement(String writeSql, Checks checks) {
-    StringBuilder sql = new StringBuilder(512).append("BEGIN NOT ATOMIC ");
+    StringBuilder sql = new StringBuilder(512).append(COMPOUND_PREFIX);
     appendProbes(sql, checks).append(writeSql);
     for (String check : checks.referenceChecks()) {
       sql.append(check).append("; ");

@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
 import dev.quorate.jdbc.internal.dialect.Assertion;
+import dev.quorate.jdbc.internal.dialect.CommitSql;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
-import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
@@ -11,7 +11,6 @@ import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.dialect.support.SqlStates;
@@ -47,6 +46,7 @@ final class PostgresqlDialect implements Dialect {
   private final boolean mayLockRecords;
   private final SqlSyntax syntax;
   private final PostgresqlCatalog catalog;
+  private final CommitSql commitSql = new PostgresqlCommitSql(this);
   private final PostgresqlStoredCode storedCode = new PostgresqlStoredCode(this);
 
   PostgresqlDialect(
@@ -288,16 +288,9 @@ final class PostgresqlDialect implements Dialect {
     return homeSchema;
   }
 
-  /** The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. */
   @Override
-  public String getInsertUndoSql(Checks checks, UndoCommit commit) {
-    return "INSERT INTO "
-        + undoTable
-        + " (transaction_id, branch_id, payload, sequence_number)"
-        + " VALUES (?, ?, ?, "
-        + formatDurableValue("pg_current_wal_insert_lsn() - '0/0'")
-        + ")"
-        + (commit == UndoCommit.NONE ? "" : "; COMMIT");
+  public CommitSql getCommitSql() {
+    return commitSql;
   }
 
   @Override

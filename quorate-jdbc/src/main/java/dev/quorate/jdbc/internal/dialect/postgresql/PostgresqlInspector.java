@@ -9,15 +9,16 @@ import java.util.Optional;
 
 /** Identifies a PostgreSQL server by its start time, as a physical copy has everything else. */
 final class PostgresqlInspector implements ServerInspector {
+  static final String DESCRIPTION_SQL =
+      """
+      concat('PostgreSQL database ', current_database(), ' on port ',
+        current_setting('port'), ', started at ',
+        to_char(pg_postmaster_start_time() AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24:MI:SS.US"Z"'))\
+      """;
+
   @Override
   public String describeServer(Connection connection) throws SQLException {
-    return Queries.queryString(
-        connection,
-        """
-        SELECT concat('PostgreSQL database ', current_database(), ' on port ',
-          current_setting('port'), ', started at ',
-          to_char(pg_postmaster_start_time() AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24:MI:SS.US"Z"'))
-        """);
+    return Queries.queryString(connection, "SELECT " + DESCRIPTION_SQL);
   }
 
   /** A pooler answers the handshake itself, with a process id of its own. */

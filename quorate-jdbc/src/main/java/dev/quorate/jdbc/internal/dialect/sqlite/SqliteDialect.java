@@ -4,8 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.CommitSql;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
-import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
@@ -14,7 +14,6 @@ import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
@@ -28,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** SQLite has one writer at a time, so a write transaction needs no row locks. */
 final class SqliteDialect implements Dialect {
+  private static final CommitSql COMMIT_SQL = new SqliteCommitSql();
+
   private static final Pattern LOCKING_CLAUSE = Pattern.compile("(?i)\\bFOR\\s+(UPDATE|SHARE)\\b");
 
   static final String MAIN_SCHEMA = "main";
@@ -236,11 +237,8 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public String getInsertUndoSql(Checks checks, UndoCommit commit) {
-    return "INSERT INTO main.quorate_undo (transaction_id, branch_id, sequence_number, payload)"
-        + " VALUES (?1, ?2,"
-        + " (SELECT coalesce(max(sequence_number), 0) + 1 FROM main.quorate_undo"
-        + " WHERE transaction_id = ?1), ?3)";
+  public CommitSql getCommitSql() {
+    return COMMIT_SQL;
   }
 
   @Override
