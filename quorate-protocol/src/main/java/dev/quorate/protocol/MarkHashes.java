@@ -49,6 +49,11 @@ public final class MarkHashes {
     return markOrPattern < 0;
   }
 
+  /** Returns whether {@code pattern} matches every writer of a table, or of all tables. */
+  public static boolean matchesWholeTable(long pattern) {
+    return pattern == EVERY_TABLE || (isTable(pattern) && (int) pattern == 0);
+  }
+
   public static int getTableId(long markOrPattern) {
     return (int) (markOrPattern >> Integer.SIZE);
   }

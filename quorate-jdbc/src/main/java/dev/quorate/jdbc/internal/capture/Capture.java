@@ -58,6 +58,7 @@ public final class Capture implements SessionSupplier {
   private @Nullable List<Change> statementChanges;
   private @Nullable Action previewCheck;
   private final List<FailedDebit> failedDebits = new ArrayList<>(0);
+  private final List<InsertedRows> insertedRows = new ArrayList<>(0);
   private boolean locksDebitedRows;
   private boolean hasWritten;
   private boolean isReplayable = true;
@@ -133,6 +134,10 @@ public final class Capture implements SessionSupplier {
 
   public List<FailedDebit> getFailedDebits() {
     return failedDebits;
+  }
+
+  public List<InsertedRows> getInsertedRows() {
+    return insertedRows;
   }
 
   public void markWritten() {

@@ -87,12 +87,13 @@ record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect diale
       generatedValues = applySessionIncrement(capture.getSession(), generatedValues);
     }
     capture.beginStatement();
-    plan.recordInserts(
-        capture,
+    List<Tuple> insertedImages =
         areImagesKnown
             ? selectInserted(images, result)
-            : readImages(capture, inserted, generatedIndex, generatedValues));
+            : readImages(capture, inserted, generatedIndex, generatedValues);
+    plan.recordInserts(capture, insertedImages);
     boolean hasCounter = generatedIndex >= 0 && isCounterValue(generatedIndex, entries.get(0));
+    plan.recordNewRows(capture, insertedImages, hasCounter ? generatedIndex : -1);
     if (hasCounter) {
       capture.getSession().getDiagnostics().recordGeneratedKey();
     }

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.jdbc.internal.capture.WriteExecutor.Outcome;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.TriggerEffects;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -108,6 +109,10 @@ final class InsertPlan implements Plan.Write {
     Outcome outcome = executeInsert(capture, parameters, keyRequest);
     recordInserts(capture, outcome.images());
     List<Long> counterValues = listCounterValues(outcome.images(), parameters);
+    recordNewRows(
+        capture,
+        outcome.images(),
+        counterValues.isEmpty() ? -1 : InsertedRowFinder.findCounterColumn(table));
     if (!counterValues.isEmpty()) {
       capture.getSession().getDiagnostics().recordGeneratedKey();
     }
@@ -250,6 +255,18 @@ final class InsertPlan implements Plan.Write {
   void recordInserts(Capture capture, List<Tuple> images) throws SQLException {
     for (Tuple image : images) {
       capture.recordRow(table, null, image);
+    }
+  }
+
+  /** See {@link InsertedRows}. A trigger may replace the value of the counter. */
+  void recordNewRows(Capture capture, List<Tuple> images, int counterIndex) {
+    if (statement.conflictAction() == ConflictAction.FAIL) {
+      TriggerEffects triggers = table.getPolicy().triggers();
+      boolean mayBeAssigned =
+          triggers.mayAssignOtherColumns() || triggers.assignedColumns().contains(counterIndex);
+      capture
+          .getInsertedRows()
+          .add(new InsertedRows(table, images, mayBeAssigned ? -1 : counterIndex));
     }
   }
 

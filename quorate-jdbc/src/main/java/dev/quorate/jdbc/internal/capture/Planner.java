@@ -51,7 +51,18 @@ public final class Planner {
       String namespace,
       Schema schema,
       Plan plan,
-      @Nullable String writeRefusal) {
+      @Nullable String writeRefusal,
+      MarkTiming markTiming) {
+    public PlannedStatement(
+        ParsedStatement statement,
+        FunctionCalls calls,
+        String namespace,
+        Schema schema,
+        Plan plan,
+        @Nullable String writeRefusal) {
+      this(statement, calls, namespace, schema, plan, writeRefusal, new MarkTiming());
+    }
+
     /** Returns the name of the table of a captured write, unless it has several candidates. */
     public @Nullable RelationName findWrittenTable() {
       if (!(plan instanceof Plan.Write)) {
@@ -143,7 +154,14 @@ public final class Planner {
       undeclaredVersions.logComparedColumns(write.getTable(), update);
     }
     PlannedStatement planned =
-        new PlannedStatement(statement, calls, namespace, schema, plan, writeRefusal);
+        new PlannedStatement(
+            statement,
+            calls,
+            namespace,
+            schema,
+            plan,
+            writeRefusal,
+            entry != null ? entry.markTiming : new MarkTiming());
     if (!resolver.hasMissingTable) {
       entries.put(sql, planned);
     }

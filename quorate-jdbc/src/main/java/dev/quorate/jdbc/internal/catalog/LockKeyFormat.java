@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,13 +58,24 @@ public final class LockKeyFormat {
       }
       return key.build();
     }
+
+    boolean hasColumn(int columnIndex) {
+      return components.stream().anyMatch(component -> component.columnIndex == columnIndex);
+    }
+
+    boolean hasColumnsOf(KeyShape other) {
+      return other.components.stream().allMatch(component -> hasColumn(component.columnIndex));
+    }
   }
+
+  /** {@code parentRow} is null unless the foreign key names the parent's primary key. */
+  private record Reference(KeyShape value, @Nullable KeyShape parentRow) {}
 
   private final TableMetadata metadata;
   private final ImageFormat imageFormat;
   private final KeyShape rowShape;
   private final List<KeyShape> valueShapes;
-  private final List<KeyShape> referenceShapes = new ArrayList<>();
+  private final List<Reference> references = new ArrayList<>();
 
   /** Adds the slots for comparison keys to {@code imageFormat}. */
   LockKeyFormat(
@@ -87,8 +99,7 @@ public final class LockKeyFormat {
       }
       TableMetadata parent = parents.get(foreignKey.parentTable());
       if (foreignKey.childTable().equals(metadata.name()) && parent != null) {
-        referenceShapes.add(
-            createValueShape(foreignKey.childColumns(), parent, foreignKey.parentColumns()));
+        references.add(createReference(foreignKey, parent));
       }
     }
     // Where a new child leaves its parent's version unchanged, any key may be referenced already.
@@ -121,14 +132,44 @@ public final class LockKeyFormat {
     for (KeyShape shape : valueShapes) {
       addChangedKeys(shape, before, after, locks::addWriteKey);
     }
-    for (KeyShape shape : referenceShapes) {
-      addChangedKeys(shape, before, after, locks::addReservationKey);
+    for (Reference reference : references) {
+      addChangedKeys(reference.value, before, after, locks::addReservationKey);
+    }
+  }
+
+  /**
+   * Adds those locks of the new row {@code image} under which no other undecided transaction can
+   * have written: keys with a generated value, keys below a parent that this transaction has
+   * inserted, and references to a parent that it has inserted or locked.
+   *
+   * @param counterIndex the column whose value the database has generated, or -1
+   * @param isExclusive tests whether the transaction holds a write lock, or has it among {@code
+   *     locks}
+   */
+  public void addPrivateLocks(
+      Tuple image, int counterIndex, Predicate<LockKey> isExclusive, LockSet locks) {
+    List<KeyShape> newParents = new ArrayList<>(0);
+    for (Reference reference : references) {
+      LockKey key = reference.value.createKey(image);
+      LockKey rowKey = reference.parentRow == null ? null : reference.parentRow.createKey(image);
+      if (key != null && isExclusive.test(key)) {
+        newParents.add(reference.value);
+        locks.addReservationKey(key);
+      } else if (key != null && rowKey != null && isExclusive.test(rowKey)) {
+        locks.addReservationKey(key);
+      }
+    }
+    for (int index = -1; index < valueShapes.size(); index++) {
+      KeyShape shape = index < 0 ? rowShape : valueShapes.get(index);
+      if (shape.hasColumn(counterIndex) || newParents.stream().anyMatch(shape::hasColumnsOf)) {
+        addChangedKeys(shape, null, image, locks::addWriteKey);
+      }
     }
   }
 
   /** Returns whether a row has other keys than its own, so that only its image determines them. */
   public boolean hasValueKeys() {
-    return !valueShapes.isEmpty() || !referenceShapes.isEmpty();
+    return !valueShapes.isEmpty() || !references.isEmpty();
   }
 
   static String formatValueNamespace(TableName table, List<String> columns) {
@@ -151,6 +192,20 @@ public final class LockKeyFormat {
     if (!isUnchanged && newKey != null) {
       sink.accept(newKey);
     }
+  }
+
+  private Reference createReference(ForeignKey foreignKey, TableMetadata parent) {
+    KeyShape value =
+        createValueShape(foreignKey.childColumns(), parent, foreignKey.parentColumns());
+    List<String> names = foreignKey.parentColumns().stream().sorted().toList();
+    if (!names.equals(parent.primaryKey().stream().sorted().toList())) {
+      return new Reference(value, null);
+    }
+    List<Component> components =
+        parent.primaryKey().stream()
+            .map(name -> value.components.get(names.indexOf(name)))
+            .toList();
+    return new Reference(value, new KeyShape(parent.name().toString(), components));
   }
 
   /** Orders the components by the owner's column names, on which a parent and its child agree. */

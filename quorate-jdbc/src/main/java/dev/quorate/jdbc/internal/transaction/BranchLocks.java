@@ -9,9 +9,11 @@ import dev.quorate.client.ReadSet;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.capture.InsertedRows;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -56,6 +58,11 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final LockSet held = new LockSet();
   private final Set<TableName> assignedKeyTables = new HashSet<>();
   private final Map<LockKey, Long> grantNanosByKey = new HashMap<>();
+  private final EarlyMarks earlyMarks = new EarlyMarks();
+
+  /** The locks of new rows that no undo can affect; see {@link #recordInsertedRows}. */
+  private final LockSet privateLocks = new LockSet();
+
   private boolean mayOverlapAcquire;
   private @Nullable OverlappedAcquire overlappedAcquire;
 
@@ -106,6 +113,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public AcquireResult confirmLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion) {
+    earlyMarks.recordReads(reads);
     if (reads.isEmpty() && tryOverlapAcquire(missing)) {
       return new AcquireResult(true, List.of());
     }
@@ -117,6 +125,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public AcquireResult awaitLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout) {
+    earlyMarks.recordReads(reads);
     if (overlappedAcquire != null) {
       overlappedAcquire.awaitGrant();
     }
@@ -126,6 +135,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
             timeout);
     if (result.isGranted()) {
       held.addAll(missing);
+      earlyMarks.recordGrant();
       Long grantNanos = System.nanoTime();
       missing.getWriteKeys().forEach(key -> grantNanosByKey.put(key, grantNanos));
     }
@@ -137,9 +147,44 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     return branch.check(keys, reads);
   }
 
-  /** Returns whether this branch, or an earlier one of its context, holds each write lock. */
-  boolean areHeldByTransaction(Collection<LockKey> keys) {
-    return keys.stream().allMatch(key -> findGrantNanos(key) != null);
+  /** Precedes the requests of {@code step}. */
+  void beginStep(Step step) {
+    earlyMarks.beginStep(step);
+  }
+
+  /** Returns whether the current step's request for {@code locks} also carries the marks. */
+  boolean sendsMarksWith(LockSet locks) {
+    return earlyMarks.areDue() && !areExclusive(locks);
+  }
+
+  /** Notes the locks of the new rows of {@code capture} whose request may wait for the commit. */
+  void recordInsertedRows(Capture capture) {
+    for (InsertedRows rows : capture.getInsertedRows()) {
+      for (Tuple image : rows.images()) {
+        rows.table()
+            .getLockKeyFormat()
+            .addPrivateLocks(image, rows.counterIndex(), this::isExclusive, privateLocks);
+      }
+    }
+  }
+
+  /** Returns whether no other undecided transaction can have written under {@code locks}. */
+  boolean areExclusive(LockSet locks) {
+    return areExclusive(locks.getWriteKeys())
+        && locks.getReservationKeys().stream()
+            .allMatch(
+                key ->
+                    privateLocks.getReservationKeys().contains(key)
+                        || privateLocks.getWriteKeys().contains(key));
+  }
+
+  /** Returns whether the transaction holds each write lock, or has it in a new row. */
+  boolean areExclusive(Collection<LockKey> writeKeys) {
+    return writeKeys.stream().allMatch(this::isExclusive);
+  }
+
+  private boolean isExclusive(LockKey writeKey) {
+    return privateLocks.getWriteKeys().contains(writeKey) || findGrantNanos(writeKey) != null;
   }
 
   /** Permits an {@link OverlappedAcquire}, whose commit must see the latest undo records. */
@@ -231,6 +276,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public void reportEnd(BranchVote vote) {
     if (vote == BranchVote.PREPARED) {
+      earlyMarks.recordCommit();
       contextReads
           .getEarlierBranches()
           .addBranch(branch.getBranchId(), grantNanosByKey, held.getMarks());

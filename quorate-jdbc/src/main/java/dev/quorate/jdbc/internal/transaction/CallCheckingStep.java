@@ -46,6 +46,11 @@ public final class CallCheckingStep implements Step {
   }
 
   @Override
+  public @Nullable WriteStep findWrite() {
+    return step.findWrite();
+  }
+
+  @Override
   public WaitLimit getWaitLimit() {
     return step.getWaitLimit();
   }

@@ -64,11 +64,10 @@ final class CommitConditions {
   }
 
   /**
-   * Includes the marks only if the request {@code precedesCommit}. Earlier marks would make two
-   * transactions that write and then read one table wait for each other.
+   * A request {@code includesMarks} if it precedes the commit, or if {@link EarlyMarks} says so.
    */
-  LockSet getUnconfirmedLocks(boolean precedesCommit) {
-    if (precedesCommit) {
+  LockSet getUnconfirmedLocks(boolean includesMarks) {
+    if (includesMarks) {
       unconfirmedMarks.forEach(unconfirmedLocks::addMark);
       unconfirmedMarks.clear();
     }

@@ -25,6 +25,11 @@ public interface Step {
     return null;
   }
 
+  /** Returns the captured write that this step is or wraps, if any. */
+  default @Nullable WriteStep findWrite() {
+    return null;
+  }
+
   default WaitLimit getWaitLimit() {
     return WaitLimit.NONE;
   }

@@ -71,6 +71,9 @@ final class StepRunner {
     dialect = participant.sessions().getDialect();
     reads = conditions.getReads();
     branch = conditions.getLocks() instanceof BranchLocks branchLocks ? branchLocks : null;
+    if (branch != null) {
+      branch.beginStep(step);
+    }
     wait = new GlobalWait(participant, holder, conditions, step.getWaitLimit());
     capture = new Capture(holder, participant.catalog().getSchema(), branch);
   }
@@ -150,7 +153,7 @@ final class StepRunner {
     if (isOptimistic && (precedesCommit || !step.onlyInserts(capture))) {
       // An existing row that the parameters name is never written before its lock is held.
       step.predictLocks(capture, false);
-      isOptimistic = branchLocks.areHeldByTransaction(capture.getLocks().getWriteKeys());
+      isOptimistic = branchLocks.areExclusive(capture.getLocks().getWriteKeys());
     } else {
       predictLocks(session);
     }
@@ -159,14 +162,16 @@ final class StepRunner {
     }
     LockSet predicted = capture.getLocks();
     // Likewise, other transactions wait for the database lock of a row that is only reserved.
-    boolean includesMarks = precedesCommit || isSingleWriter || predicted.getWriteKeys().isEmpty();
+    boolean sendsAllMarks = branchLocks.sendsMarksWith(predicted);
+    boolean includesMarks =
+        precedesCommit || isSingleWriter || predicted.getWriteKeys().isEmpty() || sendsAllMarks;
     LockSet missing =
         branchLocks.findMissingLocks(includesMarks ? predicted : predicted.withoutMarks());
     if (CommitConditions.isEmpty(missing)) {
       return;
     }
     if (holder.isInUse() || holder.isInTransaction() || !mayWait()) {
-      missing.addAll(conditions.getUnconfirmedLocks(false));
+      missing.addAll(conditions.getUnconfirmedLocks(sendsAllMarks));
       confirmOrWait(missing);
       return;
     }
@@ -249,7 +254,10 @@ final class StepRunner {
     conditions.addLocks(capture.getLocks());
     LockSet missing = conditions.getUnconfirmedLocks(precedesCommit);
     if (precedesCommit || !(missing.isEmpty() || mayDeferLocks(missing)) || needsValidation()) {
-      return confirmOrWait(missing);
+      return confirmOrWait(
+          branch != null && branch.sendsMarksWith(missing)
+              ? conditions.getUnconfirmedLocks(true)
+              : missing);
     }
     if (!missing.isEmpty()
         && (capture.getChanges().isEmpty()
@@ -261,19 +269,20 @@ final class StepRunner {
   }
 
   /**
-   * Returns whether {@code missing} may wait for the request before the commit. Earlier branches
-   * must hold it, or the step's count could depend on an undecided write.
+   * Returns whether {@code missing} may wait for the request before the commit. No other
+   * transaction may have written under it, or the step's count could depend on an undecided write.
    */
   private boolean mayDeferLocks(LockSet missing) {
+    if (branch == null || !isOptimistic) {
+      return false;
+    }
+    branch.recordInsertedRows(capture);
     // A rollback to a savepoint frees the row locks that keep an undo from completing unnoticed.
-    return isOptimistic
-        && !log.hasSavepoint()
+    return !log.hasSavepoint()
         && !holder.isSessionModified() // As by SAVEPOINT in SQL.
         && step.hasRepeatableResult()
         && step.getWaitLimit().equals(WaitLimit.NONE)
-        && branch != null
-        && missing.getReservationKeys().isEmpty()
-        && branch.areHeldByTransaction(missing.getWriteKeys());
+        && branch.areExclusive(missing);
   }
 
   /** Returns the definitions to use, or null if the open transaction cannot write. */

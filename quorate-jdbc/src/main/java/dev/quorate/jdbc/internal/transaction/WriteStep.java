@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.ChildTableLocks;
 import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
+import dev.quorate.jdbc.internal.capture.MarkTiming;
 import dev.quorate.jdbc.internal.capture.Plan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.capture.WriteResult;
@@ -114,6 +115,17 @@ public final class WriteStep implements Step {
     return results;
   }
 
+  /** Returns null until the last statement is planned. */
+  @Nullable MarkTiming findMarkTiming() {
+    PlannedStatement planned = groups.isEmpty() ? null : groups.get(groups.size() - 1).planned;
+    return planned == null ? null : planned.markTiming();
+  }
+
+  /** Returns whether the last run has succeeded with a positive count. */
+  boolean hasCountedRows() {
+    return effect != null && results.stream().anyMatch(result -> result.updateCount() > 0);
+  }
+
   @Override
   public Access getAccess() {
     return Access.WRITE;
@@ -122,6 +134,11 @@ public final class WriteStep implements Step {
   @Override
   public RecordedRead getRead() {
     return read;
+  }
+
+  @Override
+  public WriteStep findWrite() {
+    return this;
   }
 
   @Override
