@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -250,6 +251,52 @@ final class FailedDebitTest extends UndecidedWriteTest {
     assertThat(database.queryRows("SELECT amount FROM purchase")).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id = 1 AND quantity >= 1", "code = 11 AND quantity >= 1"})
+  void buyersOfASoldOutRowQueueWithoutConnections(String predicate) throws SQLException {
+
+    database.execute(DEBIT);
+    beginWriter(DEBIT_PREFIX + predicate).commit();
+    wrapped.waitUntilSettled();
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    AtomicInteger checkCount = new AtomicInteger();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (method.getName().equals("listMarkHolders")) {
+                checkCount.incrementAndGet();
+                resumption.join();
+              }
+              return invocation.call();
+            });
+    int buyerCount = 2 * wrapped.getInstance().getPool().getMaximumPoolSize();
+    List<Thread> threads = new CopyOnWriteArrayList<>();
+    ConnectionAction purchase =
+        connection -> {
+          threads.add(Thread.currentThread());
+          assertThat(executeUpdate(connection, DEBIT_PREFIX + predicate)).isZero();
+        };
+    List<CompletableFuture<Void>> buyers =
+        IntStream.range(0, buyerCount)
+            .mapToObj(index -> startReader(Scope.GLOBAL, purchase))
+            .toList();
+    try {
+      createWait()
+          .until(
+              () ->
+                  threads.stream().filter(FailedDebitTest::awaitsPermit).count() >= buyerCount - 2);
+      // Phase two keeps one connection.
+      assertThat(wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections())
+          .isLessThanOrEqualTo(3);
+    } finally {
+      resumption.complete(true);
+    }
+    buyers.forEach(CompletableFuture::join);
+
+    assertThat(checkCount).as("checks, which the queue shares").hasValueLessThan(buyerCount / 2);
+  }
+
   @Test
   void successfulDebitSendsOnlyItsAcquire() throws SQLException {
     List<String> requests = new CopyOnWriteArrayList<>();
@@ -288,6 +335,11 @@ final class FailedDebitTest extends UndecidedWriteTest {
     CompletableFuture<Void> buyer = startReader(Scope.GLOBAL, connection -> buyItem(connection, 1));
     createWait().until(isPaused::get);
     return buyer;
+  }
+
+  private static boolean awaitsPermit(Thread thread) {
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(frame -> frame.getMethodName().equals("awaitPermit"));
   }
 
   private static void buyItem(Connection connection, int purchaseId) throws SQLException {

@@ -59,11 +59,13 @@ public final class Capture implements SessionSupplier {
   private @Nullable Action previewCheck;
   private final List<FailedDebit> failedDebits = new ArrayList<>(0);
   private final List<InsertedRows> insertedRows = new ArrayList<>(0);
+  private Debit.@Nullable Row debitedRow;
   private boolean locksDebitedRows;
   private boolean hasWritten;
   private boolean isReplayable = true;
   private boolean runsSafeCode;
   private boolean precedesCommit;
+  private boolean needsImmediateWrite;
 
   /** Without a {@code branch}, only locks are collected. */
   public Capture(SessionSupplier sessions, Schema schema, @Nullable BranchState branch) {
@@ -130,6 +132,15 @@ public final class Capture implements SessionSupplier {
 
   boolean locksDebitedRows() {
     return locksDebitedRows;
+  }
+
+  /** Returns the row of the last predicted debit by a unique key, if any. */
+  public Debit.@Nullable Row getDebitedRow() {
+    return debitedRow;
+  }
+
+  void setDebitedRow(Debit.@Nullable Row row) {
+    debitedRow = row;
   }
 
   public List<FailedDebit> getFailedDebits() {
@@ -234,9 +245,15 @@ public final class Capture implements SessionSupplier {
     precedesCommit = true;
   }
 
+  /** Prevents {@link #deferWrite}, because the write is likely to fail. */
+  public void requireImmediateWrite() {
+    needsImmediateWrite = true;
+  }
+
   /** Returns whether {@link #deferWrite} is possible for a write to {@code table}. */
   boolean mayDeferWrite(Table table) throws SQLException {
     return precedesCommit
+        && !needsImmediateWrite
         && branch != null
         && getSession().getDialect().canWriteWithUndo()
         && getSession().getWrittenTables().hasProbe(table.getMetadata());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.jdbc.internal.capture.ReservationPlan.Reservation;
 import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.undo.Change;
@@ -28,6 +29,9 @@ public final class Debit {
 
   /** Equal for the executions of one plan that select the same row. */
   public record Target(Plan.Write plan, Tuple values) {}
+
+  /** The values by which executions select one row of {@code table}. */
+  public record Row(TableName table, Tuple values) {}
 
   private final ReservationPlan plan;
   private final Parameters parameters;

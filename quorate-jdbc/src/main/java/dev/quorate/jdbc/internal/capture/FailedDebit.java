@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
@@ -27,7 +28,7 @@ public record FailedDebit(
     @Nullable Condition condition) {
   /** Equal for the executions that fail in the same states of one row. */
   public record Condition(
-      LockKey rowKey,
+      TableName table,
       String sql,
       Map<Integer, BigDecimal> bounds,
       List<@Nullable Object> values,

@@ -90,6 +90,7 @@ final class ReservationPlan implements Plan.Write {
     List<Amount> amounts = capture.getBranch() == null ? null : shape.evaluateAmounts(parameters);
     Reservation reservation = null;
     if (amounts != null) {
+      capture.setDebitedRow(findRow(parameters));
       List<Tuple> images = computeKeyImages(parameters);
       if (images == null && mayRead) {
         images = selector.previewRows(capture.beginWritePreview(table), parameters);
@@ -133,9 +134,7 @@ final class ReservationPlan implements Plan.Write {
                     rowKey,
                     rowKey != null && !lockedImages.isEmpty(),
                     null,
-                    rowKey != null && keyImages != null
-                        ? findCondition(rowKey, parameters, /* isError= */ result == null)
-                        : null));
+                    findCondition(parameters, /* isError= */ result == null)));
       } else if (!namesOneRow && shape.selectsByCounter()) {
         // The guard may have skipped other rows than those that it has counted.
         LockKey debitedKey =
@@ -147,8 +146,8 @@ final class ReservationPlan implements Plan.Write {
     }
   }
 
-  private FailedDebit.@Nullable Condition findCondition(
-      LockKey rowKey, Parameters parameters, boolean isError) throws SQLException {
+  private FailedDebit.@Nullable Condition findCondition(Parameters parameters, boolean isError)
+      throws SQLException {
     List<Amount> amounts = isCombinable ? shape.evaluateAmounts(parameters) : null;
     SqlFragment predicate = statement.selection().predicate();
     if (amounts == null || predicate == null) {
@@ -164,7 +163,7 @@ final class ReservationPlan implements Plan.Write {
     return values.contains(Parameters.UNKNOWN_VALUE)
         ? null
         : new FailedDebit.Condition(
-            rowKey,
+            table.getName(),
             statement.head().text() + " WHERE " + predicate.text(),
             table.getPolicy().checkedBounds(),
             values,
@@ -221,7 +220,15 @@ final class ReservationPlan implements Plan.Write {
   /** Returns null unless another branch's transaction could run this execution. */
   @Nullable Debit findDebit(Parameters parameters) throws SQLException {
     List<Amount> amounts = isCombinable ? shape.evaluateAmounts(parameters) : null;
-    if (amounts == null || !isDebit(amounts)) {
+    Debit.Row row = amounts == null || !isDebit(amounts) ? null : findRow(parameters);
+    return amounts == null || row == null
+        ? null
+        : new Debit(this, parameters, amounts, row.values());
+  }
+
+  /** Returns null unless {@code parameters} determine at most one row. */
+  private Debit.@Nullable Row findRow(Parameters parameters) throws SQLException {
+    if (!namesOneRow) {
       return null;
     }
     List<@Nullable Object> values = new ArrayList<>();
@@ -232,7 +239,7 @@ final class ReservationPlan implements Plan.Write {
     }
     return values.contains(Parameters.UNKNOWN_VALUE)
         ? null
-        : new Debit(this, parameters, amounts, new Tuple(values.toArray()));
+        : new Debit.Row(table.getName(), new Tuple(values.toArray()));
   }
 
   /** Like {@link #predictLocks}, and returns the reservation with the row's current values. */

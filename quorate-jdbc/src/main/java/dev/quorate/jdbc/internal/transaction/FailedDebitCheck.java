@@ -20,6 +20,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -133,8 +134,15 @@ final class FailedDebitCheck {
     }
     Optional<List<Long>> holderIds = participant.resource().listMarkHolders(keys);
     areBlockersUnknown = holderIds.isEmpty();
-    List<Long> ids = holderIds.orElse(List.of());
-    if (!ids.stream().allMatch(this::isOwnTransaction)) {
+    List<Long> ids = new ArrayList<>(holderIds.orElse(List.of()));
+    boolean needsQuery = !ids.stream().allMatch(this::isOwnTransaction);
+    // A guard that matches no row leaves no mark. Its failure is shared only after this query.
+    if (locks instanceof BranchLocks branch
+        && !ids.contains(branch.getTransactionId())
+        && debits.stream().anyMatch(debit -> debit.condition() != null)) {
+      needsQuery = ids.add(branch.getTransactionId());
+    }
+    if (needsQuery) {
       Optional<Set<Long>> selectedIds =
           tryReadLatestRows(
               connection -> selectBlockers(connection, ids, debits, areRowsLocked), mayBeAborted);

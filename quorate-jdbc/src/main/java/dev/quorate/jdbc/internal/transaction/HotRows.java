@@ -12,6 +12,7 @@ public final class HotRows {
   private static final int MAX_FOLLOWER_COUNT = 256;
 
   private final FinalFailures finalFailures = new FinalFailures();
+  private final FailedDebitQueues failedDebitQueues = new FailedDebitQueues();
   private final Map<Target, Integer> debitCounts = new HashMap<>();
 
   /** The groups whose leader has not locked its row yet. */
@@ -66,5 +67,9 @@ public final class HotRows {
 
   FinalFailures getFinalFailures() {
     return finalFailures;
+  }
+
+  FailedDebitQueues getFailedDebitQueues() {
+    return failedDebitQueues;
   }
 }

@@ -38,6 +38,7 @@ final class StepRunner {
   private final Step step;
   private final boolean precedesCommit;
   private final GlobalWait wait;
+  private final DebitPermit debitPermit;
   private Capture capture;
   private boolean isReplayPending;
 
@@ -75,6 +76,7 @@ final class StepRunner {
       branch.beginStep(step);
     }
     wait = new GlobalWait(participant, holder, conditions, step.getWaitLimit());
+    debitPermit = new DebitPermit(participant.hotRows().getFailedDebitQueues());
     capture = new Capture(holder, participant.catalog().getSchema(), branch);
   }
 
@@ -121,6 +123,7 @@ final class StepRunner {
         if (branch != null && !isReplayPending) {
           acquirePredictedLocks(branch);
         }
+        awaitDebitPermit();
         boolean isFirstDeclaration =
             step.getAccess() == Step.Access.DECLARATION
                 && log.getSteps().isEmpty()
@@ -136,7 +139,22 @@ final class StepRunner {
               : failure;
         }
         rollBackForReplay(failure);
+      } finally {
+        debitPermit.releasePermit();
       }
+    }
+  }
+
+  /** A transaction that cannot release its connection gains nothing by waiting. */
+  private void awaitDebitPermit() throws SQLException {
+    if (branch != null
+        && !debitPermit.tryAcquire(capture)
+        && log.isRecording()
+        && !holder.isPinned()) {
+      if (holder.isInTransaction()) {
+        rollBackForReplay(null);
+      }
+      debitPermit.awaitPermit(wait, branch);
     }
   }
 
@@ -217,6 +235,7 @@ final class StepRunner {
     }
     capture = new Capture(holder, schema, branch);
     capture.setReplayable(log.isRecording());
+    debitPermit.prepareCapture(capture);
     if (debitCheck != null && debitCheck.needsRowLocks()) {
       capture.requireDebitLocks();
     }
@@ -360,6 +379,7 @@ final class StepRunner {
   /** Returns false if the database transaction was rolled back and another attempt is due. */
   private boolean confirmFailedDebits(boolean mayBeAborted) throws SQLException {
     RecordedRead read = step.getRead();
+    debitPermit.recordResult(!capture.getFailedDebits().isEmpty());
     if (read == null || capture.getFailedDebits().isEmpty()) {
       return true;
     }
@@ -476,6 +496,7 @@ final class StepRunner {
 
   void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
     isReplayPending = true;
+    debitPermit.releasePermit();
     boolean wasInTransaction = holder.isInTransaction();
     holder.prepareReplay();
     holder.rollBackForRetry();
