@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.spring.internal.context.RequestDispatch;
 import dev.quorate.spring.internal.context.TransactionOutcome;
 import java.util.ArrayList;
@@ -86,6 +87,7 @@ final class CompletionQueue {
       return setValue.getAsBoolean();
     }
     for (TransactionContext context : contexts) {
+      HeaderVerification.verifyHeader(context);
       if (TransactionOutcome.findForContext(context) == null) {
         contexts.forEach(
             bound -> bound.markRollbackOnly("a result that cannot follow the decision"));

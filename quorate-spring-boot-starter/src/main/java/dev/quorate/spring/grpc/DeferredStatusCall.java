@@ -84,8 +84,13 @@ class DeferredStatusCall<RequestT, ResponseT>
     }
   }
 
-  /** Precedes the transmission of a deferred status. It may block, and add trailers. */
-  void prepareStatus(Status status, Metadata trailers) {}
+  /**
+   * Precedes the transmission of a deferred status. It may block, add trailers, and return another
+   * status.
+   */
+  Status prepareStatus(Status status, Metadata trailers) {
+    return status;
+  }
 
   final boolean isInCallback() {
     return Thread.currentThread().equals(callbackThread);
@@ -101,9 +106,9 @@ class DeferredStatusCall<RequestT, ResponseT>
   final void sendDeferredStatus() {
     DeferredStatus deferred = deferredStatus;
     if (deferred != null) {
-      prepareStatus(deferred.status(), deferred.trailers());
+      Status status = prepareStatus(deferred.status(), deferred.trailers());
       if (!hasHandlerFailed) {
-        super.close(deferred.status(), deferred.trailers());
+        super.close(status, deferred.trailers());
       }
     }
   }

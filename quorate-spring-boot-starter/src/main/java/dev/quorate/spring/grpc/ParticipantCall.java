@@ -1,5 +1,7 @@
 package dev.quorate.spring.grpc;
 
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.IncomingCall;
@@ -29,7 +31,9 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
     if (!getMethodDescriptor().getType().serverSendsOneMessage()) {
       incoming.prepareResponse(HttpURLConnection.HTTP_OK);
     }
-    super.sendMessage(message);
+    if (incoming.findHeaderRefusal() == null) {
+      super.sendMessage(message);
+    }
   }
 
   @Override
@@ -66,9 +70,9 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
       incoming.prepareResponse(
           convertHandlerStatus(
               Status.fromThrowable(failure), HttpURLConnection.HTTP_INTERNAL_ERROR));
-      if (incoming.hasAbortFailed()) {
+      if (incoming.hasAbortFailed() || incoming.findHeaderRefusal() != null) {
         // An exception handler would choose the status, and omit the rollback-only trailer.
-        delegate().close(Status.UNAVAILABLE.withCause(failure), new Metadata());
+        delegate().close(replaceIfRefused(Status.UNAVAILABLE.withCause(failure)), new Metadata());
       }
       throw failure;
     } finally {
@@ -77,7 +81,7 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
   }
 
   @Override
-  void prepareStatus(Status status, Metadata trailers) {
+  Status prepareStatus(Status status, Metadata trailers) {
     incoming.waitForPendingWork();
     if (incoming.prepareResponse(
         convertHandlerStatus(status, GrpcProtocol.convertToHttpStatus(status)))) {
@@ -88,6 +92,18 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
       trailers.put(GrpcProtocol.RECEIPT_KEY, receipt);
       trailers.put(GrpcProtocol.MESSAGE_COUNT_KEY, messageCount.toString());
     }
+    return replaceIfRefused(status);
+  }
+
+  private Status replaceIfRefused(Status status) {
+    QuorateException refusal = incoming.findHeaderRefusal();
+    if (refusal == null) {
+      return status;
+    }
+    return (refusal.getCode() == ErrorCode.PERMISSION_DENIED
+            ? Status.PERMISSION_DENIED
+            : Status.UNAVAILABLE)
+        .withDescription(GrpcProtocol.TRANSACTION_KEY.name() + ": " + refusal.getMessage());
   }
 
   /** A handler may authenticate its caller by itself. */

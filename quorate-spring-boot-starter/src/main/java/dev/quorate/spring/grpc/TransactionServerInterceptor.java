@@ -1,8 +1,6 @@
 package dev.quorate.spring.grpc;
 
-import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateClient;
-import dev.quorate.client.QuorateException;
 import dev.quorate.spring.internal.remote.IncomingCall;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import io.grpc.Metadata;
@@ -40,14 +38,9 @@ public final class TransactionServerInterceptor implements ServerInterceptor {
     IncomingCall incoming;
     try {
       incoming = new IncomingCall(client, header);
-    } catch (IllegalArgumentException | QuorateException invalidHeader) {
-      Status status =
-          invalidHeader instanceof QuorateException failure
-                  && failure.getCode() != ErrorCode.PERMISSION_DENIED
-              ? Status.UNAVAILABLE
-              : Status.PERMISSION_DENIED;
+    } catch (IllegalArgumentException invalidHeader) {
       call.close(
-          status.withDescription(
+          Status.PERMISSION_DENIED.withDescription(
               GrpcProtocol.TRANSACTION_KEY.name() + ": " + invalidHeader.getMessage()),
           new Metadata());
       return new ServerCall.Listener<>() {};

@@ -1,5 +1,7 @@
 package dev.quorate.spring.http;
 
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.spring.internal.remote.IncomingCall;
@@ -124,13 +126,17 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
   @Override
   public void sendError(int status) throws IOException {
     failResponse(status, "HTTP status " + status);
-    super.sendError(status);
+    if (call.findHeaderRefusal() == null) {
+      super.sendError(status);
+    }
   }
 
   @Override
   public void sendError(int status, String message) throws IOException {
     failResponse(status, "HTTP status " + status);
-    super.sendError(status, message);
+    if (call.findHeaderRefusal() == null) {
+      super.sendError(status, message);
+    }
   }
 
   @Override
@@ -166,7 +172,15 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
 
   private void prepareHeaders(int status) {
     call.waitForPendingWork();
-    if (call.prepareResponse(status)) {
+    boolean isRollbackOnly = call.prepareResponse(status);
+    QuorateException refusal = call.findHeaderRefusal();
+    if (refusal != null) {
+      reset();
+      setStatus(
+          refusal.getCode() == ErrorCode.PERMISSION_DENIED ? SC_FORBIDDEN : SC_SERVICE_UNAVAILABLE);
+      isClosed = true;
+    }
+    if (isRollbackOnly) {
       setHeader(TransactionContext.ROLLBACK_ONLY_HEADER, "true");
     }
     setHeader(TransactionContext.RECEIPT_HEADER, call.createReceipt());

@@ -1,8 +1,6 @@
 package dev.quorate.spring.http;
 
-import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateClient;
-import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.RequestDispatch;
 import dev.quorate.spring.internal.remote.IncomingCall;
@@ -21,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies a request's transaction header, reports its failure to the caller, and clears the thread
+ * Parses a request's transaction header, reports its failure to the caller, and clears the thread
  * on every exit. {@link #joinTransaction} is a second filter, which follows authentication.
  */
 final class TransactionFilter extends HttpFilter {
@@ -88,16 +86,7 @@ final class TransactionFilter extends HttpFilter {
       } catch (IllegalArgumentException malformedHeader) {
         // Spring Boot omits the message from the response by default.
         LOGGER.warn("A call is refused: {}", malformedHeader.getMessage());
-        refuseHeader(response, HttpServletResponse.SC_BAD_REQUEST, malformedHeader);
-        return;
-      } catch (QuorateException failure) {
-        boolean isForged = failure.getCode() == ErrorCode.PERMISSION_DENIED;
-        refuseHeader(
-            response,
-            isForged
-                ? HttpServletResponse.SC_FORBIDDEN
-                : HttpServletResponse.SC_SERVICE_UNAVAILABLE,
-            failure);
+        refuseHeader(response, malformedHeader);
         return;
       }
     }
@@ -143,11 +132,12 @@ final class TransactionFilter extends HttpFilter {
     }
   }
 
-  private static void refuseHeader(HttpServletResponse response, int status, Exception cause)
+  private static void refuseHeader(HttpServletResponse response, Exception cause)
       throws IOException {
     response.setHeader(TransactionContext.ROLLBACK_ONLY_HEADER, "true");
     response.sendError(
-        status, TransactionContext.TRANSACTION_ID_HEADER + ": " + cause.getMessage());
+        HttpServletResponse.SC_BAD_REQUEST,
+        TransactionContext.TRANSACTION_ID_HEADER + ": " + cause.getMessage());
   }
 
   private static void dispatchCall(
@@ -167,7 +157,10 @@ final class TransactionFilter extends HttpFilter {
     } catch (Throwable failure) {
       deferred.failResponse(
           HttpServletResponse.SC_INTERNAL_SERVER_ERROR, failure.getClass().getName());
-      throw failure;
+      if (deferred.getCall().findHeaderRefusal() == null) {
+        throw failure;
+      }
+      return;
     }
     if (!deferred.isAsynchronous()) {
       deferred.sendResponse();

@@ -14,6 +14,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.Timeouts;
@@ -202,7 +203,13 @@ final class BranchHandle implements Branch {
     releaseAdmission(dispatcher.getEnvironment().getTimeNanos());
   }
 
+  /** Follows a grant, a conflict or the result of a check. */
+  void handleSignedReply() {
+    HeaderVerification.recordSignedReply(context);
+  }
+
   void handleAcquireAnswered(boolean isGranted) {
+    handleSignedReply();
     if (isEnded) {
       throw new QuorateException(ErrorCode.CLOSED, "The acquire outlived " + this);
     }

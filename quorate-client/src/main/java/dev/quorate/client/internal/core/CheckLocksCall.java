@@ -29,6 +29,7 @@ final class CheckLocksCall<T> extends FutureCall<T> {
   private final CheckLocksRequest.Builder request = CheckLocksRequest.newBuilder();
   private final int waitMs;
   private final ResultConverter<T> resultConverter;
+  private @Nullable BranchHandle signingBranch;
 
   CheckLocksCall(
       Dispatcher dispatcher,
@@ -54,6 +55,7 @@ final class CheckLocksCall<T> extends FutureCall<T> {
 
   /** Starts the check for {@code branch}, which is null outside a global transaction. */
   CompletableFuture<T> submit(@Nullable BranchHandle branch) {
+    signingBranch = branch;
     if (branch != null) {
       request
           .setTransactionId(branch.getTransactionId())
@@ -88,6 +90,9 @@ final class CheckLocksCall<T> extends FutureCall<T> {
   T convertReply(Reply reply) {
     if (reply.getStatus() != Status.OK && reply.getStatus() != Status.LOCK_CONFLICT) {
       throw WireConversions.convertRefusal("A lock check in " + resource.name(), reply);
+    }
+    if (signingBranch != null) {
+      signingBranch.handleSignedReply();
     }
     return resultConverter.convertResult(
         new CheckResult(

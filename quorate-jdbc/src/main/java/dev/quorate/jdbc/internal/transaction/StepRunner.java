@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
 import dev.quorate.jdbc.internal.catalog.LockSet;
@@ -450,6 +451,9 @@ final class StepRunner {
       }
     }
     if (isConfirmed) {
+      if (precedesCommit && branch != null && step.getAccess() == Step.Access.WRITE) {
+        HeaderVerification.verifyHeader(branch.getContext()); // A write may need no lock.
+      }
       return true;
     } else if (conditions.areDeclarationsOutdated()) {
       rollBackForReplay(null);

@@ -9,6 +9,7 @@ import static org.springframework.transaction.support.TransactionSynchronization
 import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.spring.internal.context.CallbackTasks;
 import dev.quorate.spring.internal.context.TransactionScope;
@@ -92,6 +93,13 @@ public final class OutcomeCallbacks implements SmartLifecycle, AutoCloseable {
   }
 
   void addCallback(TransactionContext context, IntConsumer callback) {
+    if (HeaderVerification.findRefusal(context) != null) {
+      // The call has no branch, and its id may be that of another caller's transaction.
+      Registration refused = new Registration();
+      refused.callbacks.add(callback);
+      executor.execute(() -> runCallbacks(context.getTransactionId(), refused, STATUS_ROLLED_BACK));
+      return;
+    }
     registrations.compute(
         context.getTransactionId(),
         (transactionId, existing) -> {
@@ -177,12 +185,15 @@ public final class OutcomeCallbacks implements SmartLifecycle, AutoCloseable {
     };
   }
 
-  /** A failure is only logged: an initiator's caller would take an exception for a rollback. */
   private void runCallbacks(long transactionId, int status) {
     Registration registration = registrations.remove(transactionId);
-    if (registration == null || registration.callbacks.isEmpty()) {
-      return;
+    if (registration != null && !registration.callbacks.isEmpty()) {
+      runCallbacks(transactionId, registration, status);
     }
+  }
+
+  /** A failure is only logged: an initiator's caller would take an exception for a rollback. */
+  private void runCallbacks(long transactionId, Registration registration, int status) {
     List<CompletableFuture<?>> tasks = new ArrayList<>();
     for (IntConsumer callback : registration.callbacks) {
       try (TransactionScope ignored = TransactionScope.suspendContext()) {

@@ -4,6 +4,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.spring.internal.context.ParticipantFailures;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionOutcome;
@@ -26,17 +27,17 @@ public final class IncomingCall {
   private volatile boolean hasPrincipal;
   private volatile boolean isAbortRequested;
   private volatile boolean hasAbortFailed;
+  private volatile @Nullable QuorateException headerRefusal;
 
   /**
-   * Verifies {@code headerValue}.
+   * The signature of {@code headerValue} is verified before the call has an effect (R14).
    *
    * @throws IllegalArgumentException if it is malformed
-   * @throws QuorateException if its signature is wrong, or no node has verified it
    */
   public IncomingCall(QuorateClient client, String headerValue) {
     this.client = client;
     context = TransactionContext.fromHeader(headerValue);
-    client.verifyContext(context);
+    HeaderVerification.attachToContext(client, context);
     context.setReadValidationDeferred(true);
     TransactionOutcome.attachToParticipant(client, context);
     receipts = CallReceipts.forContext(context);
@@ -114,7 +115,13 @@ public final class IncomingCall {
       context.markRollbackOnly("a request that did not join, with HTTP status " + httpStatus);
     }
     validateReads();
-    if (context.isRollbackOnly()
+    QuorateException refusal = HeaderVerification.findRefusal(context);
+    if (refusal != null) {
+      if (headerRefusal == null) {
+        LOGGER.warn("A call is refused: {}", refusal.getMessage());
+      }
+      headerRefusal = refusal;
+    } else if (context.isRollbackOnly()
         && isJoined
         && (!isAuthenticationFailure(httpStatus) || receipts.hasPreparedBranches())
         && !isAbortRequested) {
@@ -122,6 +129,14 @@ public final class IncomingCall {
       hasAbortFailed = !ParticipantFailures.abortTransaction(client, context);
     }
     return context.isRollbackOnly();
+  }
+
+  /**
+   * Follows {@link #prepareResponse}. Returns why the header is forged or unverified, which
+   * replaces the response; otherwise null.
+   */
+  public @Nullable QuorateException findHeaderRefusal() {
+    return headerRefusal;
   }
 
   /** Returns whether only the response can report this request's failure. */
