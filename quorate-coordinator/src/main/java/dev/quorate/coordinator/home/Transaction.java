@@ -149,7 +149,7 @@ public final class Transaction {
     int offset = index * WORDS_PER_MEMBER;
     long groupIdAndVote = memberWords[offset + GROUP_ID_AND_VOTE];
     return new Member(
-        (int) (groupIdAndVote >>> Integer.SIZE),
+        getMemberGroupId(index),
         memberWords[offset + RESOURCE_ID],
         memberWords[offset + BRANCH_ID],
         requireNonNull(Vote.forNumber((int) groupIdAndVote)));
@@ -162,6 +162,14 @@ public final class Transaction {
   /** Returns the index of the first member in the resource, or -1. */
   public int findFirstMemberIn(long resourceId) {
     return findFirstMember(RESOURCE_ID, resourceId);
+  }
+
+  public int getMemberGroupId(int index) {
+    return (int) (memberWords[index * WORDS_PER_MEMBER + GROUP_ID_AND_VOTE] >>> Integer.SIZE);
+  }
+
+  public boolean isFirstInResource(int index) {
+    return findFirstMemberIn(memberWords[index * WORDS_PER_MEMBER + RESOURCE_ID]) == index;
   }
 
   /** Returns the index of the member, or -1. */

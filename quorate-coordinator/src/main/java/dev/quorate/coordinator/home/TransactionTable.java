@@ -279,12 +279,16 @@ public final class TransactionTable {
   /**
    * Applies a command that a leader appended after it had applied the decision to commit. If that
    * was before the deadline, a majority had saved the decision in time (R12).
+   *
+   * @return the transaction if this command has committed it
    */
-  public void finishCommit(long transactionId) {
+  public @Nullable Transaction finishCommit(long transactionId) {
     if (enforceDeadline(transactionId) instanceof Transaction transaction
         && transaction.getPhase() == Phase.COMMITTING) {
       markCommitted(transaction);
+      return transaction;
     }
+    return null;
   }
 
   /**
@@ -377,6 +381,15 @@ public final class TransactionTable {
 
   public int getUndecidedCount() {
     return undecidedCount;
+  }
+
+  public int getGroupId() {
+    return groupId;
+  }
+
+  /** Returns the format version of the entry that is being applied. */
+  public int getEntryFormatVersion() {
+    return formatVersion;
   }
 
   public long getTerm() {

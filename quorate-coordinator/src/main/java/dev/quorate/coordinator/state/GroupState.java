@@ -32,6 +32,7 @@ import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.resource.UndoHistory;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
@@ -134,6 +135,14 @@ public final class GroupState {
     applyHomeCommands(commands, callbacks);
     applyResourceCommands(commands, callbacks);
     callbacks.completions().forEach(Runnable::run);
+  }
+
+  /**
+   * Returns whether an acquire in an entry of {@code entryFormatVersion} enlists its branch (M3).
+   */
+  public boolean enlistsLocally(long transactionId, int entryFormatVersion) {
+    return entryFormatVersion >= FormatVersions.V4
+        && TransactionIds.getGroupId(transactionId) == transactions.getGroupId();
   }
 
   /** Estimates the heap that this state and its leader use, with sparsely filled hash tables. */
@@ -301,13 +310,26 @@ public final class GroupState {
     }
     WordReader resolves = new WordReader(delivery.getResolves());
     while (resolves.hasNext()) {
-      Resolve outcome = Resolve.readFrom(resolves);
-      // An enlistment precedes the commit of its entry, which may be lost with the registration.
-      if (findResource(outcome.resourceId()) instanceof Resource resource) {
-        resource.resolve(outcome, entryFormatVersion);
-      }
+      applyOutcome(Resolve.readFrom(resolves), entryFormatVersion);
     }
     deliveryObserver.onDeliveryApplied(delivery);
+  }
+
+  private void applyOutcome(Resolve outcome, int entryFormatVersion) {
+    // An enlistment precedes the commit of its entry, which may be lost with the registration.
+    if (findResource(outcome.resourceId()) instanceof Resource resource) {
+      resource.resolve(outcome, entryFormatVersion);
+    }
+  }
+
+  /** The entry that commits a transaction also frees its locks in the home group (M3). */
+  private void resolveLocalMembers(Transaction committed, int entryFormatVersion) {
+    for (int index = 0; index < committed.getMemberCount(); index++) {
+      if (committed.getMemberGroupId(index) == transactions.getGroupId()
+          && committed.isFirstInResource(index)) {
+        applyOutcome(Resolve.createOutcome(committed, index), entryFormatVersion);
+      }
+    }
   }
 
   private void applyHomeCommands(CommandBatch commands, CommandCallbacks callbacks) {
@@ -337,7 +359,11 @@ public final class GroupState {
       reportResult(callbacks.decides(), index, outcome);
     }
     for (int index = 0; index < commands.getSavedCommitTransactionIdsCount(); index++) {
-      transactions.finishCommit(commands.getSavedCommitTransactionIds(index));
+      if (transactions.finishCommit(commands.getSavedCommitTransactionIds(index))
+              instanceof Transaction committed
+          && commands.getFormatVersion() >= FormatVersions.V4) {
+        resolveLocalMembers(committed, commands.getFormatVersion());
+      }
     }
     for (int index = 0; index < commands.getExpiredTransactionIdsCount(); index++) {
       transactions.enforceDeadline(commands.getExpiredTransactionIds(index));
@@ -386,15 +412,31 @@ public final class GroupState {
     }
     WordReader acquires = new WordReader(commands.getAcquires());
     for (int index = 0; acquires.hasNext(); index++) {
-      Acquire acquire = Acquire.readFrom(acquires);
-      Resource resource = getResource(acquire.resourceId());
-      AcquireOutcome earlier =
-          commands.getFormatVersion() >= REPEATED_ACQUIRE_FORMAT_VERSION
-              ? resource.findEarlierOutcome(acquire)
-              : null;
       reportResult(
-          callbacks.acquires(), index, earlier == null ? resource.acquire(acquire) : earlier);
+          callbacks.acquires(),
+          index,
+          applyAcquire(Acquire.readFrom(acquires), commands.getFormatVersion()));
     }
+  }
+
+  private AcquireOutcome applyAcquire(Acquire acquire, int entryFormatVersion) {
+    if (enlistsLocally(acquire.transactionId(), entryFormatVersion)) {
+      EnlistmentResult result =
+          transactions.enlistBranch(
+              acquire.transactionId(),
+              transactions.getGroupId(),
+              acquire.resourceId(),
+              acquire.branchId());
+      if (result != EnlistmentResult.ACCEPTED) {
+        return new AcquireOutcome.NotEnlisted(result == EnlistmentResult.OVER_LIMIT);
+      }
+    }
+    Resource resource = getResource(acquire.resourceId());
+    AcquireOutcome earlier =
+        entryFormatVersion >= REPEATED_ACQUIRE_FORMAT_VERSION
+            ? resource.findEarlierOutcome(acquire)
+            : null;
+    return earlier == null ? resource.acquire(acquire) : earlier;
   }
 
   /**

@@ -38,6 +38,8 @@ public final class GroupChannel {
   private static final int MAX_QUEUED_DELIVERY_COUNT = 256;
   private static final long RETRANSMIT_TIMEOUT_MS = Timeouts.SILENCE_MS;
 
+  private static final long MAX_REPORT_DELAY_MS = 20;
+
   private final int sourceGroupId;
   private final long term;
   private final int targetGroupId;
@@ -54,6 +56,7 @@ public final class GroupChannel {
   private GroupMessage.@Nullable Builder message;
   private long nextSequence;
   private long retransmitMs;
+  private long nextReportMs;
   private long targetTerm;
   private boolean isActive;
   private boolean isMessageUrgent;
@@ -133,6 +136,7 @@ public final class GroupChannel {
    */
   public void recordQueueDelay(long delayMs, long leaderDelayMs) {
     branchMeter.recordDelay(delayMs, Math.max(1, leaderDelayMs / MAX_TARGET_DELAY_MS));
+    activate();
   }
 
   /** Returns whether so much awaits the target that requests which add more should be refused. */
@@ -203,7 +207,11 @@ public final class GroupChannel {
       inFlight.add(queued.remove());
       getMessage().addDeliveries(inFlight.getLast().delivery());
     }
+    if (branchMeter.getSampleCount() > 0 && nowMs >= nextReportMs) {
+      getDeferrableMessage(); // Not every lock request causes a message (R1, M3).
+    }
     if (message != null) {
+      nextReportMs = nowMs + MAX_REPORT_DELAY_MS;
       if (branchMeter.getSampleCount() > 0) {
         message.setCongestion(
             CongestionReport.newBuilder()
@@ -219,7 +227,7 @@ public final class GroupChannel {
       message = null;
       isMessageUrgent = false;
     }
-    isActive = !inFlight.isEmpty();
+    isActive = !inFlight.isEmpty() || branchMeter.getSampleCount() > 0;
     return !isActive;
   }
 

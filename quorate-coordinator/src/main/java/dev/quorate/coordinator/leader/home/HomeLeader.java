@@ -187,7 +187,7 @@ public final class HomeLeader implements HomeObserver {
       requests.forEach(request -> replyWithOutcome(request, transaction.getId()));
     }
     if (transaction.hasAllMembers()) {
-      outcomeSender.sendToAllMembers(transaction);
+      outcomeSender.sendNewDecision(transaction);
     } else {
       scan.sendToScannedGroups(transaction);
     }

@@ -1,11 +1,9 @@
 package dev.quorate.coordinator.leader.home;
 
 import dev.quorate.coordinator.command.Resolve;
-import dev.quorate.coordinator.home.Member;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.leader.context.LeaderContext;
-import dev.quorate.coordinator.resource.LongArraySets;
-import dev.quorate.protocol.wire.Vote;
+import dev.quorate.protocol.FormatVersions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.IntPredicate;
 
@@ -40,21 +38,21 @@ final class OutcomeSender {
   }
 
   void sendToAllMembers(Transaction decided) {
-    Countdown countdown = new Countdown(decided.getId());
-    for (int index = 0; index < decided.getMemberCount(); index++) {
-      if (isFirstInResource(decided, index)) {
-        countdown.remainingCount++;
-        send(decided, index, countdown);
-      }
-    }
-    countdown.run();
+    sendAndForget(decided, /* isResolvedLocally= */ false);
+  }
+
+  /** Sends a decision of the entry that is being applied, which resolves a commit here (M3). */
+  void sendNewDecision(Transaction decided) {
+    sendAndForget(
+        decided,
+        decided.getPhase() == Transaction.Phase.COMMITTED
+            && context.state.getTransactions().getEntryFormatVersion() >= FormatVersions.V4);
   }
 
   /** Sends the outcome to the members in some groups, and does not forget the transaction. */
   void sendToGroups(Transaction decided, IntPredicate groupFilter) {
     for (int index = 0; index < decided.getMemberCount(); index++) {
-      if (groupFilter.test(decided.getMember(index).groupId())
-          && isFirstInResource(decided, index)) {
+      if (groupFilter.test(decided.getMemberGroupId(index)) && decided.isFirstInResource(index)) {
         send(decided, index, () -> {});
       }
     }
@@ -79,38 +77,27 @@ final class OutcomeSender {
     }
   }
 
-  private static boolean isFirstInResource(Transaction transaction, int memberIndex) {
-    return transaction.findFirstMemberIn(transaction.getMember(memberIndex).resourceId())
-        == memberIndex;
+  private void sendAndForget(Transaction decided, boolean isResolvedLocally) {
+    Countdown countdown = new Countdown(decided.getId());
+    for (int index = 0; index < decided.getMemberCount(); index++) {
+      if (!decided.isFirstInResource(index)) {
+        continue;
+      }
+      if (isResolvedLocally && decided.getMemberGroupId(index) == context.groupId) {
+        context.enlistedBranches.removeBranches(
+            decided.getMember(index).resourceId(), decided.getId());
+      } else {
+        countdown.remainingCount++;
+        send(decided, index, countdown);
+      }
+    }
+    countdown.run();
   }
 
   private void send(Transaction decided, int firstMemberIndex, Runnable onLogged) {
-    Member first = decided.getMember(firstMemberIndex);
-    long[] preparedIds = LongArraySets.EMPTY;
-    long[] unvotedIds = LongArraySets.EMPTY;
-    boolean hasDeferredWork = false;
-    for (int index = firstMemberIndex; index < decided.getMemberCount(); index++) {
-      Member member = decided.getMember(index);
-      if (member.resourceId() == first.resourceId()) {
-        hasDeferredWork |= member.vote() == Vote.PREPARED_DEFERRED;
-        switch (member.vote()) {
-          case PREPARED, PREPARED_DEFERRED ->
-              preparedIds = LongArraySets.add(preparedIds, member.branchId());
-          case VOTE_UNSPECIFIED, UNRECOGNIZED ->
-              unvotedIds = LongArraySets.add(unvotedIds, member.branchId());
-          case READ_ONLY, FAILED -> {} // The branch left nothing in the database.
-        }
-      }
-    }
-    boolean isCommitted = decided.getPhase() == Transaction.Phase.COMMITTED;
-    Resolve outcome =
-        new Resolve(
-            first.resourceId(),
-            decided.getId(),
-            isCommitted,
-            hasDeferredWork,
-            preparedIds,
-            unvotedIds);
-    context.channels.get(first.groupId()).sendResolve(outcome, onLogged);
+    context
+        .channels
+        .get(decided.getMemberGroupId(firstMemberIndex))
+        .sendResolve(Resolve.createOutcome(decided, firstMemberIndex), onLogged);
   }
 }

@@ -144,11 +144,23 @@ public final class LockService {
   }
 
   private void submitAcquire(PendingAcquire pending, Acquire command) {
-    context.proposals.addAcquire(
-        command.withPriority(pending.priority), outcome -> handleOutcome(pending, outcome));
+    Acquire prioritized = command.withPriority(pending.priority);
+    if (context.state.enlistsLocally(
+        command.transactionId(), context.proposals.getFormatVersion())) {
+      context.proposals.addAcquire(prioritized, outcome -> handleLocalOutcome(pending, outcome));
+      return;
+    }
+    context.proposals.addAcquire(prioritized, outcome -> handleOutcome(pending, outcome));
     // The enlistment leaves after the append and does not wait for the commit. Any outcome that
     // follows its acceptance therefore comes later in this log than the branch does (R1).
     enlistBranch(pending);
+  }
+
+  private void handleLocalOutcome(PendingAcquire pending, AcquireOutcome outcome) {
+    if (!(outcome instanceof AcquireOutcome.NotEnlisted)) {
+      handleAcceptance(pending);
+    }
+    handleOutcome(pending, outcome);
   }
 
   private void enlistBranch(PendingAcquire pending) {
@@ -180,6 +192,7 @@ public final class LockService {
   private void handleOutcome(PendingAcquire pending, AcquireOutcome outcome) {
     switch (outcome) {
       case AcquireOutcome.Answer(Status status) -> handleAnswer(pending, status);
+      case AcquireOutcome.NotEnlisted(boolean isOverLimit) -> refuseBranch(pending, isOverLimit);
       case Waiter waiter -> handleQueued(pending, waiter);
     }
   }
@@ -241,16 +254,21 @@ public final class LockService {
 
   private void handleRefusal(
       PendingAcquire pending, Enlistment enlistment, EnlistmentResult result) {
+    refuseBranch(pending, result == EnlistmentResult.OVER_LIMIT);
     if (result == EnlistmentResult.OVER_LIMIT) {
+      enlistBranch(pending); // Its result says whether the branch must be discarded (R5).
+    } else if (result == EnlistmentResult.NOT_MEMBER) {
+      context.discardBranches(enlistment);
+    }
+  }
+
+  private static void refuseBranch(PendingAcquire pending, boolean isOverLimit) {
+    if (isOverLimit) {
       pending.refuse(
           Status.LIMIT_EXCEEDED,
           "A transaction has at most " + Limits.MAX_BRANCH_COUNT + " branches");
-      enlistBranch(pending); // Its result says whether the branch must be discarded (R5).
-      return;
-    }
-    pending.refuse(Status.TRANSACTION_CLOSED);
-    if (result == EnlistmentResult.NOT_MEMBER) {
-      context.discardBranches(enlistment);
+    } else {
+      pending.refuse(Status.TRANSACTION_CLOSED);
     }
   }
 

@@ -81,7 +81,7 @@ class CheckoutCostTest {
                 "acquire",
                 13,
                 "enlistment",
-                4,
+                2,
                 "vote",
                 4,
                 "decide",
@@ -89,12 +89,12 @@ class CheckoutCostTest {
                 "saved commit",
                 1,
                 "outcome",
-                3,
+                2,
                 "forget",
                 1,
                 "acknowledgement",
                 1));
-    assertThat(leaderMessageCount).isEqualTo(22);
+    assertThat(leaderMessageCount).isEqualTo(16);
   }
 
   /** Names that end in consecutive numbers have different groups. */
