@@ -3,3 +3,6 @@
 | Test | Change | Reason |
 |---|---|---|
 | `NewOverloadTest#writeAfterTheUndoNoticesTheFirstOverloadInAnEarlierTransaction`, expected to fail | Replaced by `#valueOfAnEarlierTransactionIsNotStoredAfterItsUndo`, with the same assertion and seven more queries | Its reader rolled the writer back after the query had returned. The query now waits for that writer, so another thread rolls back |
+| `IndirectReadTest#redefinedViewsAndFunctionsAreValidatedAtOnce` | A local copy on PostgreSQL may store the decided value instead of failing with 40001 | Its query notices the DDL, waits and runs again |
+| `PostgresqlDefinitionTest#functionThatExistsOnlyDuringStatementIsRefused` | The former assertions hold in a database with a domain. Two new cases require that the function never runs | A guarded statement fails before the function, so only an unguarded one reaches the write count |
+| `StockService`, which counts the queries of `DatabaseValidationTest` | It finds the query anywhere in the text | The guard is a prefix |

@@ -5,6 +5,7 @@ import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static dev.quorate.jdbc.servers.UndecidedWriteTest.catchSqlFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
@@ -38,7 +39,21 @@ final class IndirectReadTest extends UndecidedWriteTest {
           database.execute("DELETE FROM report");
         }
         defineAmount(READ);
-        assertCopyOfUndoneValueFails(scope, query);
+        if (scope == Scope.LOCAL && engine == Engine.POSTGRESQL) {
+          // A query that notices the DDL itself may wait for the undo and run again.
+          Throwable failure = catchThrowable(() -> runAfterUndo(WRITE, scope, createCopy(query)));
+          if (failure != null) {
+            assertSerializationFailure(
+                () -> {
+                  throw failure;
+                });
+          }
+          assertThat(database.queryRows("SELECT total FROM report"))
+              .isEqualTo(failure == null ? database.queryRows(READ) : List.of());
+          database.execute("DELETE FROM report");
+        } else {
+          assertCopyOfUndoneValueFails(scope, query);
+        }
       }
     }
   }

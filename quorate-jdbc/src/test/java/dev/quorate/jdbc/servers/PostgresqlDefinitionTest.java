@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.jdbc.PgConnection;
@@ -235,14 +236,22 @@ final class PostgresqlDefinitionTest extends EngineTest {
     }
   }
 
-  /** Creates a better match than the built-in function around each call of the driver in turn. */
+  /**
+   * Creates a better match than the built-in function around each call of the driver in turn. A
+   * domain's constraint leaves the statement without a code guard, so that its writes are counted.
+   */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT sqrt(id) FROM stock WHERE id = 1",
-        "UPDATE stock SET depot = 8 + sqrt(id) WHERE id = 1"
-      })
-  void functionThatExistsOnlyDuringStatementIsRefused(String sql) throws Exception {
+  @CsvSource({
+    "SELECT sqrt(id) FROM stock WHERE id = 1, true",
+    "SELECT sqrt(id) FROM stock WHERE id = 1, false",
+    "UPDATE stock SET depot = 8 + sqrt(id) WHERE id = 1, true",
+    "UPDATE stock SET depot = 8 + sqrt(id) WHERE id = 1, false"
+  })
+  void functionThatExistsOnlyDuringStatementIsRefused(String sql, boolean hasGuard)
+      throws Exception {
+    if (!hasGuard) {
+      database.execute("CREATE DOMAIN positive AS INT CHECK (VALUE > 0)");
+    }
     List<String> initialRows = database.dumpTable("stock");
     PausePoint pausePoint = wrapped.getInstance().getPausePoint();
     database.execute("CREATE SEQUENCE calls");
@@ -270,8 +279,10 @@ final class PostgresqlDefinitionTest extends EngineTest {
       wrapped.rollBack(transaction);
       assertThat(database.dumpTable("stock")).isEqualTo(initialRows);
     }
-    assertThat(database.queryRows("SELECT 1 FROM calls WHERE is_called")).isNotEmpty();
-    assertThat(failures).contains("a function that has written rows");
+    assertThat(database.queryRows("SELECT 1 FROM calls WHERE is_called")).hasSize(hasGuard ? 0 : 1);
+    if (!hasGuard) {
+      assertThat(failures).contains("a function that has written rows");
+    }
   }
 
   @Test

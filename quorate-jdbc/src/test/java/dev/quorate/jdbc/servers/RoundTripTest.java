@@ -58,7 +58,7 @@ class RoundTripTest {
               + switch (engine) {
                 case MARIADB -> isPoolAutoCommit ? 4 : 3;
                 case MYSQL -> isPoolAutoCommit ? 4 : 5;
-                case POSTGRESQL -> 3;
+                case POSTGRESQL -> 2;
                 default -> 4;
               };
       assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
@@ -68,7 +68,7 @@ class RoundTripTest {
           .isEqualTo(expectedCount - (defersWrite ? 1 : 0));
       ConnectionAction read = connection -> Queries.executeSql(connection, READ);
       assertThat(countRoundTrips(wrapped, counter, true, read))
-          .isEqualTo(!engine.isMysqlFamily() ? 4 : isPoolAutoCommit ? 5 : 4);
+          .isEqualTo(!engine.isMysqlFamily() ? 3 : isPoolAutoCommit ? 5 : 4);
       // The read locks its table first, and the driver begins the transaction.
       ConnectionAction readAndUpdate =
           connection -> {
@@ -78,7 +78,7 @@ class RoundTripTest {
       assertThat(countRoundTrips(wrapped, counter, false, readAndUpdate))
           .isEqualTo(
               switch (engine) {
-                case POSTGRESQL -> 6;
+                case POSTGRESQL -> 4;
                 default ->
                     6
                         + (isPoolAutoCommit ? 1 : 0)
@@ -177,7 +177,7 @@ class RoundTripTest {
           };
 
       assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
-          .isEqualTo(BORROW_COUNT + 3);
+          .isEqualTo(BORROW_COUNT + 2);
       // A further batch also took two in release 0.3, which did not check publications.
       assertThat(countRoundTrips(wrapped, counter, false, twoBatches))
           .isEqualTo(countRoundTrips(wrapped, counter, false, batch) + 2);

@@ -196,7 +196,7 @@ final class StockService implements AutoCloseable {
 
   private Object observeStatement(String sql, Object statement) {
     Executions executions;
-    if (sql.startsWith("SELECT quantity")) {
+    if (sql.contains("SELECT quantity")) {
       executions = queries;
     } else if (sql.contains("COUNT(payload)")) {
       executions = summaries;

@@ -122,6 +122,7 @@ public final class CallInspector {
     StoredCode storedCode = dialect.getStoredCode();
     if (storedCode == null
         || storedCode.locksAllNames()
+        || session.hasCodeGuard()
         || !session.getWriteCounter().needsStart()) {
       return;
     }
@@ -279,8 +280,8 @@ public final class CallInspector {
     return !names.relations().isEmpty() || !findCandidates(names.calls()).isEmpty();
   }
 
-  /** An implicit call that is not refused is one of a safe function. */
-  private boolean callsSafeFunction(UsedNames names) {
+  /** An implicit call counts, because it is refused unless its function is safe. */
+  public boolean callsSafeFunction(UsedNames names) {
     return !listImplicitCalls(names).isEmpty()
         || names.calls().stream().anyMatch(call -> declarations.isSafeFunction(foldName(call)));
   }

@@ -47,6 +47,7 @@ public final class Catalog {
   private final Dialect dialect;
   private final Supplier<Declarations> declarations;
   private final @Nullable String versionSql;
+  private final CodeGuards codeGuards;
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private final AtomicReference<Generation> current = new AtomicReference<>();
   private volatile @Nullable Refresh refresh;
@@ -59,6 +60,7 @@ public final class Catalog {
   public Catalog(Dialect dialect, Supplier<Declarations> declarations) {
     this.dialect = dialect;
     this.declarations = declarations;
+    codeGuards = new CodeGuards(dialect);
     versionSql = dialect.getSchemaVersionSql().orElse(null);
     publishSchema(new Schema(dialect, declarations.get()), UNKNOWN_VERSION);
   }
@@ -116,6 +118,10 @@ public final class Catalog {
     }
   }
 
+  public CodeGuards getCodeGuards() {
+    return codeGuards;
+  }
+
   public boolean hasReservableColumns() {
     return !declarations.get().counters().isEmpty();
   }
@@ -135,6 +141,7 @@ public final class Catalog {
 
   /** Discards all definitions and returns the new, empty generation. */
   public Schema invalidateSchema() {
+    codeGuards.invalidateGuards();
     // What is loaded from now on is of the last known version, unless the version has changed.
     return publishSchema(new Schema(dialect, declarations.get()), getGeneration().version);
   }

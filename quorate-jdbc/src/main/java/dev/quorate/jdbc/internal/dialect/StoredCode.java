@@ -99,6 +99,21 @@ public interface StoredCode {
     return null;
   }
 
+  /** Returns whether {@link #findGuard} can succeed for {@code sql}, which has {@code names}. */
+  default boolean canGuard(String sql, StatementNames names) {
+    return false;
+  }
+
+  /**
+   * Returns null unless a statement with {@code names} runs no stored code on {@code connection}.
+   *
+   * @param includesDomains whether the constraints of domains count, which return no value
+   */
+  default @Nullable CodeGuard findGuard(
+      Connection connection, StatementNames names, boolean includesDomains) throws SQLException {
+    return null;
+  }
+
   /** Returns whether the query {@code sql}, which names no relation, can have an implicit call. */
   default boolean mayCallImplicitly(String sql) {
     return false;

@@ -3,10 +3,13 @@ package dev.quorate.jdbc.internal.proxy;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
 import dev.quorate.jdbc.internal.capture.WriteResult;
+import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.LeadingStatements;
+import dev.quorate.jdbc.internal.session.NewCodeException;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Parameters.Argument;
+import dev.quorate.jdbc.internal.session.ReplanException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
@@ -54,7 +57,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   private @Nullable SqlAction runListener;
   private @Nullable Statement statement;
   private String sentSql = "";
-  private @Nullable String trailingCondition;
+  private @Nullable String codeCondition;
   private boolean isConditionUnconfirmed;
   private boolean mayHaveFurtherResults;
   private boolean hasUnrecordedResult;
@@ -135,12 +138,15 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     results.setAppearance(hiddenColumnCount, request.options.resultSetType());
   }
 
-  /** Makes further runs of a query evaluate {@code condition} after it, in its round trip. */
-  void setTrailingCondition(String condition) {
-    trailingCondition = condition;
+  /**
+   * Makes further runs of a local query verify its stored code: by a guard if possible, and
+   * otherwise by {@code condition}, which follows the query in its round trip.
+   */
+  void setCodeCondition(String condition) {
+    codeCondition = condition;
   }
 
-  /** Returns whether the latest run has not found the trailing condition to be true. */
+  /** Returns whether the latest run has had neither a guard nor a true condition. */
   boolean isConditionUnconfirmed() {
     return isConditionUnconfirmed;
   }
@@ -301,14 +307,41 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   void runStatement() throws SQLException {
     closeCursor();
     Session session = holder.getSession();
+    CodeGuard guard =
+        codeCondition != null
+                && !session.hasCodeGuard()
+                && (log.isRecording() || !session.isInTransaction())
+            ? holder.findCodeGuard(request.sql, /* isGlobal= */ false)
+            : null;
+    if (guard == null) {
+      sendStatement(session, codeCondition);
+    } else {
+      session.setCodeGuard(guard);
+      try {
+        sendStatement(session, null);
+      } catch (NewCodeException failure) {
+        throw session.isInTransaction() ? failure : new ReplanException(failure);
+      } finally {
+        session.setCodeGuard(null);
+      }
+    }
+    if (runListener != null) {
+      runListener.runAction();
+    }
+  }
+
+  private void sendStatement(Session session, @Nullable String trailingCondition)
+      throws SQLException {
+    String text =
+        session.applyCodeGuard(
+            locksReadRows ? Subqueries.addLocks(request.sql, session.getDialect()) : request.sql,
+            request.isBatch);
     boolean acceptsScript =
         !request.isBatch && !request.keyRequest.isRequested() && !request.options.isCallable();
     if (!acceptsScript) {
       session.getConnection(); // Sends the leading statements, which the driver would misread.
     }
     LeadingStatements leading = session.takeLeadingStatements(request.sql);
-    String text =
-        locksReadRows ? Subqueries.addLocks(request.sql, session.getDialect()) : request.sql;
     boolean sendsCondition = trailingCondition != null && acceptsScript && !mayHaveFurtherResults;
     if (sendsCondition) {
       text += "\n; SELECT " + trailingCondition; // The line break ends a comment.
@@ -354,7 +387,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
           session
               .getDiagnostics()
               .recordError(session.getConnectionForSettings(), opened, request.sql, rejection);
-          throw leading.translateFailure(rejection);
+          throw session.translateGuardFailure(leading.translateFailure(rejection));
         }
         throw failure;
       }
@@ -363,9 +396,6 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     }
     statement = opened;
     holder.addCursor(this);
-    if (runListener != null) {
-      runListener.runAction();
-    }
   }
 
   /** Leaves the query's own result open. A comment after its semicolon has an update count. */

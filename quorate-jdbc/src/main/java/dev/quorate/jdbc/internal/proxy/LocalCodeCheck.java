@@ -29,7 +29,7 @@ final class LocalCodeCheck {
     String condition = plan.formatCodeCondition();
     if (condition != null
         && (plan.hasDefinitions() || storedCode.mayCallImplicitly(statement.getRequest().sql()))) {
-      statement.setTrailingCondition(condition);
+      statement.setCodeCondition(condition);
     }
   }
 

@@ -10,7 +10,9 @@ import dev.quorate.jdbc.internal.catalog.UsedNames;
 import dev.quorate.jdbc.internal.proxy.StatementAdmission.Admission;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.NewCodeException;
 import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.ReplanException;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SessionUse;
@@ -40,6 +42,7 @@ record StatementRouter(
     StatementOptions options,
     KeyRequest keyRequest,
     String methodName) {
+  private static final int MAX_PLAN_COUNT = 4;
 
   /**
    * What a call produced.
@@ -63,6 +66,24 @@ record StatementRouter(
   }
 
   Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return routeCommands(commands, isBatch);
+      } catch (ReplanException failure) {
+        if (failure.getCause() instanceof NewCodeException) {
+          connection.getParticipant().catalog().invalidateSchema();
+        }
+        if (attemptCount == MAX_PLAN_COUNT) {
+          if (!connection.isAutoCommit()) {
+            connection.getTransaction().abort(failure);
+          }
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private Execution routeCommands(List<Command> commands, boolean isBatch) throws SQLException {
     String firstSql = connection.substituteDetachedRowCount(commands.get(0).sql());
     if (commands.size() == 1 && !firstSql.equals(commands.get(0).sql())) {
       return executeCommands(List.of(new Command(firstSql, commands.get(0).parameters())), isBatch);

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SingleWriter;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
@@ -127,7 +128,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
     boolean isLocking = query.getText().endsWith(dialect.getLockingClause(null));
     addLeadingStatement(
         new LeadingStatements.Entry(
-            query, isLocking ? writeCounter.countCommand(consumer) : consumer));
+            sender.applyCodeGuard(query),
+            isLocking ? writeCounter.countCommand(consumer) : consumer));
   }
 
   void addLeadingStatement(LeadingStatements.Entry entry) {
@@ -138,6 +140,25 @@ public final class Session implements SqlExecutor, AutoCloseable {
   public LeadingStatements takeLeadingStatements(String sql) throws SQLException {
     separateSavepointCommand(sql);
     return sender.takeLeadingStatements(/* bindsParameters= */ false);
+  }
+
+  /** Makes {@code guard} check each further statement that may contain the application's SQL. */
+  public void setCodeGuard(@Nullable CodeGuard guard) {
+    sender.setCodeGuard(guard);
+  }
+
+  public boolean hasCodeGuard() {
+    return sender.getCodeGuard() != null;
+  }
+
+  /** Returns what the caller must send instead of {@code sql}, after the leading statements. */
+  public String applyCodeGuard(String sql, boolean isBatch) {
+    return sender.applyCodeGuard(sql, isBatch);
+  }
+
+  /** Returns a {@link NewCodeException} if the guard has caused {@code failure}. */
+  public SQLException translateGuardFailure(SQLException failure) {
+    return sender.translateGuardFailure(failure);
   }
 
   public Diagnostics getDiagnostics() {
@@ -484,7 +505,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     definitionLocks.runScheduledCheck();
     restoreIdleMode();
     separateSavepointCommand(sql.getText());
-    T result = sender.executeStatement(sql, kind, reader);
+    T result = sender.executeStatement(sender.applyCodeGuard(sql), kind, reader);
     if (sql.hasApplicationWrite()) {
       writeCounter.recordCommand();
     }

@@ -4,7 +4,7 @@ import dev.quorate.jdbc.internal.dialect.TableName;
 import java.sql.SQLTransientException;
 
 /** A query showed that a cached table definition is out of date. */
-public final class StaleSchemaException extends SQLTransientException {
+public sealed class StaleSchemaException extends SQLTransientException permits NewCodeException {
   private static final long serialVersionUID = 1;
 
   public StaleSchemaException(TableName table) {

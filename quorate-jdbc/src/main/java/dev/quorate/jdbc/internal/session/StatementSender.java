@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.session;
 
+import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -29,6 +30,7 @@ final class StatementSender {
   private final List<LeadingStatements.Entry> leadingStatements = new ArrayList<>(0);
   private int queryTimeoutSeconds;
   private String currentScript = "";
+  private @Nullable CodeGuard codeGuard;
   private volatile @Nullable Statement activeStatement;
 
   StatementSender(
@@ -59,6 +61,45 @@ final class StatementSender {
     if (statement != null) {
       statement.cancel();
     }
+  }
+
+  @Nullable CodeGuard getCodeGuard() {
+    return codeGuard;
+  }
+
+  void setCodeGuard(@Nullable CodeGuard guard) {
+    codeGuard = guard;
+  }
+
+  /** Returns {@code sql} with the check of the guard, or else makes that check precede it. */
+  String applyCodeGuard(String sql, boolean isBatch) {
+    CodeGuard guard = codeGuard;
+    if (guard == null) {
+      return sql;
+    }
+    // pgJDBC cannot merge inserts with the prefix, and may plan each entry.
+    String checked = isBatch && guard.readsOnlyWrittenTable() ? null : guard.addCheck(sql);
+    if (checked != null) {
+      return checked;
+    }
+    leadingStatements.add(
+        new LeadingStatements.Entry(
+            new SqlBuilder(guard.formatAssertion()), null, this::translateGuardFailure));
+    return sql;
+  }
+
+  SqlBuilder applyCodeGuard(SqlBuilder sql) {
+    return codeGuard == null
+        ? sql
+        : new SqlBuilder(applyCodeGuard(sql.getText(), /* isBatch= */ false)).addBindings(sql);
+  }
+
+  SQLException translateGuardFailure(SQLException failure) {
+    return codeGuard != null
+            && !(failure instanceof NewCodeException)
+            && codeGuard.isFailure(failure)
+        ? new NewCodeException(failure)
+        : failure;
   }
 
   void addLeadingStatement(LeadingStatements.Entry entry) {
@@ -137,7 +178,7 @@ final class StatementSender {
     } catch (SQLException failure) {
       idleTimeout.recordPartialRollback();
       diagnostics.recordError(connection, statement, text, failure);
-      throw leading.translateFailure(failure);
+      throw translateGuardFailure(leading.translateFailure(failure));
     } finally {
       activeStatement = null;
       if (isReusable) {
@@ -150,8 +191,8 @@ final class StatementSender {
 
   BatchResult executeBatch(List<SqlBuilder> writes, @Nullable List<String> keyColumns)
       throws SQLException {
+    String text = applyCodeGuard(writes.get(0).getText(), /* isBatch= */ true);
     sendLeadingStatements();
-    String text = writes.get(0).getText();
     try (PreparedStatement statement =
         keyColumns == null
             ? connection.prepareStatement(text)
@@ -176,7 +217,7 @@ final class StatementSender {
       return result;
     } catch (SQLException failure) {
       idleTimeout.recordPartialRollback();
-      throw SqlErrors.unwrapBatchFailure(failure);
+      throw translateGuardFailure(SqlErrors.unwrapBatchFailure(failure));
     } finally {
       activeStatement = null;
     }

@@ -106,7 +106,7 @@ public record FunctionCalls(
   }
 
   /** Returns whether the word before a parenthesis belongs to the grammar. */
-  private static boolean isSyntaxWord(Tokens tokens, int index) {
+  static boolean isSyntaxWord(Tokens tokens, int index) {
     return tokens.isKeyword(index, RESERVED_WORDS)
         || (tokens.isKeyword(index, "CONFLICT")
             && tokens.isSymbol(index + 1, "(")

@@ -1,7 +1,9 @@
 package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.catalog.CallInspector;
 import dev.quorate.jdbc.internal.catalog.UsedNames;
+import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.transaction.Step.Access;
 import dev.quorate.protocol.LockKey;
@@ -12,7 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a step only if it can reach no function that may write. See journal/definition-changes.md.
+ * Runs a step only if it can reach no function that may write. See journal/definition-changes.md
+ * and journal/code-guard.md.
  */
 public final class CallCheckingStep implements Step {
 
@@ -83,7 +86,11 @@ public final class CallCheckingStep implements Step {
   @Override
   public void predictLocks(Capture capture, boolean mayRead) throws SQLException {
     capture.setPreviewCheck(() -> checkCalls(capture));
-    step.predictLocks(capture, mayRead);
+    try {
+      step.predictLocks(capture, mayRead);
+    } finally {
+      removeGuard();
+    }
   }
 
   @Override
@@ -93,16 +100,24 @@ public final class CallCheckingStep implements Step {
 
   @Override
   public void execute(Capture capture) throws SQLException {
-    checkCalls(capture);
-    step.execute(capture);
+    try {
+      checkCalls(capture);
+      step.execute(capture);
+    } finally {
+      removeGuard();
+    }
     recordStreamedCalls(capture);
   }
 
   @Override
   public boolean replay(Capture capture) throws SQLException {
-
-    checkCalls(capture);
-    boolean isSame = step.replay(capture);
+    boolean isSame;
+    try {
+      checkCalls(capture);
+      isSame = step.replay(capture);
+    } finally {
+      removeGuard();
+    }
     recordStreamedCalls(capture);
     return isSame;
   }
@@ -113,12 +128,29 @@ public final class CallCheckingStep implements Step {
     }
   }
 
+  private @Nullable CodeGuard findGuard(CallInspector inspector) throws SQLException {
+    UsedNames statement = names.get(0);
+    return names.size() == 1
+            && transaction.getLog().isRecording()
+            && !inspector.callsSafeFunction(statement)
+        ? holder.findCodeGuard(statement.sql(), /* isGlobal= */ true)
+        : null;
+  }
+
+  private void removeGuard() {
+    Session session = holder.findSession();
+    if (session != null) {
+      session.setCodeGuard(null);
+    }
+  }
+
   private void checkCalls(Capture capture) throws SQLException {
     Session session = holder.getSession();
     session.setQueryTimeout(queryTimeoutSeconds);
     try {
-      capture.prepareCalls(
-          capture.getSchema().getCallInspector().checkCalls(session, holder, names));
+      CallInspector inspector = capture.getSchema().getCallInspector();
+      session.setCodeGuard(findGuard(inspector));
+      capture.prepareCalls(!session.hasCodeGuard() && inspector.checkCalls(session, holder, names));
     } catch (SQLFeatureNotSupportedException refusal) {
       transaction.recordRefusedWrite();
       throw refusal;

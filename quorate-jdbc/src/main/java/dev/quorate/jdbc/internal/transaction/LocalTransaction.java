@@ -6,6 +6,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.outbox.EventRow;
+import dev.quorate.jdbc.internal.session.ReplanException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -177,6 +178,9 @@ public final class LocalTransaction {
         runner.runStep();
       }
       log.addStep(step);
+    } catch (ReplanException failure) {
+      discardStep(step);
+      throw failure;
     } catch (SQLException failure) {
       if (runner != null && runner.hasLostEarlierSteps()) {
         abort(failure);
@@ -193,6 +197,20 @@ public final class LocalTransaction {
       throw CoordinatorErrors.translateRefusal(refusal);
     } catch (RuntimeException | Error failure) {
       abort(new SQLException(failure));
+      throw failure;
+    }
+  }
+
+  /** Rolls back {@code step}, which is planned again. That replays the earlier steps. */
+  private void discardStep(Step step) throws SQLException {
+    RecordedRead read = step.getRead();
+    if (read != null) {
+      read.discardKeys();
+    }
+    try {
+      suspendForReplay();
+    } catch (SQLException failure) {
+      abort(failure);
       throw failure;
     }
   }

@@ -3,6 +3,8 @@ package dev.quorate.jdbc.internal.transaction;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.session.NewCodeException;
+import dev.quorate.jdbc.internal.session.ReplanException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
@@ -47,6 +49,8 @@ public final class ReadRunner {
               "the resource's declarations have changed since its snapshot", null);
         }
         return;
+      } catch (NewCodeException failure) {
+        throw new ReplanException(failure);
       } catch (SQLException failure) {
         boolean isStalePlan =
             "0A000".equals(failure.getSQLState())

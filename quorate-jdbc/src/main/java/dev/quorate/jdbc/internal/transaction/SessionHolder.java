@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Diagnostics;
@@ -267,6 +268,13 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
         && !isSessionModified
         && !participant.hasSqlSetIsolation().get()
         && participant.sessions().getDialect().getSingleWriter().isEmpty();
+  }
+
+  /** Returns null unless {@code sql} runs no stored code, and a guard can verify that. */
+  public @Nullable CodeGuard findCodeGuard(String sql, boolean isGlobal) throws SQLException {
+    return hasStatementSnapshots()
+        ? participant.catalog().getCodeGuards().findGuard(getSession(), namespace, sql, isGlobal)
+        : null;
   }
 
   private Snapshot createSnapshot() {

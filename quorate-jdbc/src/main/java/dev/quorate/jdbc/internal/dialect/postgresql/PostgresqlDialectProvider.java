@@ -49,7 +49,9 @@ public final class PostgresqlDialectProvider implements DialectProvider {
 
   @Override
   public List<String> getSchemaStatements() {
-    return Stream.concat(PostgresqlFunctions.DEFINITIONS.stream(), TABLE_DEFINITIONS.stream())
+    return Stream.of(
+            PostgresqlFunctions.DEFINITIONS, PostgresqlCodeGuard.DEFINITIONS, TABLE_DEFINITIONS)
+        .flatMap(List::stream)
         .toList();
   }
 
@@ -63,7 +65,9 @@ public final class PostgresqlDialectProvider implements DialectProvider {
         SELECT proname FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
         WHERE nspname = ? AND proname LIKE 'quorate%'
         """,
-        String.join(",", PostgresqlFunctions.NAMES),
+        String.join(",", PostgresqlFunctions.NAMES)
+            + ","
+            + String.join(",", PostgresqlCodeGuard.FUNCTION_NAMES),
         schema);
   }
 

@@ -14,6 +14,11 @@ public final class PostgresqlErrors {
     return hasRoutine(failure, Set.of("RevalidateCachedQuery"));
   }
 
+  /** Returns whether the rules of a table do not permit a clause of the statement. */
+  static boolean isRuleConflict(SQLException failure) {
+    return "0A000".equals(failure.getSQLState()) && hasRoutine(failure, Set.of("RewriteQuery"));
+  }
+
   /** Returns whether {@code currval} or {@code lastval} has no value in the session. */
   public static boolean isUndefinedSequenceValue(SQLException failure) {
     return "55000".equals(failure.getSQLState())

@@ -1,9 +1,11 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
+import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
+import dev.quorate.jdbc.internal.dialect.StatementNames;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.WriteCountQueries;
@@ -237,6 +239,19 @@ final class PostgresqlStoredCode implements StoredCode {
             lockSql + "SELECT 1 WHERE " + formatCurrentVersion(version),
             parameters.toArray(String[]::new))
         ? version
+        : null;
+  }
+
+  @Override
+  public boolean canGuard(String sql, StatementNames names) {
+    return PostgresqlCodeGuard.canGuard(dialect, sql, names);
+  }
+
+  @Override
+  public @Nullable CodeGuard findGuard(
+      Connection connection, StatementNames names, boolean includesDomains) throws SQLException {
+    return getCachedCalls().recognizesParseTrees()
+        ? PostgresqlCodeGuard.findGuard(connection, dialect, names, includesDomains)
         : null;
   }
 

@@ -1,0 +1,23 @@
+package dev.quorate.jdbc.internal.dialect;
+
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the database refuse a statement before it runs any stored code. See journal/code-guard.md.
+ */
+public interface CodeGuard {
+  /**
+   * Returns {@code sql} with a check that runs whenever it is planned; null if it cannot have one.
+   */
+  @Nullable String addCheck(String sql);
+
+  /** Returns whether {@link #formatAssertion} suffices for a write whose table is locked. */
+  boolean readsOnlyWrittenTable();
+
+  /** Returns a query that runs the check at each execution. */
+  String formatAssertion();
+
+  /** Returns whether the check has caused {@code failure}, so that the statement has not run. */
+  boolean isFailure(SQLException failure);
+}
