@@ -1,5 +1,6 @@
 package dev.quorate.client;
 
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.Reply;
@@ -23,6 +24,7 @@ public final class ScriptedReplies {
 
   public volatile List<Long> urgentTransactionIds = List.of();
   public volatile int queueDelayMs;
+  public volatile int batchLevel = Batching.FULL_LEVEL;
   public volatile boolean reportsOutcomeQueriesAsWaiting;
 
   public volatile long arrivalIndex;
@@ -33,6 +35,9 @@ public final class ScriptedReplies {
     ReplyBatch.Builder batch =
         ReplyBatch.newBuilder().setPosition(LogPosition.newBuilder().setTerm(term).setIndex(7));
     batch.addAllUrgentTransactionIds(urgentTransactionIds).setQueueDelayMs(queueDelayMs);
+    if (batchLevel < Batching.FULL_LEVEL) {
+      batch.setBatchLevel(batchLevel);
+    }
     if (beginStatus != null) {
       requests
           .getBeginsList()

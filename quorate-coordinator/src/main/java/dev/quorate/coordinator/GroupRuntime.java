@@ -1,6 +1,7 @@
 package dev.quorate.coordinator;
 
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
+import dev.quorate.protocol.Batching;
 
 /**
  * What a {@code GroupCoordinator} needs from the node that hosts it. Every call, in either
@@ -52,6 +53,9 @@ public interface GroupRuntime {
   /** Returns the log that all groups of the node share. */
   DiagnosticLog getDiagnosticLog();
 
-  /** Returns the round trip that paces the batches of clients. */
+  /** Returns the node's {@link Batching batch level}. */
+  int getBatchLevel();
+
+  /** Returns the round trip to the nearest peer, which scales the deferral of commands. */
   int getRoundTripUs();
 }

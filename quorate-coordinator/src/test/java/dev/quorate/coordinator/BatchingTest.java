@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchingTest {
   private static final int ROUND_TRIP_MS = 2;
@@ -36,6 +38,24 @@ class BatchingTest {
     assertThat(begin.isAnswered()).isFalse();
     cluster.runFor(1);
     assertThat(begin.getStatus()).isEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "50, 10"})
+  void batchLevelScalesTheWaitOfAReplyAndReachesTheClient(int level, int expectedWaitMs) {
+    cluster.batchLevel = level;
+    long transactionId = cluster.begin();
+    cluster.unreachableGroupIds = Set.of(0);
+    TestClient.Call begin = beginWithAcquire(transactionId);
+
+    for (int elapsedMs = 0; elapsedMs < expectedWaitMs; elapsedMs++) {
+      assertThat(begin.isAnswered()).isFalse();
+      cluster.runFor(1);
+    }
+
+    assertThat(begin.getStatus()).isEqualTo(Status.OK);
+    assertThat(stock.lastFrame.hasBatchLevel()).isTrue();
+    assertThat(stock.lastFrame.getBatchLevel()).isEqualTo(level);
   }
 
   @Test

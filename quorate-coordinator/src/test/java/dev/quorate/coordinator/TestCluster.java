@@ -3,6 +3,7 @@ package dev.quorate.coordinator;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Reply;
@@ -24,6 +25,7 @@ final class TestCluster {
   long timeMs = 1_000;
   int formatVersion;
   int roundTripUs;
+  int batchLevel = Batching.FULL_LEVEL;
   int sentProbeCount;
   int maxMessageBytes;
   final DiagnosticLog diagnostics = new DiagnosticLog(1 << 16, () -> Instant.ofEpochMilli(timeMs));

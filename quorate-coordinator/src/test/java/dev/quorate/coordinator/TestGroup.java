@@ -131,6 +131,11 @@ final class TestGroup implements GroupRuntime {
   }
 
   @Override
+  public int getBatchLevel() {
+    return cluster.batchLevel;
+  }
+
+  @Override
   public int getRoundTripUs() {
     return cluster.roundTripUs;
   }

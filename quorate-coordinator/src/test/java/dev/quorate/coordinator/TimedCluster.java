@@ -2,6 +2,7 @@ package dev.quorate.coordinator;
 
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.replica.GroupCoordinator;
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.Reply;
@@ -141,6 +142,11 @@ final class TimedCluster {
     @Override
     public DiagnosticLog getDiagnosticLog() {
       return new DiagnosticLog(0, InstantSource.system());
+    }
+
+    @Override
+    public int getBatchLevel() {
+      return Batching.FULL_LEVEL;
     }
 
     @Override

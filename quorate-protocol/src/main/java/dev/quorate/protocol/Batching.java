@@ -3,11 +3,13 @@ package dev.quorate.protocol;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 /**
- * The bounds of the waits that form batches. A quiet sender waits for nothing.
- *
- * <p>See journal/batching-rule.md.
+ * The one rule for the waits that form batches on a caller's path: each has a limit at full load,
+ * which the leader's <em>batch level</em> scales. The level follows the node's request rate, from
+ * 0, at which nothing waits, to {@link #FULL_LEVEL}. See journal/batch-level.md.
  */
 public final class Batching {
+  public static final int FULL_LEVEL = 100;
+
   /** A longer round trip counts as this, because still larger batches would save nothing. */
   public static final int MAX_ROUND_TRIP_US = 2_500;
 
@@ -17,6 +19,11 @@ public final class Batching {
   private static final int ROUND_TRIPS_PER_DEFERRAL = 32;
 
   private Batching() {}
+
+  /** Returns the part of {@code fullLimit}, in any unit of time, that applies at {@code level}. */
+  public static long scaleLimit(long fullLimit, int level) {
+    return fullLimit * Math.max(0, Math.min(level, FULL_LEVEL)) / FULL_LEVEL;
+  }
 
   /** Returns how long after an entry the commands that nobody awaits get an entry of their own. */
   public static long computeDeferralNanos(int roundTripUs) {

@@ -54,6 +54,7 @@ public final class Leader {
             context.contention.getUrgentTransactionIds(),
             () -> context.nowMs,
             context.runtime::getClusterFormatVersion,
+            context.runtime::getBatchLevel,
             signer,
             appliedIndex);
     MessageSigner transactionSigner = new MessageSigner(signer.getTermStart().getSigningKey());

@@ -59,6 +59,7 @@ public final class ClientSession implements ClientConnection {
     isProbe = isProbe && (group == null || !group.getClients().isLeader()) && frame.length == 0;
     try {
       RequestBatch batch = RequestBatchParser.parseBatch(frame);
+      core.getRequestQueue().recordRequests(batch);
       if (group == null) {
         redirect(core.getRouter().createRedirect(groupId));
       } else {

@@ -196,6 +196,11 @@ public final class HostedGroup {
     }
 
     @Override
+    public int getBatchLevel() {
+      return runtime.getBatchLevel();
+    }
+
+    @Override
     public int getRoundTripUs() {
       return runtime.getRoundTripUs();
     }

@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.protocol.Batching;
 import dev.quorate.server.config.NodeEndpoint;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -22,6 +23,14 @@ public interface LoopRuntime extends Executor {
 
   /** Writes the messages given to {@link #sendToNode} now, instead of at the end of the turn. */
   void flushPeerMessages();
+
+  /** Counts requests whose callers wait, from which a node derives its batch level. */
+  default void recordAwaitedRequests(int requestCount) {}
+
+  /** Returns the node's {@link Batching batch level}. */
+  default int getBatchLevel() {
+    return 0;
+  }
 
   /** Returns the recent round trip to the nearest peer, or 0 if none is connected. */
   int getRoundTripUs();

@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.protocol.wire.RequestBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,14 @@ final class RequestQueue {
 
   void extendTurnDuration(long durationMs) {
     previousTurnMs += durationMs;
+  }
+
+  void recordRequests(RequestBatch batch) {
+    runtime.recordAwaitedRequests(
+        batch.getBeginsCount()
+            + batch.getAcquiresCount()
+            + batch.getDecidesCount()
+            + batch.getLockChecksCount());
   }
 
   private void serveOldestFrame(long nowMs) {

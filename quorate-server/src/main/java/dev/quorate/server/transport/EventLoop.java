@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that runs turns: it handles all ready sockets and tasks, lets its owner finish the turn,
@@ -44,12 +43,13 @@ final class EventLoop implements Executor {
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private final Set<FramedChannel> channels = new LinkedHashSet<>();
   private final FlushQueue flushQueue = new FlushQueue();
+  private final TurnLimiter turnLimiter = new TurnLimiter(System.nanoTime());
   private final byte[] scratch = new byte[SCRATCH_BYTES];
 
   private final AtomicLong busyNanos = new AtomicLong();
   private BooleanSupplier turnFinisher = () -> false;
   private BooleanSupplier workAfterOutput = () -> false;
-  private @Nullable TurnLimiter turnLimiter;
+  private int batchLevel;
   private boolean isInTurn;
   private long turnStartNanos;
   private boolean isPolling;
@@ -154,9 +154,9 @@ final class EventLoop implements Executor {
     return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
   }
 
-  /** Makes the loop obey a {@link TurnLimiter} unless it polls. */
-  void limitTurnRate() {
-    turnLimiter = new TurnLimiter(System.nanoTime());
+  /** Sets the level of the {@link TurnLimiter}, which the loop obeys unless it polls. */
+  void setBatchLevel(int level) {
+    batchLevel = level;
   }
 
   /** Sets whether the loop polls for {@link #POLL_NANOS} before it sleeps. */
@@ -198,9 +198,10 @@ final class EventLoop implements Executor {
       isInTurn = false;
       long endNanos = System.nanoTime();
       busyNanos.addAndGet(endNanos - turnStartNanos);
-      if (turnLimiter != null && !isPolling) {
+      if (batchLevel > 0 && !isPolling) {
         // A parked loop watches no socket, so senders do not pay for waking it.
-        LockSupport.parkNanos(turnLimiter.computeNextStartNanos(turnStartNanos) - endNanos);
+        LockSupport.parkNanos(
+            turnLimiter.computeNextStartNanos(turnStartNanos, batchLevel) - endNanos);
       }
     }
   }

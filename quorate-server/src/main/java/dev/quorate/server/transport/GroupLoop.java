@@ -140,6 +140,16 @@ final class GroupLoop implements LoopRuntime {
   }
 
   @Override
+  public void recordAwaitedRequests(int requestCount) {
+    context.batchLevel().recordRequests(requestCount);
+  }
+
+  @Override
+  public int getBatchLevel() {
+    return context.batchLevel().getLevel();
+  }
+
+  @Override
   public int getRoundTripUs() {
     return thread.getRoundTripUs();
   }

@@ -36,7 +36,6 @@ final class LoopThread implements PeerLinks.Listener {
     peers = new PeerLinks(context, eventLoop, threadIndex, this);
     eventLoop.setTurnFinisher(this::finishTurn);
     eventLoop.setWorkAfterOutput(this::applyFollowerEntries);
-    eventLoop.limitTurnRate();
   }
 
   void start(DataDirectory dataDirectory) {
@@ -149,6 +148,7 @@ final class LoopThread implements PeerLinks.Listener {
                 .flatMap(loop -> loop.getCore().listGroups().stream())
                 .anyMatch(group -> group.getCoordinator().isAnyLockContended());
     eventLoop.setPolling(shouldPoll);
+    eventLoop.setBatchLevel(context.batchLevel().getLevel());
     if (shouldPoll) {
       roundTripUs = 0;
     }

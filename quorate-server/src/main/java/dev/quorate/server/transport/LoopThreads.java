@@ -12,6 +12,7 @@ final class LoopThreads {
   private final List<GroupLoop> loops = new ArrayList<>();
   private final List<LoopThread> threads = new ArrayList<>();
   private final ThreadCountPolicy policy;
+  private final BatchLevelMeter batchLevel;
   private final long[] sampledBusyNanos;
   private long sampleNanos = System.nanoTime();
 
@@ -21,6 +22,7 @@ final class LoopThreads {
       threads.add(new LoopThread(context, index, eventLoopFactory.apply(index), loops));
       loops.add(new GroupLoop(context, index, threads.getLast(), loops));
     }
+    batchLevel = context.batchLevel();
     policy = new ThreadCountPolicy(loopCount);
     sampledBusyNanos = new long[loopCount];
   }
@@ -46,7 +48,7 @@ final class LoopThreads {
     EventLoop first = threads.getFirst().getEventLoop();
     first.execute(
         () -> {
-          first.scheduleRepeatedly(this::adjustThreadCount, ThreadCountPolicy.INTERVAL_MS);
+          first.scheduleRepeatedly(this::adjustToLoad, ThreadCountPolicy.INTERVAL_MS);
           first.scheduleRepeatedly(this::sendKeepAlives, Timeouts.OUTAGE_MS);
         });
   }
@@ -64,9 +66,10 @@ final class LoopThreads {
     threads.forEach(thread -> thread.getEventLoop().stop());
   }
 
-  private void adjustThreadCount() {
+  private void adjustToLoad() {
     long intervalNanos = System.nanoTime() - sampleNanos;
     sampleNanos += intervalNanos;
+    batchLevel.updateLevel(intervalNanos);
     double[] utilizations = new double[threads.size()];
     for (int index = 0; index < utilizations.length; index++) {
       long busyNanos = threads.get(index).getEventLoop().getBusyNanos();

@@ -16,4 +16,5 @@ record NodeContext(
     LoopLayout layout,
     SocketProvider sockets,
     SchedulingDelayMeter schedulingDelay,
+    BatchLevelMeter batchLevel,
     Executor backgroundExecutor) {}

@@ -1,13 +1,15 @@
 package dev.quorate.server.transport;
 
+import dev.quorate.protocol.Batching;
 import java.util.concurrent.TimeUnit;
 
 /**
  * A token bucket for the turns of one thread. A turn costs a wake-up, packets and an fsync however
- * little it carries, so their rate sets a node's processor time. A quiet thread never waits. See
- * journal/wake-ups.md.
+ * little it carries, so their rate sets a node's processor time. The node's batch level scales the
+ * interval. See journal/batch-level.md.
  */
 final class TurnLimiter {
+  /** The interval at the full batch level. */
   static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   /** More than one transaction needs. */
@@ -20,11 +22,11 @@ final class TurnLimiter {
   }
 
   /** Counts a turn, and returns the earliest start of the next one, which may be in the past. */
-  long computeNextStartNanos(long startNanos) {
+  long computeNextStartNanos(long startNanos, int batchLevel) {
+    long intervalNanos = Batching.scaleLimit(INTERVAL_NANOS, batchLevel);
     nextStartNanos =
-        INTERVAL_NANOS
-            + Math.clamp(
-                nextStartNanos, startNanos - BURST_TURN_COUNT * INTERVAL_NANOS, startNanos);
+        intervalNanos
+            + Math.clamp(nextStartNanos, startNanos - BURST_TURN_COUNT * intervalNanos, startNanos);
     return nextStartNanos;
   }
 }

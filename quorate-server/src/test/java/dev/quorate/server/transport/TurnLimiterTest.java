@@ -2,7 +2,10 @@ package dev.quorate.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.protocol.Batching;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TurnLimiterTest {
   private static final long SECOND_NANOS = 1_000_000_000;
@@ -12,17 +15,20 @@ class TurnLimiterTest {
   @Test
   void burstAfterAnIdlePeriodDoesNotWait() {
     for (int count = 0; count < TurnLimiter.BURST_TURN_COUNT; count++) {
-      assertThat(limiter.computeNextStartNanos(SECOND_NANOS)).isLessThanOrEqualTo(SECOND_NANOS);
+      assertThat(limiter.computeNextStartNanos(SECOND_NANOS, Batching.FULL_LEVEL))
+          .isLessThanOrEqualTo(SECOND_NANOS);
     }
   }
 
-  @Test
-  void continuousInputGets2000TurnsPerSecondDespiteLateWakeUps() {
+  @ParameterizedTest
+  @CsvSource({"100, 2000", "50, 4000", "0, 10000"})
+  void continuousInputGetsTheTurnRateOfItsLevelDespiteLateWakeUps(int level, int expectedCount) {
     int turnCount = 0;
     for (long nowNanos = SECOND_NANOS; nowNanos < 2 * SECOND_NANOS; turnCount++) {
-      nowNanos = Math.max(nowNanos, limiter.computeNextStartNanos(nowNanos)) + 100_000;
+      nowNanos = Math.max(nowNanos, limiter.computeNextStartNanos(nowNanos, level)) + 100_000;
     }
 
-    assertThat(turnCount).isBetween(2_000, 2_001 + TurnLimiter.BURST_TURN_COUNT);
+    assertThat(turnCount)
+        .isBetween(expectedCount, expectedCount + 1 + TurnLimiter.BURST_TURN_COUNT);
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.core;
 
+import dev.quorate.protocol.Batching;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -11,7 +12,8 @@ import java.util.Queue;
  * <p>The limit is twice the queueing delay that the requests of one frame meet together, where that
  * delay is the part of the response time above the shortest one. So distance alone holds nothing
  * back, and a busy connection on a congested path has one frame in flight. See
- * journal/frame-pacing.md.
+ * journal/frame-pacing.md. The leader's {@link Batching batch level} scales the limit, because
+ * under a light load that delay is only the leader's syncs.
  */
 final class FramePacer {
   /** The gain of TCP's smoothed round-trip time. */
@@ -22,7 +24,7 @@ final class FramePacer {
   /** Only requests whose callers wait count; a frame without any gets no reply frame. */
   private record SentFrame(long firstRequestId, int requestCount, long sendNanos) {}
 
-  private final double maxHoldNanos;
+  private final long maxHoldNanos;
   private final Queue<SentFrame> unansweredFrames = new ArrayDeque<>();
   private double minResponseNanos = Double.POSITIVE_INFINITY;
   private double queueDelayNanos;
@@ -30,10 +32,11 @@ final class FramePacer {
   private long openFirstRequestId;
   private int openRequestCount;
   private long openNanos = NOT_OPEN;
+  private int batchLevel;
   private boolean isUrgent;
 
   FramePacer(long maxHoldNanos) {
-    this.maxHoldNanos = (double) maxHoldNanos;
+    this.maxHoldNanos = maxHoldNanos;
   }
 
   /** Returns the time at which to send the open frame. Call it again after each reply. */
@@ -41,13 +44,19 @@ final class FramePacer {
     openNanos = Math.min(openNanos, nowNanos);
     SentFrame oldest = unansweredFrames.peek();
     // A request waits for half of the limit on average.
-    double limitNanos = 2 * requestsPerFrame * queueDelayNanos;
+    long limitNanos =
+        Batching.scaleLimit((long) (2 * requestsPerFrame * queueDelayNanos), batchLevel);
     if (isUrgent
         || oldest == null
-        || minResponseNanos + queueDelayNanos - (openNanos - oldest.sendNanos()) > limitNanos) {
+        || minResponseNanos + queueDelayNanos - (openNanos - oldest.sendNanos())
+            > (double) limitNanos) {
       return nowNanos;
     }
-    return openNanos + (long) Math.min(maxHoldNanos, limitNanos);
+    return openNanos + Math.min(maxHoldNanos, limitNanos);
+  }
+
+  void setBatchLevel(int level) {
+    batchLevel = level;
   }
 
   /** Lets the open frame be sent at once. */
@@ -88,7 +97,7 @@ final class FramePacer {
     }
     double responseNanos = (double) (nowNanos - answered.sendNanos());
     minResponseNanos = Math.min(minResponseNanos, responseNanos);
-    double delayNanos = Math.min(maxHoldNanos, responseNanos - minResponseNanos);
+    double delayNanos = Math.min((double) maxHoldNanos, responseNanos - minResponseNanos);
     queueDelayNanos += SMOOTHING_GAIN * (delayNanos - queueDelayNanos);
     requestsPerFrame += SMOOTHING_GAIN * (answered.requestCount() - requestsPerFrame);
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
@@ -273,6 +274,7 @@ final class GroupSession implements LeaderTracker.Listener {
     isAcknowledgementInFlight = false;
     leaderQueueDelayMs = replies.getQueueDelayMs();
     branchWindow.setSlowLogLatencyMs(replies.getSlowLogLatencyMs());
+    pacer.setBatchLevel(replies.hasBatchLevel() ? replies.getBatchLevel() : Batching.FULL_LEVEL);
     urgentTransactionIds = replies.getUrgentTransactionIdsList();
     long nowNanos = environment.getTimeNanos();
     for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {

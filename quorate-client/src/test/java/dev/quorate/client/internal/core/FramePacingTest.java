@@ -41,6 +41,16 @@ class FramePacingTest {
   }
 
   @Test
+  void slowRepliesOfALightlyLoadedLeaderHoldNoRequestUntilItsLevelRises() {
+    cluster.scripts[0].batchLevel = 0;
+    addQueueDelay(10);
+    assertThat(measureFrameSizes()).hasSize(100).containsOnly(1);
+
+    cluster.scripts[0].batchLevel = 50;
+    assertThat(measureFrameSizes()).hasSize(10).containsOnly(10);
+  }
+
+  @Test
   void requestDoesNotWaitForADistantReply() {
     cluster.oneWayDelayNanos = MILLISECONDS.toNanos(10);
     GlobalTransaction transaction = beginTransaction();

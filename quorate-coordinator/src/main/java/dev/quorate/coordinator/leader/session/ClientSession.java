@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.leader.session;
 
 import dev.quorate.coordinator.ClientConnection;
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.LogPosition;
@@ -13,8 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One client connection at the leader: the resources it attached, and its unsent replies. A request
- * batch gets one reply frame, when its last reply is ready.
+ * One client connection at the leader: the resources it attached, and its unsent replies. Under
+ * load, a request batch gets one reply frame, when its last reply is ready.
  */
 public final class ClientSession {
   /** With {@link #MAX_ORDER_BYTES_PER_FRAME}, keeps a frame well below the size limit. */
@@ -111,10 +112,12 @@ public final class ClientSession {
    */
   public void startRequestBatch(RequestBatch batch, long delayMs) {
     queueDelayMs = (int) delayMs;
-    if (batch.getBeginsCount() + batch.getAcquiresCount() + batch.getDecidesCount() > 1) {
+    long holdLimitMs = Batching.scaleLimit(Batching.MAX_FRAME_DELAY_MS, sessions.getBatchLevel());
+    if (holdLimitMs > 0
+        && batch.getBeginsCount() + batch.getAcquiresCount() + batch.getDecidesCount() > 1) {
       AwaitedReplies awaited = new AwaitedReplies(batch);
       incompleteBatches.add(awaited);
-      sessions.scheduleBatchTimeout(this, awaited);
+      sessions.scheduleBatchTimeout(this, awaited, holdLimitMs);
     }
   }
 
@@ -166,6 +169,10 @@ public final class ClientSession {
   }
 
   private void send(LogPosition position) {
+    int batchLevel = sessions.getBatchLevel();
+    if (batchLevel < Batching.FULL_LEVEL) {
+      replies.setBatchLevel(batchLevel);
+    }
     ReplyBatch batch =
         replies
             .setPosition(position)

@@ -1,7 +1,6 @@
 package dev.quorate.coordinator.leader.session;
 
 import dev.quorate.coordinator.ClientConnection;
-import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.LogPosition;
 import java.util.ArrayDeque;
@@ -21,6 +20,7 @@ public final class ClientSessions {
   private final Iterable<Long> urgentTransactionIds;
   private final LongSupplier clockMs;
   private final IntSupplier clusterFormatVersion;
+  private final IntSupplier batchLevel;
   private final PositionSigner signer;
   private long appliedIndex;
   private int slowLogLatencyMs;
@@ -32,11 +32,13 @@ public final class ClientSessions {
       Iterable<Long> urgentTransactionIds,
       LongSupplier clockMs,
       IntSupplier clusterFormatVersion,
+      IntSupplier batchLevel,
       PositionSigner signer,
       long appliedIndex) {
     this.urgentTransactionIds = urgentTransactionIds;
     this.clockMs = clockMs;
     this.clusterFormatVersion = clusterFormatVersion;
+    this.batchLevel = batchLevel;
     this.signer = signer;
     this.appliedIndex = appliedIndex;
   }
@@ -62,6 +64,10 @@ public final class ClientSessions {
     return clusterFormatVersion.getAsInt();
   }
 
+  int getBatchLevel() {
+    return batchLevel.getAsInt();
+  }
+
   int getSlowLogLatencyMs() {
     return slowLogLatencyMs;
   }
@@ -79,9 +85,8 @@ public final class ClientSessions {
   }
 
   /** Bounds how long one slow request holds back the other replies of its batch. */
-  void scheduleBatchTimeout(ClientSession session, AwaitedReplies awaited) {
-    batchTimeouts.add(
-        new BatchTimeout(session, awaited, clockMs.getAsLong() + Batching.MAX_FRAME_DELAY_MS));
+  void scheduleBatchTimeout(ClientSession session, AwaitedReplies awaited, long timeoutMs) {
+    batchTimeouts.add(new BatchTimeout(session, awaited, clockMs.getAsLong() + timeoutMs));
   }
 
   void scheduleSend(ClientSession session) {

@@ -103,6 +103,12 @@ final class SimulatedLoop implements LoopRuntime {
     return process.getWallTimeMs();
   }
 
+  /** Follows the drawn round trip, because a simulated load never reaches the higher levels. */
+  @Override
+  public int getBatchLevel() {
+    return Batching.FULL_LEVEL * roundTripUs / Batching.MAX_ROUND_TRIP_US;
+  }
+
   @Override
   public int getRoundTripUs() {
     return roundTripUs;
