@@ -10,16 +10,12 @@ import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.core.DataDirectory;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,15 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class EmbeddedCluster implements AutoCloseable {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
-
-  /**
-   * Above the ranges of the test kit and the test databases and below the ephemeral range, so that
-   * none of them takes a stopped node's port.
-   */
-  private static final int MIN_PORT = 20_000;
-
-  private static final int MAX_PORT = 30_000;
-  private static final int MAX_PORT_ATTEMPTS = 1_000;
 
   private final Map<Integer, NodeConfig> configs = new TreeMap<>();
   private final Map<Integer, QuorateServer> runningNodes = new TreeMap<>();
@@ -125,22 +112,7 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Returns {@code count} distinct loopback addresses on which nothing listens now. */
   public static List<Address> findFreeAddresses(int count) throws IOException {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    List<Address> addresses = new ArrayList<>();
-    for (int failureCount = 0; addresses.size() < count; ) {
-      int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
-      Address address = new Address(loopback.getHostAddress(), port);
-      try (ServerSocket _ = new ServerSocket(port, 1, loopback)) {
-        if (!addresses.contains(address)) {
-          addresses.add(address);
-        }
-      } catch (IOException portInUse) {
-        if (++failureCount == MAX_PORT_ATTEMPTS) {
-          throw portInUse;
-        }
-      }
-    }
-    return addresses;
+    return PortReservations.reserveAddresses(count);
   }
 
   /** Returns {@code host:port} of every node, for a client's configuration. */

@@ -1,0 +1,13 @@
+# Two tests that failed in CI and passed on most runs
+
+| Test | Cause | Change |
+|---|---|---|
+| `EventCrashTest.loadWithKilledServicesAndLeaderDeliversExactlyTheCommittedEvents` | The test was wrong. An initiator that is killed between its begin and its branch leaves no row for the relay to wait for, and stays `UNDECIDED` for its 5 s timeout. Usually another transaction of that process has a branch, and keeps the relay waiting as long. Stopping all four threads after their begin reproduced it in one of two runs: the relay ended after 1 s, with 4 undecided | It waits until each attempt is decided. Every assertion remains, so `EXPIRED` and a transaction that never ends still fail |
+| `OperatorCommandsTest.recoveryNeedsEvidenceThatGroupHasNoLeader`, and the same step of `groupsAreRecoveredAndForgottenUndoRecordsListed` | **Not reproduced**, and CI kept no message. It passed 150 times in a row, 36 times with eight JVMs on three cores, and over 160 times with syncs delayed by up to 2 s. A pending election is not the cause, because two running voters already refuse the recovery | Two causes remain by reading, and both are closed; see below |
+
+1. With TLS, each request first asks a majority for revocations, within 1.5 s. A node that misses that makes the command refuse with another reason, which is
+   right. The tests now repeat the command until it names the leader. Each attempt must still exit with 1, so one accepted recovery fails the test.
+2. `EmbeddedCluster.findFreeAddresses` did not reserve its ports. Another JVM could take one before its node started, or listen at an address that the test expects to
+   refuse connections. `PortReservations` now holds the UDP port of the same number.
+
+`.ci/run` ends with the failures of both builds, so the next failure keeps its message.
