@@ -12,13 +12,29 @@ import java.util.OptionalLong;
  * @param declarationsVersion that of the {@link LoggedDeclarations} from which the keys were
  *     computed. If present, the request is declined under any other version, even with a wait, and
  *     may be declined during a change if it has no wait
+ * @param amounts granted with the keys; see {@link AcquireResult#getMargin}
+ * @param awaitsEarlierAmounts for one amount that is held already: wait for holders of opposite
+ *     amounts that were granted earlier, and omit later amounts from its margin. Repeat that until
+ *     the margin is small enough
  */
 public record LockRequest(
     Collection<LockKey> writeKeys,
     Collection<LockKey> reservationKeys,
     Collection<Mark> marks,
     List<ReadSet> reads,
-    OptionalLong declarationsVersion) {
+    OptionalLong declarationsVersion,
+    List<EscrowAmount> amounts,
+    boolean awaitsEarlierAmounts) {
+  /** Creates a request without amounts. */
+  public LockRequest(
+      Collection<LockKey> writeKeys,
+      Collection<LockKey> reservationKeys,
+      Collection<Mark> marks,
+      List<ReadSet> reads,
+      OptionalLong declarationsVersion) {
+    this(writeKeys, reservationKeys, marks, reads, declarationsVersion, List.of(), false);
+  }
+
   /** Creates a request that is independent of the resource's declarations. */
   public LockRequest(
       Collection<LockKey> writeKeys,

@@ -98,6 +98,15 @@ public interface Resource extends AutoCloseable {
       Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait);
 
   /**
+   * Finds whether {@code request} could be granted to a caller outside any global transaction,
+   * ignoring the queues, and which margins it would get. It acquires nothing and never waits.
+   * Reservations and amounts need format version 4.
+   *
+   * @throws QuorateException if the resource group refuses or does not answer
+   */
+  AcquireResult checkRequest(LockRequest request);
+
+  /**
    * Reports the fencing term stored in the database. The client presents it to the resource group
    * as evidence against replicas whose disks went back in time.
    */

@@ -22,6 +22,9 @@ public final class Limits {
   /** Marks of one transaction in one resource, and marks and mark patterns in one request. */
   public static final int MAX_MARK_COUNT = 400_000;
 
+  /** An escrow amount counts as this many marks of a request. */
+  public static final int MARKS_PER_AMOUNT = 3;
+
   /** Patterns of every table in one request. Each costs a leader one step per written table. */
   public static final int MAX_EVERY_TABLE_PATTERN_COUNT = 1_000;
 

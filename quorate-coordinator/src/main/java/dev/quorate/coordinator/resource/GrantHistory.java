@@ -108,6 +108,7 @@ final class GrantHistory {
           case WRITE -> holder.writeKeys();
           case RESERVATION -> holder.reservationKeys();
           case MARK -> holder.marks();
+          case AMOUNT -> LongArraySets.EMPTY;
         };
     int startIndex = keys.length;
     if (findFirstGrantAfter(lastGrants.get(holder.transactionId()), index) instanceof Grant grant) {
@@ -116,6 +117,7 @@ final class GrantHistory {
             case WRITE -> grant.writeCount();
             case RESERVATION -> grant.reservationCount();
             case MARK -> grant.markCount();
+            case AMOUNT -> 0;
           };
     }
     return LongArrayList.wrap(keys).subList(startIndex, keys.length);

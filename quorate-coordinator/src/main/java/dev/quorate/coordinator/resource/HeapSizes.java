@@ -25,5 +25,10 @@ final class HeapSizes {
 
   static final long AWAITED_KEY = 256;
 
+  /** A counter in the {@link EscrowTable}, and each of its amounts. */
+  static final long ESCROW_COUNTER = 288;
+
+  static final long HELD_AMOUNT = 152;
+
   private HeapSizes() {}
 }

@@ -4,5 +4,8 @@ package dev.quorate.coordinator.resource;
 public enum KeyMode {
   WRITE,
   RESERVATION,
-  MARK
+  MARK,
+
+  /** The key is the id of a transaction, which holds it while it holds any amount. */
+  AMOUNT
 }

@@ -22,12 +22,17 @@ public final class LockTable {
   private final SharedKeys reservations = new SharedKeys();
   private final SharedKeys marks = new SharedKeys();
   private final MarkIndex markIndex = new MarkIndex();
+  private final EscrowTable escrow = new EscrowTable();
   private final WaitQueues queues = new WaitQueues();
   private final GrantCandidates candidates = new GrantCandidates(this);
   private long keyCheckCount;
 
   public WaitQueues getQueues() {
     return queues;
+  }
+
+  public EscrowTable getEscrow() {
+    return escrow;
   }
 
   GrantCandidates getCandidates() {
@@ -58,7 +63,8 @@ public final class LockTable {
   long estimateHolderBytes() {
     return HeapSizes.HELD_KEY * writerByKey.size()
         + reservations.estimateSizeBytes()
-        + marks.estimateSizeBytes();
+        + marks.estimateSizeBytes()
+        + escrow.estimateSizeBytes();
   }
 
   public boolean isLocked(long key) {
@@ -82,6 +88,7 @@ public final class LockTable {
           writerByKey.containsKey(key) ? LongSets.singleton(getWriter(key)) : LongSets.EMPTY_SET;
       case RESERVATION -> getReservers(key);
       case MARK -> marks.getHolders(key);
+      case AMOUNT -> escrow.isHolder(key) ? LongSets.singleton(key) : LongSets.EMPTY_SET;
     };
   }
 
@@ -122,11 +129,12 @@ public final class LockTable {
     return true;
   }
 
-  /** Returns whether a grant of {@code request} would add no key or mark. */
+  /** Returns whether a grant of {@code request} would add no key, mark or amount. */
   boolean holdsAllKeys(Acquire request) {
     return holdsAllKeys(request.transactionId(), KeyMode.WRITE, request.writeKeys())
         && holdsAllKeys(request.transactionId(), KeyMode.RESERVATION, request.reservationKeys())
-        && holdsAllKeys(request.transactionId(), KeyMode.MARK, request.marks());
+        && holdsAllKeys(request.transactionId(), KeyMode.MARK, request.marks())
+        && escrow.holdsAll(request.transactionId(), request.amounts());
   }
 
   private boolean holdsAllKeys(long transactionId, KeyMode mode, long[] keys) {
@@ -195,6 +203,7 @@ public final class LockTable {
         markIndex.removeMark(mark);
       }
     }
+    escrow.releaseAmounts(holder.amounts());
     candidates.updateReleasedKeys(holder.writeKeys());
     candidates.updateReleasedKeys(holder.reservationKeys());
   }

@@ -26,6 +26,8 @@ public sealed interface Participation {
 
   long[] marks();
 
+  HeldAmount[] amounts();
+
   /** Branches that voted after the rollback. Their barriers are deleted after the undo (R3). */
   long[] endedBranchIds();
 
@@ -41,12 +43,14 @@ public sealed interface Participation {
       long[] writeKeys,
       long[] reservationKeys,
       long[] marks,
+      HeldAmount[] amounts,
       long[] endedBranchIds,
       long firstBranchId,
       long[] grantedBranchIds)
       implements Participation {
     static Open register(long transactionId, long branchId) {
-      return new Open(transactionId, 0, EMPTY, EMPTY, EMPTY, EMPTY, branchId, EMPTY);
+      return new Open(
+          transactionId, 0, EMPTY, EMPTY, EMPTY, HeldAmount.NONE, EMPTY, branchId, EMPTY);
     }
 
     /** Returns whether a branch other than {@code branchId} can have written. */
@@ -59,13 +63,20 @@ public sealed interface Participation {
         EntryClock clock,
         long[] newWriteKeys,
         long[] newReservationKeys,
-        long[] newMarks) {
+        long[] newMarks,
+        HeldAmount[] newAmounts) {
+      HeldAmount[] allAmounts =
+          amounts.length == 0
+              ? newAmounts
+              : Arrays.copyOf(amounts, amounts.length + newAmounts.length);
+      System.arraycopy(newAmounts, 0, allAmounts, amounts.length, newAmounts.length);
       return new Open(
           transactionId,
           grantedBranchIds.length == 0 ? clock.getTimeMs() : firstGrantMs,
           LongArraySets.join(writeKeys, newWriteKeys),
           LongArraySets.join(reservationKeys, newReservationKeys),
           LongArraySets.join(marks, newMarks),
+          allAmounts,
           endedBranchIds,
           firstBranchId,
           LongArraySets.add(grantedBranchIds, branchId));
@@ -78,6 +89,7 @@ public sealed interface Participation {
           writeKeys,
           reservationKeys,
           marks,
+          amounts,
           LongArraySets.add(endedBranchIds, branchId),
           firstBranchId,
           grantedBranchIds);
@@ -94,6 +106,7 @@ public sealed interface Participation {
           writeKeys,
           reservationKeys,
           marks,
+          amounts,
           endedBranchIds,
           isCommitted,
           preparedBranchCount,
@@ -118,6 +131,7 @@ public sealed interface Participation {
       long[] writeKeys,
       long[] reservationKeys,
       long[] marks,
+      HeldAmount[] amounts,
       long[] endedBranchIds,
       boolean isCommitted,
       int preparedBranchCount,
@@ -150,6 +164,7 @@ public sealed interface Participation {
           writeKeys,
           reservationKeys,
           marks,
+          amounts,
           newEndedIds,
           isCommitted,
           preparedBranchCount,

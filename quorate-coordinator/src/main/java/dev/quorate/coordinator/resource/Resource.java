@@ -28,6 +28,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -108,6 +109,7 @@ public final class Resource {
     locks.lock(transactionId, participation.writeKeys());
     locks.reserve(transactionId, participation.reservationKeys());
     locks.addMarks(transactionId, participation.marks());
+    Arrays.stream(participation.amounts()).forEach(locks.getEscrow()::addAmount);
     switch (participation) {
       case Open restored -> open.put(transactionId, restored);
       case Pending restored -> putPending(restored);
@@ -170,7 +172,8 @@ public final class Resource {
         + HeapSizes.HELD_KEY
             * (request.writeKeys().length
                 + request.reservationKeys().length
-                + request.marks().length);
+                + request.marks().length)
+        + (HeapSizes.ESCROW_COUNTER + HeapSizes.HELD_AMOUNT) * request.amounts().size();
   }
 
   public void cancelWait(long waiterId) {
@@ -530,12 +533,14 @@ public final class Resource {
     long[] writeKeys = locks.lock(transactionId, request.writeKeys());
     long[] reservationKeys = locks.reserve(transactionId, request.reservationKeys());
     long[] marks = locks.addMarks(transactionId, request.marks());
+    HeldAmount[] amounts =
+        locks.getEscrow().grantAmounts(transactionId, request.amounts(), clock.getIndex());
     if (writeKeys.length + reservationKeys.length + marks.length > 0) {
       grantHistory.recordGrant(holder, clock.getIndex());
     }
     open.put(
         transactionId,
-        holder.withGrant(request.branchId(), clock, writeKeys, reservationKeys, marks));
+        holder.withGrant(request.branchId(), clock, writeKeys, reservationKeys, marks, amounts));
     observer.onKeysGranted(this, transactionId, writeKeys, reservationKeys, marks);
   }
 

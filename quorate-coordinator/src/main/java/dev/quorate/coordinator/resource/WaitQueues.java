@@ -59,6 +59,7 @@ public final class WaitQueues {
             && Arrays.equals(waiter.request().writeKeys(), request.writeKeys())
             && Arrays.equals(waiter.request().reservationKeys(), request.reservationKeys())
             && Arrays.equals(waiter.request().marks(), request.marks())
+            && waiter.request().amounts().equals(request.amounts())
         ? waiter
         : null;
   }

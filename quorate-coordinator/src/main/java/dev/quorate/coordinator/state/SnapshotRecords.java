@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.Amount;
 import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.command.WordWriter;
+import dev.quorate.coordinator.format.StoredAmount;
 import dev.quorate.coordinator.format.StoredMarks;
 import dev.quorate.coordinator.format.StoredMember;
 import dev.quorate.coordinator.format.StoredOpenState;
@@ -19,6 +21,7 @@ import dev.quorate.coordinator.format.StoredWaiter;
 import dev.quorate.coordinator.home.Member;
 import dev.quorate.coordinator.home.OutcomeHistory.Segment;
 import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.resource.HeldAmount;
 import dev.quorate.coordinator.resource.LongArraySets;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Waiter;
@@ -83,6 +86,16 @@ final class SnapshotRecords {
             .setMarks(
                 StoredMarks.newBuilder().addAllHashes(LongArrayList.wrap(participation.marks())))
             .addAllEndedBranchIds(LongArrayList.wrap(participation.endedBranchIds()));
+    for (HeldAmount held : participation.amounts()) {
+      Amount amount = held.amount();
+      stored.addAmounts(
+          StoredAmount.newBuilder()
+              .setId(amount.id())
+              .setKey(amount.key())
+              .setDebit(amount.debit())
+              .setCredit(amount.credit())
+              .setSequence(held.sequence()));
+    }
     switch (participation) {
       case Participation.Open open ->
           stored.setOpen(
@@ -156,6 +169,7 @@ final class SnapshotRecords {
           writeKeys,
           reservationKeys,
           decodeMarks(stored),
+          decodeAmounts(stored),
           endedBranchIds,
           open.getFirstBranchId(),
           copyElements(open.getGrantedBranchIdsCount(), open::getGrantedBranchIds));
@@ -167,6 +181,7 @@ final class SnapshotRecords {
         writeKeys,
         reservationKeys,
         decodeMarks(stored),
+        decodeAmounts(stored),
         endedBranchIds,
         pending.getIsCommitted(),
         pending.getPreparedBranchCount(),
@@ -199,6 +214,19 @@ final class SnapshotRecords {
     RoaringBitmap bitmap = new RoaringBitmap();
     bitmap.deserialize(stored.asReadOnlyByteBuffer());
     return bitmap;
+  }
+
+  private static HeldAmount[] decodeAmounts(StoredParticipation stored) {
+    return stored.getAmountsCount() == 0
+        ? HeldAmount.NONE
+        : stored.getAmountsList().stream()
+            .map(
+                each ->
+                    new HeldAmount(
+                        stored.getTransactionId(),
+                        each.getSequence(),
+                        new Amount(each.getId(), each.getKey(), each.getDebit(), each.getCredit())))
+            .toArray(HeldAmount[]::new);
   }
 
   private static long[] decodeMarks(StoredParticipation stored) {

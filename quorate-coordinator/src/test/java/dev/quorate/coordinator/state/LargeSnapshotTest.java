@@ -2,6 +2,7 @@ package dev.quorate.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.coordinator.resource.HeldAmount;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.ResourceName;
@@ -50,6 +51,7 @@ class LargeSnapshotTest {
         NONE,
         NONE,
         TABLE_MARKS,
+        HeldAmount.NONE,
         NONE,
         false,
         1,

@@ -2,6 +2,7 @@ package dev.quorate.coordinator.state;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.Amount;
 import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.command.MemberList;
@@ -136,16 +137,18 @@ final class RandomLog {
   private Acquire createAcquire(long transactionId, long branchId) {
     int[] modes = random.ints(KEY_COUNT, 0, 8).toArray();
     return new Acquire(
-        RESOURCE_ID,
-        transactionId,
-        branchId,
-        LongStream.range(0, KEY_COUNT).filter(key -> modes[(int) key] == 0).toArray(),
-        LongStream.range(0, KEY_COUNT).filter(key -> modes[(int) key] == 1).toArray(),
-        random.nextInt(4) == 0
-            ? Acquire.UNDECLARED_MARKS
-            : random.longs(random.nextInt(3), -KEY_COUNT, KEY_COUNT).toArray(),
-        random.nextInt(5) > 0,
-        random.nextInt(3));
+            RESOURCE_ID,
+            transactionId,
+            branchId,
+            LongStream.range(0, KEY_COUNT).filter(key -> modes[(int) key] == 0).toArray(),
+            LongStream.range(0, KEY_COUNT).filter(key -> modes[(int) key] == 1).toArray(),
+            random.nextInt(4) == 0
+                ? Acquire.UNDECLARED_MARKS
+                : random.longs(random.nextInt(3), -KEY_COUNT, KEY_COUNT).toArray(),
+            random.nextInt(5) > 0,
+            random.nextInt(3))
+        .withAmounts(
+            modes[0] > 3 ? List.of() : List.of(new Amount(modes[1], modes[0], modes[2], modes[1])));
   }
 
   private Resolve createResolve(long transactionId) {

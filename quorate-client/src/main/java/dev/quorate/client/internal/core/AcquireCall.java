@@ -40,7 +40,7 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
         Limits.findSizeViolation(
             request.getWriteKeysList(),
             request.getReservationKeysList(),
-            request.getMarksCount(),
+            request.getMarksCount() + Limits.MARKS_PER_AMOUNT * request.getAmountsCount(),
             request.getReadsList());
     return violation == null ? null : new QuorateException(ErrorCode.LIMIT_EXCEEDED, violation);
   }
@@ -100,7 +100,9 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
     branch.handleAcquireAnswered(isGranted);
     return resultConverter.apply(
         new AcquireResult(
-            isGranted, LockConversions.convertReadResults(reply, request.getReadsCount())));
+            isGranted,
+            LockConversions.convertReadResults(reply, request.getReadsCount()),
+            reply.getEscrowMarginsList()));
   }
 
   @Override

@@ -263,6 +263,8 @@ final class BranchHandle implements Branch {
         createKeyRequest(request.writeKeys(), request.reservationKeys());
     request.marks().forEach(mark -> message.addMarks(mark.hash()));
     request.declarationsVersion().ifPresent(message::setDeclarationsVersion);
+    request.amounts().forEach(amount -> message.addAmounts(LockConversions.convertAmount(amount)));
+    message.setAwaitsEarlierAmounts(request.awaitsEarlierAmounts());
     request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
     return message;
   }

@@ -3,6 +3,7 @@ package dev.quorate.client.internal.core;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.quorate.client.ClientConfig;
+import dev.quorate.client.EscrowAmount;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
@@ -41,6 +42,15 @@ final class LockConversions {
       }
     }
     return message.build();
+  }
+
+  static dev.quorate.protocol.wire.EscrowAmount convertAmount(EscrowAmount amount) {
+    return dev.quorate.protocol.wire.EscrowAmount.newBuilder()
+        .setId(amount.id())
+        .setKey(amount.key())
+        .setDebit(amount.debit())
+        .setCredit(amount.credit())
+        .build();
   }
 
   static List<ReadStatus> convertReadResults(Reply reply, int readCount) {

@@ -1,8 +1,10 @@
 package dev.quorate.client.internal.core;
 
+import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.CheckResult;
 import dev.quorate.client.ErrorCode;
+import dev.quorate.client.LockRequest;
 import dev.quorate.client.LoggedDeclarations;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadKey;
@@ -115,6 +117,15 @@ final class ResourceHandle implements Resource {
     return dispatcher.awaitResult(
         () ->
             new MarkHoldersCall(route, keys, dispatcher.getRequestTimeoutNanos())
+                .submitTo(dispatcher));
+  }
+
+  @Override
+  public AcquireResult checkRequest(LockRequest request) {
+    return dispatcher.awaitResult(
+        () ->
+            new CheckRequestCall(route, request, dispatcher.getRequestTimeoutNanos())
+                .checkSize()
                 .submitTo(dispatcher));
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.coordinator.leader.context;
 
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.Amount;
 import dev.quorate.coordinator.command.MemberList;
 import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Branch;
@@ -138,7 +139,10 @@ public final class Proposals {
 
   public void addAcquire(Acquire acquire, Consumer<AcquireOutcome> onResult) {
     int keyCount =
-        acquire.writeKeys().length + acquire.reservationKeys().length + acquire.marks().length;
+        acquire.writeKeys().length
+            + acquire.reservationKeys().length
+            + acquire.marks().length
+            + Amount.WORD_COUNT * acquire.amounts().size();
     reserveBytes(SMALL_COMMAND_BYTES + keyCount * Long.BYTES);
     acquire.writeTo(acquires);
     callbacks.acquires().add(onResult);

@@ -18,7 +18,6 @@ import dev.quorate.protocol.wire.TransactionList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.TreeMap;
 
 /** Serves the unlogged checks of keys and reads. Each reply follows a quorum round. */
@@ -60,7 +59,11 @@ public final class CheckService {
     if (resource == null
         || !resource.binder.checkReadServer(request)
         || !RequestLimits.checkSize(
-            request, message.getKeysList(), List.of(), 0, message.getReadsList())) {
+            request,
+            message.getKeysList(),
+            message.getReservationKeysList(),
+            Limits.MARKS_PER_AMOUNT * message.getAmountsCount(),
+            message.getReadsList())) {
       return;
     }
     ReadValidation validation =
@@ -154,12 +157,33 @@ public final class CheckService {
     if (message.getListsMarkHolders()) {
       addMarkHolders(check, reply);
     }
+    if (message.getAmountsCount() > 0) {
+      reply.addAllEscrowMargins(
+          check
+              .locks()
+              .getEscrow()
+              .computeMargins(
+                  message.getTransactionId(),
+                  EscrowAmounts.convertAmounts(message.getAmountsList()),
+                  /* omitsLaterAmounts= */ false));
+    }
     boolean isLocked =
         reply.getLockedKeyIndexesCount() > 0
+            || isAnyReservationBlocked(check)
             || (check.resource().state.find(message.getHolderTransactionId())
                     instanceof Participation holder
                 && holder.writeKeys().length + holder.reservationKeys().length > 0);
     check.request().reply(reply.setStatus(isLocked ? Status.LOCK_CONFLICT : Status.OK));
+  }
+
+  private static boolean isAnyReservationBlocked(Check check) {
+    long transactionId = check.message().getTransactionId();
+    for (ByteString key : check.message().getReservationKeysList()) {
+      if (check.locks().countOtherHolders(KeyMode.WRITE, KeyHashes.hash(key), transactionId) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void addMarkHolders(Check check, Reply.Builder reply) {

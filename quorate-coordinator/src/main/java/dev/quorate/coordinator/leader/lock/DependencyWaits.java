@@ -187,6 +187,9 @@ public final class DependencyWaits {
     reportReleases(holder, KeyMode.WRITE, holder.writeKeys(), isUndone);
     reportReleases(holder, KeyMode.RESERVATION, holder.reservationKeys(), isUndone);
     reportReleases(holder, KeyMode.MARK, holder.marks(), isUndone);
+    if (waitCount > 0 && holder.amounts().length > 0) {
+      reportReleases(holder, KeyMode.AMOUNT, new long[] {holder.transactionId()}, isUndone);
+    }
   }
 
   private void recordGrants(long holderId, KeyMode mode, long[] keys) {

@@ -78,6 +78,7 @@ final class LocalCheckQueue {
   private static boolean isLocalQuery(CheckLocksRequest message) {
     return message.getTransactionId() == 0
         && message.getKeysCount() == 0
+        && message.getReservationKeysCount() == 0
         && message.getReadsCount() > 0;
   }
 

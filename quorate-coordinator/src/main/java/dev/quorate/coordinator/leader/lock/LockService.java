@@ -60,14 +60,15 @@ public final class LockService {
             request,
             acquire.getWriteKeysList(),
             acquire.getReservationKeysList(),
-            acquire.getMarksCount(),
+            acquire.getMarksCount() + Limits.MARKS_PER_AMOUNT * acquire.getAmountsCount(),
             acquire.getReadsList())
         || !resource.binder.checkServer(request)
         || !resource.declarations.checkVersion(request, acquire)
         || !checkCapacity(request, resource, acquire.getTransactionId())) {
       return;
     }
-    Acquire command = createCommand(acquire);
+    Acquire command =
+        createCommand(acquire).withAmounts(EscrowAmounts.listLoggedAmounts(context, acquire));
     // A repeated request adds nothing to what its first copy was admitted for.
     AcquireOutcome earlier = resource.state.findEarlierOutcome(command);
     long addedBytes = earlier == null ? Resource.estimateGrantBytes(command) : 0;
@@ -274,9 +275,9 @@ public final class LockService {
 
   private static boolean checkMarkCount(
       Request request, AttachedResource resource, AcquireRequest acquire) {
-    if (acquire.getMarksCount() > 0
+    if (acquire.getMarksCount() + acquire.getAmountsCount() > 0
         && resource.state.find(acquire.getTransactionId()) instanceof Participation holder
-        && holder.marks().length >= Limits.MAX_MARK_COUNT) {
+        && holder.marks().length + holder.amounts().length >= Limits.MAX_MARK_COUNT) {
       request.refuse(Status.LIMIT_EXCEEDED, describeHoldingLimit(Limits.MAX_MARK_COUNT, "marks"));
       return false;
     }

@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.leader.lock;
 
 import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.command.Amount;
 import dev.quorate.coordinator.diagnosis.Blocker;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.lock.QueueAdmission.HotKey;
@@ -11,9 +12,11 @@ import dev.quorate.coordinator.resource.LongArraySets;
 import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +32,9 @@ public final class PendingAcquire {
   /** The rate at which deadlock probes may scan the keys and dependencies of one request. */
   private static final int PROBED_KEYS_PER_MS = 100;
 
+  /** A client whose margin is still too large after that wait asks again. */
+  private static final int MAX_AWAITED_HOLDER_COUNT = 64;
+
   /** Unique within the leader's term. */
   final long id;
 
@@ -36,7 +42,10 @@ public final class PendingAcquire {
   public final AcquireRequest message;
   public final long arrivalMs;
 
-  /** Null if the request has no reads. */
+  /** Empty before format version 4. */
+  final List<Amount> amounts;
+
+  /** Null if the request has no reads, and awaits no amounts. */
   final @Nullable ReadValidation validation;
 
   /** See {@link PriorityQueries}. It is final before the request joins a queue. */
@@ -72,8 +81,10 @@ public final class PendingAcquire {
     this.resource = resource;
     this.message = message;
     arrivalMs = context.nowMs;
+    amounts = EscrowAmounts.listLoggedAmounts(context, message);
+    boolean awaitsAmounts = message.getAwaitsEarlierAmounts() && !amounts.isEmpty();
     validation =
-        message.getReadsCount() == 0
+        message.getReadsCount() == 0 && !awaitsAmounts
             ? null
             : new ReadValidation(
                 context.state,
@@ -82,6 +93,9 @@ public final class PendingAcquire {
                 message.getBranchId(),
                 message.getFirstArrivalIndex(),
                 message.getReadsList());
+    if (validation != null && awaitsAmounts) {
+      validation.addEarlierAmounts(amounts.getFirst().key(), MAX_AWAITED_HOLDER_COUNT);
+    }
   }
 
   long getDeadlineMs() {
@@ -150,10 +164,20 @@ public final class PendingAcquire {
         && isAccepted
         && !isAwaitingDependencies()
         && markAnswered(Status.OK)) {
-      if (validation == null || validation.isValid()) {
+      LongList margins =
+          status != Status.OK || amounts.isEmpty()
+              ? LongList.of()
+              : resource
+                  .state
+                  .getLocks()
+                  .getEscrow()
+                  .computeMargins(
+                      message.getTransactionId(), amounts, message.getAwaitsEarlierAmounts());
+      if (margins.isEmpty() && (validation == null || validation.isValid())) {
         request.reply(status);
       } else {
-        request.reply(validation.buildReply().setStatus(status));
+        Reply.Builder reply = validation == null ? Reply.newBuilder() : validation.buildReply();
+        request.reply(reply.addAllEscrowMargins(margins).setStatus(status));
       }
     }
   }
@@ -216,7 +240,9 @@ public final class PendingAcquire {
 
   public String describeAwaitedKey() {
     if (waiter == null) {
-      return "(rows that it read)";
+      return message.getAwaitsEarlierAmounts()
+          ? "(opposite additions to a counter near its bound)"
+          : "(rows that it read)";
     }
     ByteString key = findAwaitedKey();
     return key == null ? "" : new LockKey(key).toString();

@@ -84,6 +84,14 @@ final class ReadValidation {
     keyHolders.addDependency(KeyMode.RESERVATION, key);
   }
 
+  /** Makes a later wait cover up to {@code maxCount} holders of earlier amounts of {@code key}. */
+  void addEarlierAmounts(long key, int maxCount) {
+    for (long holderId :
+        resource.state.getLocks().getEscrow().findEarlierHolders(transactionId, key, maxCount)) {
+      keyHolders.addDependency(KeyMode.AMOUNT, holderId);
+    }
+  }
+
   long estimateWaitBytes() {
     return KEY_BYTES * keyCount + DEPENDENCY_BYTES * initialDependencyCount;
   }

@@ -1,0 +1,150 @@
+package dev.quorate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.EscrowAmount;
+import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.Vote;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Rules C1 and C3: the margins of amounts, and the wait for earlier ones. */
+final class EscrowTest {
+  private TestCluster cluster = new TestCluster();
+  private TestInstance stock = cluster.connectInstance(1);
+
+  @Test
+  void amountsOfOneDirectionOrOneTransactionHaveNoMargin() {
+    assertThat(addAmount(cluster.begin(), 1, -3)).isEmpty();
+    assertThat(addAmount(cluster.begin(), 1, -4)).isEmpty();
+    long transactionId = cluster.begin();
+    assertThat(addAmount(transactionId, 2, -3)).isEmpty();
+    assertThat(addAmount(transactionId, 2, 5)).isEmpty();
+  }
+
+  @Test
+  void marginHasEachAmountOnceUntilItsCommitOrItsUndo() {
+    long committed = cluster.begin();
+    long undone = cluster.begin();
+    addAmount(committed, 1, -1);
+    addAmount(undone, 1, -10);
+    long credit = cluster.begin();
+    assertThat(addAmount(credit, 1, 100)).containsExactly(111L);
+    assertThat(addAmount(credit, 1, 100)).as("a repeated request").containsExactly(111L);
+
+    stock.vote(committed, Vote.PREPARED);
+    stock.vote(undone, Vote.PREPARED);
+    cluster.commit(committed);
+    cluster.rollBack(undone);
+    OrderBatch orders = stock.receiveOrders();
+    assertThat(addAmount(credit, 1, 100)).containsExactly(110L);
+
+    stock.report(orders, OrderReport.newBuilder());
+    assertThat(addAmount(credit, 1, 100)).isEmpty();
+  }
+
+  @Test
+  void marginSaturatesAndRecovers() {
+    List<Long> ids = List.of(cluster.begin(), cluster.begin(), cluster.begin());
+    ids.forEach(id -> addAmount(id, 1, Long.MAX_VALUE));
+    addAmount(cluster.begin(), 1, 2);
+    long debit = cluster.begin();
+    assertThat(addAmount(debit, 1, -1)).containsExactly(Long.MAX_VALUE);
+
+    ids.forEach(this::commitTransaction);
+    assertThat(addAmount(debit, 1, -1)).containsExactly(3L);
+  }
+
+  @Test
+  void waitCoversOnlyEarlierOppositeAmountsAlsoAfterASnapshot() throws IOException {
+    long earlierDebit = cluster.begin();
+    long credit = cluster.begin();
+    addAmount(cluster.begin(), 1, 7);
+    addAmount(earlierDebit, 1, -1);
+    addAmount(credit, 1, 5);
+    addAmount(cluster.begin(), 1, -2);
+    cluster.replaceLeader(1);
+    stock = cluster.connectInstance(1);
+
+    Call wait = stock.acquire(createAcquire(credit, 1, 5).setAwaitsEarlierAmounts(true));
+    assertThat(wait.isAnswered()).isFalse();
+    commitTransaction(earlierDebit);
+
+    assertThat(wait.getStatus()).isEqualTo(Status.OK);
+    assertThat(wait.getReply().getEscrowMarginsList()).isEmpty();
+    assertThat(addAmount(credit, 1, 5)).containsExactly(14L);
+  }
+
+  @Test
+  void oppositeTransfersNearTheBoundsAreADetectedDeadlock() {
+    long first = cluster.begin();
+    long second = cluster.begin();
+    addAmount(first, 1, -5);
+    addAmount(second, 2, -5);
+    addAmount(first, 2, 5);
+    addAmount(second, 1, 5);
+
+    List<Call> waits =
+        List.of(
+            stock.acquire(createAcquire(first, 2, 5).setAwaitsEarlierAmounts(true)),
+            stock.acquire(createAcquire(second, 1, 5).setAwaitsEarlierAmounts(true)));
+    cluster.runFor(200);
+
+    assertThat(waits)
+        .filteredOn(Call::isAnswered)
+        .extracting(Call::getStatus)
+        .containsExactly(Status.DEADLOCK_VICTIM);
+  }
+
+  @Test
+  void queuedAmountCountsFromItsGrant() {
+    long writer = stock.prepare(1);
+    Call queued = stock.acquire(createAcquire(cluster.begin(), 1, 5));
+    assertThat(addAmount(writer, 1, -3)).isEmpty();
+
+    cluster.commit(writer);
+    assertThat(queued.getStatus()).isEqualTo(Status.OK);
+    assertThat(addAmount(cluster.begin(), 1, -1)).containsExactly(6L);
+  }
+
+  @Test
+  void amountsAreNotLoggedBeforeFormatVersion4() {
+    cluster = TestCluster.startAtFormatVersion(FormatVersions.V3);
+    stock = cluster.connectInstance(1);
+    addAmount(cluster.begin(), 1, -1);
+    cluster.enableFormatVersion(FormatVersions.V4);
+
+    assertThat(addAmount(cluster.begin(), 1, 5)).isEmpty();
+    assertThat(addAmount(cluster.begin(), 1, -2)).containsExactly(7L);
+  }
+
+  private void commitTransaction(long transactionId) {
+    stock.vote(transactionId, Vote.PREPARED);
+    cluster.commit(transactionId);
+  }
+
+  /** Returns the margins. */
+  private List<Long> addAmount(long transactionId, int row, long amount) {
+    Call acquire = stock.acquire(createAcquire(transactionId, row, amount));
+    assertThat(acquire.getStatus()).isEqualTo(Status.OK);
+    return acquire.getReply().getEscrowMarginsList();
+  }
+
+  private AcquireRequest.Builder createAcquire(long transactionId, int row, long amount) {
+    return stock
+        .createAcquire(transactionId)
+        .addAllReservationKeys(TestInstance.createKeys(row))
+        .addAmounts(
+            EscrowAmount.newBuilder()
+                .setId(amount)
+                .setKey(row)
+                .setDebit(Math.max(0, -amount))
+                .setCredit(Math.max(0, amount)));
+  }
+}
