@@ -15,7 +15,6 @@ import dev.quorate.jdbc.internal.proxy.LogicalConnection;
 import dev.quorate.jdbc.internal.reads.ReadAnalyzer;
 import dev.quorate.jdbc.internal.session.ExclusionFence;
 import dev.quorate.jdbc.internal.session.SessionSource;
-import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.ContendedRows;
 import dev.quorate.jdbc.internal.transaction.ExclusionLease;
 import dev.quorate.jdbc.internal.transaction.HotRows;
@@ -27,15 +26,11 @@ import dev.quorate.jdbc.internal.transaction.RecentQueries;
 import dev.quorate.jdbc.internal.undo.UndoScanner;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.ResourceName;
-import java.io.PrintWriter;
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.logging.Logger;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +43,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It is thread-safe. By default it retains one connection of the pool for phase two until it is
  * closed, so the pool needs at least two.
  */
-public final class QuorateDataSource implements DataSource, AutoCloseable {
+public final class QuorateDataSource extends PoolWrapper implements AutoCloseable {
   private static final int MAX_WAITING_CONNECTION_COUNT = 4;
 
-  private final DataSource pool;
   private final Participant participant;
   private final PhaseTwoSession phaseTwoSession;
   private final FormerRecordCheck formerRecords;
@@ -69,7 +63,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
       DeclarationSource declarations,
       ExclusionFence fence,
       boolean createsTables) {
-    this.pool = pool;
+    super(pool);
     this.participant = participant;
     this.phaseTwoSession = phaseTwoSession;
     this.formerRecords = formerRecords;
@@ -218,11 +212,6 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
     return LogicalConnection.openConnection(participant);
   }
 
-  @Override
-  public Connection getConnection(String username, String password) throws SQLException {
-    throw SqlErrors.createRefusal("a connection with other credentials than those of its pool");
-  }
-
   /**
    * Wraps a pool whose connections reach read replicas of this database. Its queries are validated
    * like those of this data source. Inside a global transaction, the result returns connections of
@@ -251,41 +240,5 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
     proposer.close();
     participant.resource().close();
     phaseTwoSession.close();
-  }
-
-  @Override
-  public PrintWriter getLogWriter() throws SQLException {
-    return pool.getLogWriter();
-  }
-
-  @Override
-  public void setLogWriter(PrintWriter writer) throws SQLException {
-    pool.setLogWriter(writer);
-  }
-
-  @Override
-  public int getLoginTimeout() throws SQLException {
-    return pool.getLoginTimeout();
-  }
-
-  @Override
-  public void setLoginTimeout(int seconds) throws SQLException {
-    pool.setLoginTimeout(seconds);
-  }
-
-  @Override
-  public Logger getParentLogger() throws SQLFeatureNotSupportedException {
-    return pool.getParentLogger();
-  }
-
-  /** Also exposes the pool, for its metrics. Writes through the pool bypass Quorate. */
-  @Override
-  public <T> T unwrap(Class<T> type) throws SQLException {
-    return type.isInstance(this) ? type.cast(this) : pool.unwrap(type);
-  }
-
-  @Override
-  public boolean isWrapperFor(Class<?> type) throws SQLException {
-    return type.isInstance(this) || pool.isWrapperFor(type);
   }
 }

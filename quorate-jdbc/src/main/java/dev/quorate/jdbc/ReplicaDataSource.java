@@ -14,32 +14,28 @@ import dev.quorate.jdbc.internal.transaction.PoolServers.Routing;
 import dev.quorate.jdbc.internal.transaction.QueryValidator;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoScanner;
-import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLNonTransientException;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.logging.Logger;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /** The result of {@link QuorateDataSource#wrapReplica}. Thread-safe. */
-public final class ReplicaDataSource implements DataSource {
+public final class ReplicaDataSource extends PoolWrapper {
   private final QuorateDataSource primarySource;
   private final Participant primary;
   private final String clusterId;
-  private final DataSource pool;
 
   /** Created at the first use, so that an unreachable replica does not prevent a startup. */
   private final AtomicReference<@Nullable Participant> replica = new AtomicReference<>();
 
   ReplicaDataSource(
       QuorateDataSource primarySource, Participant primary, String clusterId, DataSource pool) {
+    super(pool);
     this.primarySource = primarySource;
     this.primary = primary;
     this.clusterId = clusterId;
-    this.pool = pool;
   }
 
   @Override
@@ -56,16 +52,11 @@ public final class ReplicaDataSource implements DataSource {
     return LogicalConnection.openConnection(participant);
   }
 
-  @Override
-  public Connection getConnection(String username, String password) throws SQLException {
-    return primarySource.getConnection(username, password);
-  }
-
   private Participant inspectReplica() throws SQLException {
     Dialect dialect;
     PoolDefaults poolDefaults;
     Routing routing;
-    try (Connection connection = ConnectionLease.borrowConnection(pool)) {
+    try (Connection connection = ConnectionLease.borrowConnection(getPool())) {
       boolean isAutoCommit = connection.getAutoCommit();
       connection.setAutoCommit(true);
       DialectProvider provider = Dialects.findProvider(connection.getMetaData());
@@ -84,7 +75,7 @@ public final class ReplicaDataSource implements DataSource {
     }
     String resourceName = primary.resource().getName().value();
     SessionSource sessions =
-        new SessionSource(pool, dialect, primary.sessions().getIdleTransactionTimeout());
+        new SessionSource(getPool(), dialect, primary.sessions().getIdleTransactionTimeout());
     verifyIdentity(sessions, resourceName);
     UndoScanner scanner = new UndoScanner(dialect, resourceName, clusterId);
     return primary.createReplica(
@@ -104,41 +95,5 @@ public final class ReplicaDataSource implements DataSource {
     try (Session session = sessions.openSession()) {
       new ResourceTable(sessions.getDialect(), resourceName, clusterId).verifyReplica(session);
     }
-  }
-
-  @Override
-  public PrintWriter getLogWriter() throws SQLException {
-    return pool.getLogWriter();
-  }
-
-  @Override
-  public void setLogWriter(PrintWriter writer) throws SQLException {
-    pool.setLogWriter(writer);
-  }
-
-  @Override
-  public int getLoginTimeout() throws SQLException {
-    return pool.getLoginTimeout();
-  }
-
-  @Override
-  public void setLoginTimeout(int seconds) throws SQLException {
-    pool.setLoginTimeout(seconds);
-  }
-
-  @Override
-  public Logger getParentLogger() throws SQLFeatureNotSupportedException {
-    return pool.getParentLogger();
-  }
-
-  /** Also exposes the pool, for its metrics. Queries through the pool are not validated. */
-  @Override
-  public <T> T unwrap(Class<T> type) throws SQLException {
-    return type.isInstance(this) ? type.cast(this) : pool.unwrap(type);
-  }
-
-  @Override
-  public boolean isWrapperFor(Class<?> type) throws SQLException {
-    return type.isInstance(this) || pool.isWrapperFor(type);
   }
 }

@@ -1,72 +1,111 @@
 package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
-import dev.quorate.jdbc.internal.proxy.JdbcProxy.Arguments;
 import dev.quorate.jdbc.internal.transaction.Participant.PoolDefaults;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
-import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
-/** A call of a setter of {@link Connection}. */
-record ConnectionSetting(Method method, Arguments arguments, PoolDefaults defaults)
+/**
+ * A call of a setter of {@link Connection}, which is repeated on each physical connection.
+ *
+ * @param name a later setting with the same name replaces this one
+ */
+record ConnectionSetting(
+    String name, Setter setter, boolean isPoolDefault, ResetFactory resetFactory)
     implements SessionHolder.Setting {
+  @FunctionalInterface
+  interface Setter {
+    void applyTo(Connection connection) throws SQLException;
+  }
+
+  @FunctionalInterface
+  interface ResetFactory {
+    @Nullable SessionReset createReset(Connection connection) throws SQLException;
+  }
+
+  /** The getter would take a round trip, so the reset uses the pool's value. */
   static ConnectionSetting createIsolationLevel(int level, PoolDefaults defaults) {
-    try {
-      return new ConnectionSetting(
-          Connection.class.getMethod("setTransactionIsolation", int.class),
-          new Arguments(new Object[] {level}),
-          defaults);
-    } catch (NoSuchMethodException impossible) {
-      throw new LinkageError(impossible.getMessage(), impossible);
-    }
+    return new ConnectionSetting(
+        "isolationLevel",
+        connection -> connection.setTransactionIsolation(level),
+        level == defaults.isolationLevel(),
+        connection -> () -> connection.setTransactionIsolation(defaults.isolationLevel()));
+  }
+
+  static ConnectionSetting createReadOnly(boolean isReadOnly, PoolDefaults defaults) {
+    return new ConnectionSetting(
+        "readOnly",
+        connection -> connection.setReadOnly(isReadOnly),
+        isReadOnly == defaults.isReadOnly(),
+        connection -> () -> connection.setReadOnly(defaults.isReadOnly()));
+  }
+
+  static ConnectionSetting createNetworkTimeout(Setter setter) {
+    return new ConnectionSetting(
+        "networkTimeout",
+        setter,
+        /* isPoolDefault= */ false,
+        connection -> {
+          int timeoutMs = connection.getNetworkTimeout();
+          return () -> connection.setNetworkTimeout(Runnable::run, timeoutMs);
+        });
+  }
+
+  static ConnectionSetting createHoldability(int holdability) {
+    return new ConnectionSetting(
+        "holdability",
+        connection -> connection.setHoldability(holdability),
+        /* isPoolDefault= */ false,
+        connection -> {
+          int previous = connection.getHoldability();
+          return () -> connection.setHoldability(previous);
+        });
+  }
+
+  static ConnectionSetting createTypeMap(Map<String, Class<?>> typeMap) {
+    return new ConnectionSetting(
+        "typeMap",
+        connection -> connection.setTypeMap(typeMap),
+        /* isPoolDefault= */ false,
+        connection -> {
+          Map<String, Class<?>> previous = connection.getTypeMap();
+          return () -> connection.setTypeMap(previous);
+        });
+  }
+
+  /** {@code key} is empty if {@code setter} replaces all properties. */
+  static ConnectionSetting createClientInfo(String key, Setter setter) {
+    return new ConnectionSetting(
+        "clientInfo" + key,
+        setter,
+        /* isPoolDefault= */ false,
+        connection -> {
+          Properties previous = new Properties();
+          Properties current = connection.getClientInfo();
+          if (current != null) {
+            previous.putAll(current);
+          }
+          return () -> connection.setClientInfo(previous);
+        });
+  }
+
+  /** A sharding key has no getter, so it is not reset. */
+  static ConnectionSetting createShardingKey(Setter setter) {
+    return new ConnectionSetting(
+        "shardingKey", setter, /* isPoolDefault= */ false, connection -> null);
   }
 
   @Override
   public void applyTo(Connection connection) throws SQLException {
-    JdbcProxy.callDelegate(connection, method, arguments);
+    setter.applyTo(connection);
   }
 
-  @Override
-  public boolean isPoolDefault() throws SQLException {
-    return switch (method.getName()) {
-      case "setTransactionIsolation" -> arguments.getInt(0) == defaults.isolationLevel();
-      case "setReadOnly" -> arguments.getRequired(0, Boolean.class) == defaults.isReadOnly();
-      default -> false;
-    };
-  }
-
-  /** The getters of the first two properties would take a round trip. */
   @Override
   public @Nullable SessionReset createReset(Connection connection) throws SQLException {
-    return switch (method.getName()) {
-      case "setTransactionIsolation" ->
-          () -> connection.setTransactionIsolation(defaults.isolationLevel());
-      case "setReadOnly" -> () -> connection.setReadOnly(defaults.isReadOnly());
-      case "setNetworkTimeout" -> {
-        int timeoutMs = connection.getNetworkTimeout();
-        yield () -> connection.setNetworkTimeout(Runnable::run, timeoutMs);
-      }
-      case "setHoldability" -> {
-        int holdability = connection.getHoldability();
-        yield () -> connection.setHoldability(holdability);
-      }
-      case "setTypeMap" -> {
-        Map<String, Class<?>> typeMap = connection.getTypeMap();
-        yield () -> connection.setTypeMap(typeMap);
-      }
-      case "setClientInfo" -> {
-        Properties clientInfo = new Properties();
-        Properties current = connection.getClientInfo();
-        if (current != null) {
-          clientInfo.putAll(current);
-        }
-        yield () -> connection.setClientInfo(clientInfo);
-      }
-      default -> null; // A sharding key has no getter.
-    };
+    return resetFactory.createReset(connection);
   }
 }

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import dev.quorate.client.TransactionContext;
-import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -13,10 +11,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The base of the wrapper's JDBC objects. Dynamic proxies let each handle only the methods that
- * matter, and record the others as data for a replay.
+ * The base of the JDBC objects that treat calls as data: they record them for a replay, or pass
+ * nearly all of them on. Connections and statements have typed methods instead.
  */
-abstract class JdbcProxy implements InvocationHandler {
+abstract class JdbcProxy extends JdbcWrapper implements InvocationHandler {
   /** The arguments of one call. */
   static final class Arguments {
     private static final Arguments NONE = new Arguments(new Object[0]);
@@ -73,18 +71,10 @@ abstract class JdbcProxy implements InvocationHandler {
   abstract @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
       throws SQLException;
 
-  /** Returns the driver's object that {@code unwrap} may expose, if there is one. */
-  @Nullable Wrapper findDelegate() throws SQLException {
-    return null;
-  }
-
-  /** Returns the connection whose large objects this object can return. */
-  @Nullable LogicalConnection findConnection() {
-    return null;
-  }
-
-  static @Nullable LogicalConnection findConnection(Object proxy) {
-    return ((JdbcProxy) Proxy.getInvocationHandler(proxy)).findConnection();
+  /** {@code object} is one of the wrapper's JDBC objects, typed or not. */
+  static @Nullable LogicalConnection findConnection(Object object) {
+    Object wrapper = object instanceof JdbcWrapper ? object : Proxy.getInvocationHandler(object);
+    return ((JdbcWrapper) wrapper).findConnection();
   }
 
   final <T> T createProxy(Class<T> type) {
@@ -110,19 +100,9 @@ abstract class JdbcProxy implements InvocationHandler {
       return LargeObjectGuard.guardValue(handleCall(proxy, method, arguments), this);
     }
     Class<?> type = arguments.getRequired(0, Class.class);
-    boolean isUnwrap = method.getName().equals("unwrap");
-    if (type.isInstance(proxy)) {
-      return isUnwrap ? proxy : true;
-    }
-    // The driver's objects write without locks and undo records.
-    Wrapper delegate = TransactionContext.getCurrent() == null ? findDelegate() : null;
-    if (!isUnwrap) {
-      return delegate != null && delegate.isWrapperFor(type);
-    } else if (delegate == null) {
-      throw SqlErrors.createRefusal(
-          "unwrapping to " + type.getName() + " here; use the pool itself");
-    }
-    return delegate.unwrap(type);
+    return method.getName().equals("unwrap")
+        ? unwrapObject(proxy, type)
+        : (Object) canUnwrapObject(proxy, type);
   }
 
   static @Nullable Object callDelegate(Object delegate, Method method, Arguments arguments)
@@ -142,9 +122,5 @@ abstract class JdbcProxy implements InvocationHandler {
     } catch (IllegalAccessException failure) {
       throw new LinkageError("Cannot call " + method, failure);
     }
-  }
-
-  static SQLException createClosedError(String objectName) {
-    return new SQLException("The " + objectName + " is closed", "HY010");
   }
 }

@@ -42,7 +42,8 @@ final class LargeObjectGuard implements InvocationHandler {
   }
 
   /** Returns {@code value}, behind a guard if it can write to the database. */
-  static @Nullable Object guardValue(@Nullable Object value, JdbcProxy source) throws SQLException {
+  static @Nullable Object guardValue(@Nullable Object value, JdbcWrapper source)
+      throws SQLException {
     if (!(value instanceof Blob || value instanceof Clob)
         || !value.getClass().getName().startsWith("org.postgresql.")) {
       return value;

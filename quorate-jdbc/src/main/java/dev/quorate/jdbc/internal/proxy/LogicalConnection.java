@@ -16,21 +16,21 @@ import dev.quorate.jdbc.internal.transaction.DeclarationStep;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
-import dev.quorate.jdbc.internal.transaction.SavepointStep;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
-import java.lang.reflect.Method;
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
-import java.sql.Wrapper;
+import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The connection that an application holds. It borrows a physical one only when it must. */
-public final class LogicalConnection extends JdbcProxy {
+/**
+ * The state behind a {@link ConnectionHandle}. It borrows a physical connection only when it must.
+ */
+public final class LogicalConnection {
   private final Participant participant;
   private final SessionHolder holder;
   private @Nullable LocalTransaction transaction;
@@ -76,7 +76,7 @@ public final class LogicalConnection extends JdbcProxy {
   }
 
   public static QuorateConnection openConnection(Participant participant) {
-    return new LogicalConnection(participant).createProxy(QuorateConnection.class);
+    return new ConnectionHandle(new LogicalConnection(participant));
   }
 
   Participant getParticipant() {
@@ -308,112 +308,52 @@ public final class LogicalConnection extends JdbcProxy {
     return refusal;
   }
 
-  @Override
-  Wrapper findDelegate() throws SQLException {
-    checkOpen();
+  /** Returns the physical connection for {@code unwrap}, and keeps it until this one closes. */
+  Connection exposePhysicalConnection() throws SQLException {
     runPostponedDebit();
     holder.markSessionModified();
     return beginPhysicalUse("its connection was unwrapped");
   }
 
-  @Override
-  @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
-      throws SQLException {
-    switch (method.getName()) {
-      case "close" -> close();
-      case "abort" -> abort(method, arguments);
-      case "isClosed" -> {
-        return isClosed;
-      }
-      case "isValid" -> {
-        return !isClosed && isValid(arguments.getInt(0));
-      }
-      default -> {
-        checkOpen();
-        return handleOpenCall((Connection) proxy, method, arguments);
-      }
-    }
-    return null;
+  /** BEGIN suspends autocommit mode without changing what the application has set. */
+  boolean reportsAutoCommit() {
+    return isAutoCommit || resumesAutoCommit;
   }
 
-  private @Nullable Object handleOpenCall(Connection proxy, Method method, Arguments arguments)
-      throws SQLException {
-    return switch (method.getName()) {
-      case "prepareStatement", "prepareCall", "createStatement" ->
-          LogicalStatement.createStatement(this, proxy, method, arguments);
-      case "getAutoCommit" -> isAutoCommit || resumesAutoCommit;
-      case "isReadOnly" -> isReadOnly;
-      case "getTransactionIsolation" ->
-          participant.hasSqlSetIsolation().get()
-              ? readIsolationLevel()
-              : holder.getIsolationLevel();
-      case "setSavepoint" ->
-          getManualTransaction("setSavepoint")
-              .setSavepoint(
-                  ++savepointCount, arguments.size() == 0 ? null : (String) arguments.getValue(0));
-      case "getMetaData" -> new MetadataProxy(holder, proxy).createProxy(DatabaseMetaData.class);
-      case "getWarnings", "clearWarnings", "beginRequest", "endRequest" -> {
-        Session session = holder.findSession();
-        yield session == null
-            ? null
-            : callDelegate(session.getConnectionForSettings(), method, arguments);
-      }
-      default -> {
-        if (method.getReturnType() != void.class) {
-          yield callDelegate(holder.getSession().getConnection(), method, arguments);
-        }
-        handleCommand(method, arguments);
-        if (method.getName().equals("commit") || method.getName().equals("rollback")) {
-          recordRowCount(0);
-        }
-        yield null;
-      }
-    };
+  Savepoint setSavepoint(@Nullable String name) throws SQLException {
+    return getManualTransaction("setSavepoint").setSavepoint(++savepointCount, name);
   }
 
-  private void handleCommand(Method method, Arguments arguments) throws SQLException {
-    switch (method.getName()) {
-      case "setAutoCommit" -> setAutoCommit(arguments.getRequired(0, Boolean.class));
-      case "commit" -> {
-        getManualTransaction("commit");
-        commit();
-      }
-      case "rollback" -> {
-        LocalTransaction current = getManualTransaction("rollback");
-        if (arguments.size() == 0) {
-          rollback();
-        } else {
-          current.rollBackToSavepoint(arguments.getRequired(0, SavepointStep.class));
-        }
-      }
-      case "releaseSavepoint" ->
-          getManualTransaction("releaseSavepoint")
-              .releaseSavepoint(arguments.getRequired(0, SavepointStep.class));
-      case "lockRows" -> lockRows(arguments.getRequired(0, Collection.class));
-      case "setSchema", "setCatalog" -> {
-        runPostponedDebit();
-        callDelegate(holder.getSession().getConnection(), method, arguments);
-        holder.markSessionModified();
-        if (transaction != null && holder.getSession().isInTransaction()) {
-          transaction.getLog().discardSteps("it changed the default schema");
-        }
-      }
-      default -> applySetting(method, arguments);
-    }
-  }
-
-  private void applySetting(Method method, Arguments arguments) throws SQLException {
+  void changeNamespace(ConnectionSetting.Setter setter) throws SQLException {
     runPostponedDebit();
-    String name = method.getName();
-    holder.applySetting(
-        arguments.size() > 1 && arguments.getValue(0) instanceof String key ? name + key : name,
-        new ConnectionSetting(method, arguments, participant.poolDefaults()));
-    if (name.equals("setReadOnly")) {
-      isReadOnly = arguments.getRequired(0, Boolean.class);
-    } else if (name.equals("setTransactionIsolation")
-        && holder.recordIsolationLevel(arguments.getInt(0))) {
+    setter.applyTo(holder.getSession().getConnection());
+    holder.markSessionModified();
+    if (transaction != null && holder.getSession().isInTransaction()) {
+      transaction.getLog().discardSteps("it changed the default schema");
+    }
+  }
+
+  void applySetting(ConnectionSetting setting) throws SQLException {
+    runPostponedDebit();
+    holder.applySetting(setting.name(), setting);
+  }
+
+  void setReadOnly(boolean isEnabled) throws SQLException {
+    applySetting(ConnectionSetting.createReadOnly(isEnabled, participant.poolDefaults()));
+    isReadOnly = isEnabled;
+  }
+
+  void setIsolationLevel(int level) throws SQLException {
+    applySetting(ConnectionSetting.createIsolationLevel(level, participant.poolDefaults()));
+    if (holder.recordIsolationLevel(level)) {
       getTransaction().getLog().discardSteps("it changed the isolation level");
     }
+  }
+
+  int getIsolationLevel() throws SQLException {
+    return participant.hasSqlSetIsolation().get()
+        ? readIsolationLevel()
+        : holder.getIsolationLevel();
   }
 
   /** No pool resets a level that SQL has set. */
@@ -425,7 +365,7 @@ public final class LogicalConnection extends JdbcProxy {
       // The application relies on this level, also on the physical connection after a wait.
       ConnectionSetting setting =
           ConnectionSetting.createIsolationLevel(level, participant.poolDefaults());
-      holder.recordSetting(setting.method().getName(), setting);
+      holder.recordSetting(setting.name(), setting);
       holder.recordIsolationLevel(level);
     }
     return level;
@@ -437,13 +377,12 @@ public final class LogicalConnection extends JdbcProxy {
     }
   }
 
-  private void lockRows(Collection<?> rowKeys) throws SQLException {
+  void lockRows(Collection<RowKey> rowKeys) throws SQLException {
     if (TransactionContext.getCurrent() == null) {
       return;
     }
     List<DeclarationStep.Row> rows = new ArrayList<>(rowKeys.size());
-    for (Object element : rowKeys) {
-      RowKey rowKey = (RowKey) element;
+    for (RowKey rowKey : rowKeys) {
       rows.add(
           new DeclarationStep.Row(
               StatementParser.parseTableName(
@@ -464,14 +403,14 @@ public final class LogicalConnection extends JdbcProxy {
     return session.getConnection();
   }
 
-  private LocalTransaction getManualTransaction(String methodName) throws SQLException {
+  LocalTransaction getManualTransaction(String methodName) throws SQLException {
     if (isAutoCommit) {
       throw new SQLException(methodName + " is not possible in autocommit mode", "25000");
     }
     return getTransaction();
   }
 
-  private void setAutoCommit(boolean isEnabled) throws SQLException {
+  void setAutoCommit(boolean isEnabled) throws SQLException {
     if (isEnabled && resumesAutoCommit) {
       return; // The mode does not change, so the transaction of BEGIN stays open.
     } else if (isEnabled) {
@@ -501,7 +440,7 @@ public final class LogicalConnection extends JdbcProxy {
     return current != null && current.getTransactionId() == context.getTransactionId();
   }
 
-  private void commit() throws SQLException {
+  void commit() throws SQLException {
     // An ORM may have flushed the global transaction's changes while that was suspended.
     if (hasWriteOutsideContext && enclosingContext != null && isCurrent(enclosingContext)) {
       enclosingContext.markRollbackOnly();
@@ -515,7 +454,7 @@ public final class LogicalConnection extends JdbcProxy {
     }
   }
 
-  private void rollback() throws SQLException {
+  void rollback() throws SQLException {
     LocalTransaction ending = detachTransaction();
     if (ending != null) {
       ending.rollback();
@@ -532,7 +471,7 @@ public final class LogicalConnection extends JdbcProxy {
     }
   }
 
-  private boolean isValid(int timeoutSeconds) {
+  boolean isValid(int timeoutSeconds) {
     try {
       return holder.getSession().getConnectionForSettings().isValid(timeoutSeconds);
     } catch (SQLException unreachable) {
@@ -541,15 +480,15 @@ public final class LogicalConnection extends JdbcProxy {
   }
 
   /** Called by another thread. The owner's next call fails, and its close ends the branch. */
-  private void abort(Method method, Arguments arguments) throws SQLException {
+  void abort(Executor executor) throws SQLException {
     isClosed = true;
     Session session = holder.findSession();
     if (session != null) {
-      callDelegate(session.getConnectionForSettings(), method, arguments);
+      session.getConnectionForSettings().abort(executor);
     }
   }
 
-  private void close() throws SQLException {
+  void close() throws SQLException {
     isClosed = true;
     try {
       rollback();
@@ -558,9 +497,9 @@ public final class LogicalConnection extends JdbcProxy {
     }
   }
 
-  private void checkOpen() throws SQLException {
+  void checkOpen() throws SQLException {
     if (isClosed) {
-      throw createClosedError("connection");
+      throw JdbcWrapper.createClosedError("connection");
     }
   }
 }

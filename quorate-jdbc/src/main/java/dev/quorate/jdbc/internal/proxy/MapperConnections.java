@@ -1,13 +1,10 @@
 package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.internal.transaction.CachedReads;
-import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Applies {@link CachedReads} to an application's connection, unless that is unwrapped. */
 public final class MapperConnections {
@@ -16,7 +13,7 @@ public final class MapperConnections {
   public static void addRequestReads(
       Connection connection, TransactionContext context, List<Runnable> failureActions)
       throws SQLException {
-    LogicalConnection logical = findLogicalConnection(connection);
+    LogicalConnection logical = ConnectionHandle.findLogicalConnection(connection);
     if (logical != null) {
       CachedReads.addRequestReads(
           logical.getParticipant(), logical.getHolder(), context, failureActions);
@@ -25,28 +22,16 @@ public final class MapperConnections {
 
   public static void addFailureActions(Connection connection, List<Runnable> failureActions)
       throws SQLException {
-    LogicalConnection logical = findLogicalConnection(connection);
+    LogicalConnection logical = ConnectionHandle.findLogicalConnection(connection);
     if (logical != null) {
       CachedReads.addFailureActions(logical.getParticipant(), logical.getHolder(), failureActions);
     }
   }
 
   public static void validateOmittedWrite(Connection connection) throws SQLException {
-    LogicalConnection logical = findLogicalConnection(connection);
+    LogicalConnection logical = ConnectionHandle.findLogicalConnection(connection);
     if (logical != null && !logical.isAutoCommit()) {
       CachedReads.validateOmittedWrite(logical.getTransaction());
     }
-  }
-
-  private static @Nullable LogicalConnection findLogicalConnection(Connection connection)
-      throws SQLException {
-    Connection proxy =
-        connection.isWrapperFor(QuorateConnection.class)
-            ? connection.unwrap(QuorateConnection.class)
-            : connection;
-    return Proxy.isProxyClass(proxy.getClass())
-            && Proxy.getInvocationHandler(proxy) instanceof LogicalConnection logical
-        ? logical
-        : null;
   }
 }

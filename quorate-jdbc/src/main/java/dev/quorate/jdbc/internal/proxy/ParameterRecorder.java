@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import dev.quorate.jdbc.internal.proxy.JdbcProxy.Arguments;
 import dev.quorate.jdbc.internal.session.Binding;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Parameters.Argument;
@@ -10,8 +9,8 @@ import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringReader;
 import java.io.StringWriter;
-import java.lang.reflect.Method;
 import java.math.BigDecimal;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
@@ -23,6 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class ParameterRecorder {
   private static final int MAX_PARAMETER_INDEX = 1_000_000;
 
+  /** A setter of {@link PreparedStatement}, with its arguments besides the index and the value. */
+  @FunctionalInterface
+  interface Setter<T> {
+    void setValue(PreparedStatement statement, int parameterIndex, @Nullable T value)
+        throws SQLException;
+  }
+
+  /** The length of a stream that is read to its end. */
+  static final long NO_LENGTH = -1;
+
   private final List<@Nullable Argument> arguments = new ArrayList<>();
 
   Parameters copyParameters() {
@@ -33,58 +42,56 @@ final class ParameterRecorder {
     arguments.clear();
   }
 
-  void recordSetter(Method setter, Arguments call) throws SQLException {
-    int parameterIndex = call.getInt(0);
+  void recordArgument(int parameterIndex, Argument argument) throws SQLException {
     if (parameterIndex < 1 || parameterIndex > MAX_PARAMETER_INDEX) {
       throw new SQLException("Parameter index " + parameterIndex + " is out of range", "07009");
     }
     while (arguments.size() < parameterIndex) {
       arguments.add(null);
     }
-    arguments.set(parameterIndex - 1, createArgument(setter, call));
+    arguments.set(parameterIndex - 1, argument);
   }
 
+  /**
+   * Copies {@code value}, which the application may reuse before a batch or a replay binds it.
+   *
+   * @param type that of the setter's parameter
+   * @param isSentUnchanged false if a target type, a scale or a calendar makes the driver convert
+   *     it
+   */
   @SuppressWarnings("ReferenceEquality") // It detects a value that was not copied.
-  private static Argument createArgument(Method setter, Arguments call) throws SQLException {
-    Object value = call.getValue(1);
-    if (value instanceof Long number && setter.getName().equals("setLong")) {
-      return new Argument(number, (statement, index) -> statement.setLong(index, number));
-    } else if (value instanceof InputStream || value instanceof Reader) {
-      Supplier<Object> copies = bufferStream(value, setter, call);
-      return new Argument(Parameters.UNKNOWN_VALUE, createBinding(setter, call, copies));
+  static <T> Argument createArgument(
+      Class<T> type, @Nullable T value, boolean isSentUnchanged, Setter<T> setter)
+      throws SQLException {
+    if (value instanceof InputStream || value instanceof Reader) {
+      return createStreamArgument(type, value, NO_LENGTH, setter);
     }
-    // The application may reuse a mutable value before a batch or a replay binds it.
-    Object copy =
-        ParameterCopies.copyValue(LobCopies.copyIfLob(value, setter.getParameterTypes()[1]));
-    Arguments copiedCall =
-        call.size() == 3 ? call.replaceValue(2, ParameterCopies.copyValue(call.getValue(2))) : call;
-    Object knownValue =
-        setter.getName().equals("setNull") || copy == null
-            ? null
-            : isSentUnchanged(call, copy)
-                ? Parameters.normalizeValue(copy)
-                : Parameters.UNKNOWN_VALUE;
-    Binding binding = createBinding(setter, copiedCall, () -> copy);
+    T copy = type.cast(ParameterCopies.copyValue(LobCopies.copyIfLob(value, type)));
+    Binding binding = (statement, index) -> setter.setValue(statement, index, copy);
+    if (copy == null) {
+      return new Argument(null, binding);
+    }
     return new Argument(
-        knownValue,
-        value != null && copy == value ? ParameterCopies.guardBinding(binding, value) : binding);
+        isSentUnchanged ? Parameters.normalizeValue(copy) : Parameters.UNKNOWN_VALUE,
+        copy == value ? ParameterCopies.guardBinding(binding, copy) : binding);
   }
 
-  private static Binding createBinding(
-      Method setter, Arguments call, Supplier<? extends @Nullable Object> values) {
-    return (statement, index) ->
-        JdbcProxy.callDelegate(
-            statement, setter, call.replaceValue(0, index).replaceValue(1, values.get()));
+  /** Buffers up to {@code length} units of {@code stream}, or all if that is negative. */
+  static <T> Argument createStreamArgument(
+      Class<T> type, @Nullable T stream, long length, Setter<T> setter) throws SQLException {
+    if (stream == null) {
+      return new Argument(null, (statement, index) -> setter.setValue(statement, index, null));
+    }
+    Supplier<Object> copies =
+        bufferStream(
+            stream, length < 0 ? Integer.MAX_VALUE : (int) Math.min(length, Integer.MAX_VALUE));
+    return new Argument(
+        Parameters.UNKNOWN_VALUE,
+        (statement, index) -> setter.setValue(statement, index, type.cast(copies.get())));
   }
 
-  /** A target type, a scale or a calendar makes the driver convert the value. */
-  private static boolean isSentUnchanged(Arguments call, Object value) {
-    if (call.size() == 2) {
-      return true;
-    }
-    if (call.size() > 3 || !(call.getValue(2) instanceof Integer targetType)) {
-      return false;
-    }
+  /** Returns whether {@code setObject} with {@code targetType} needs no conversion. */
+  static boolean isSentUnchanged(@Nullable Object value, int targetType) {
     return switch (targetType) {
       case Types.BIGINT -> value instanceof Long || value instanceof Integer;
       case Types.INTEGER -> value instanceof Integer;
@@ -97,16 +104,7 @@ final class ParameterRecorder {
     };
   }
 
-  private static Supplier<Object> bufferStream(Object stream, Method setter, Arguments call)
-      throws SQLException {
-    // The third argument of setObject is a type.
-    int maxLength =
-        call.size() == 3
-                && !setter.getName().equals("setObject")
-                && call.getValue(2) instanceof Number length
-                && length.longValue() >= 0
-            ? (int) Math.min(length.longValue(), Integer.MAX_VALUE)
-            : Integer.MAX_VALUE;
+  private static Supplier<Object> bufferStream(Object stream, int maxLength) throws SQLException {
     try {
       if (stream instanceof InputStream input) {
         byte[] bytes = input.readNBytes(maxLength);
@@ -124,8 +122,7 @@ final class ParameterRecorder {
       }
       return () -> new StringReader(text.toString());
     } catch (IOException failure) {
-      throw new SQLException(
-          "Reading the stream of parameter " + call.getInt(0) + " failed", failure);
+      throw new SQLException("Reading the stream of a parameter failed", failure);
     }
   }
 }

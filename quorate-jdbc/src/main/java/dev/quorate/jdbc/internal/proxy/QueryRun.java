@@ -382,7 +382,7 @@ final class QueryRun {
 
   private Session getOpenSession() throws SQLException {
     if (connection.isClosed()) {
-      throw JdbcProxy.createClosedError("connection");
+      throw JdbcWrapper.createClosedError("connection");
     }
     return connection.getHolder().getSession();
   }

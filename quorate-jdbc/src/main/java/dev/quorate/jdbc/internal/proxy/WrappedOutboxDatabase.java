@@ -1,7 +1,6 @@
 package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.outbox.EventRow;
@@ -11,13 +10,11 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.FormatVersions;
-import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.sql.Statement;
 import javax.sql.DataSource;
-import org.jspecify.annotations.Nullable;
 
 /** Gives an outbox the database of a data source whose branches have undo records. */
 public final class WrappedOutboxDatabase implements OutboxDatabase {
@@ -29,7 +26,7 @@ public final class WrappedOutboxDatabase implements OutboxDatabase {
   /** {@code source} is a {@code QuorateDataSource}, or delegates to one. */
   public WrappedOutboxDatabase(DataSource source) throws SQLException {
     try (Connection connection = source.getConnection()) {
-      LogicalConnection logical = findLogicalConnection(connection);
+      LogicalConnection logical = ConnectionHandle.findLogicalConnection(connection);
       if (logical == null) {
         throw new IllegalArgumentException(
             "An outbox needs a QuorateDataSource, and got a " + source.getClass().getName());
@@ -93,13 +90,13 @@ public final class WrappedOutboxDatabase implements OutboxDatabase {
   @Override
   @SuppressWarnings("ReferenceEquality")
   public boolean ownsConnection(Connection connection) throws SQLException {
-    LogicalConnection logical = findLogicalConnection(connection);
+    LogicalConnection logical = ConnectionHandle.findLogicalConnection(connection);
     return logical != null && logical.getParticipant() == participant;
   }
 
   @Override
   public void addEvent(Connection connection, EventRow row) throws SQLException {
-    LogicalConnection logical = findLogicalConnection(connection);
+    LogicalConnection logical = ConnectionHandle.findLogicalConnection(connection);
     if (logical == null || !ownsConnection(connection)) {
       throw new IllegalArgumentException(
           "The connection is not from the data source of the outbox of " + getResourceName());
@@ -167,17 +164,5 @@ public final class WrappedOutboxDatabase implements OutboxDatabase {
         connection.setTransactionIsolation(level);
       }
     }
-  }
-
-  private static @Nullable LogicalConnection findLogicalConnection(Connection connection)
-      throws SQLException {
-    Connection proxy =
-        connection.isWrapperFor(QuorateConnection.class)
-            ? connection.unwrap(QuorateConnection.class)
-            : connection;
-    return Proxy.isProxyClass(proxy.getClass())
-            && Proxy.getInvocationHandler(proxy) instanceof LogicalConnection logical
-        ? logical
-        : null;
   }
 }
