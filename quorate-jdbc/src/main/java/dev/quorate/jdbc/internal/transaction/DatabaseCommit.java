@@ -79,8 +79,12 @@ final class DatabaseCommit {
   }
 
   void runCommit() throws SQLException {
-    for (boolean isWritten = false; !isWritten; ) {
+    boolean isWritten = false;
+    for (int attemptCount = 0; !isWritten; attemptCount++) {
       try {
+        if (attemptCount == 0) {
+          transaction.applyFollowers();
+        }
         CommitPreconditions remaining = verifyDatabase();
         verifyStatements();
         completeRecords();
@@ -92,6 +96,9 @@ final class DatabaseCommit {
     }
     state = State.SENT;
     holder.getSession().commit(); // It sends nothing if the last statement has committed.
+    if (hasWritten()) {
+      participant.sessions().recordSuccess();
+    }
   }
 
   /** Returns whether the database may have committed despite {@code failure}. */
@@ -102,7 +109,7 @@ final class DatabaseCommit {
 
   /** Returns the preconditions that are left to the statement that commits. */
   private CommitPreconditions verifyDatabase() throws SQLException {
-    if (kind == Kind.QUERY || kind == Kind.LOCKING_READ) {
+    if (!hasWritten()) {
       return CommitPreconditions.NONE;
     }
     holder.getSession().getDiagnostics().recordInternalQuery();
@@ -229,6 +236,10 @@ final class DatabaseCommit {
   private void awaitMigration() throws SQLException {
     Connection connection = holder.getSession().getConnection();
     migrationKeys.awaitRelease(connection, startNanos + participant.lockWaitTimeout().toNanos());
+  }
+
+  private boolean hasWritten() {
+    return kind == Kind.WRITE || kind == Kind.SCHEMA_CHANGE;
   }
 
   private boolean hasRecord() {

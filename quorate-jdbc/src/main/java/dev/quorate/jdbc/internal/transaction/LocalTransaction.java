@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * inside a global transaction, and then ends with exactly one vote.
  */
 public final class LocalTransaction {
+  private enum State {
+    OPEN,
+    /** The database transaction is rolled back, and the next step replays the log. */
+    SUSPENDED,
+    ENDED
+  }
 
   private final Participant participant;
   private final SessionHolder holder;
@@ -33,12 +39,14 @@ public final class LocalTransaction {
   private final ReadTracker reads;
   private @Nullable CommitConditions conditions;
   private @Nullable GlobalLocks locks;
+
+  /** Null unless it is {@link #locks}. */
+  private @Nullable BranchLocks branch;
+
   private @Nullable HotDebit hotDebit;
+  private State state = State.OPEN;
   private boolean hasAttemptedWrite;
   private boolean hasChangedSchema;
-  private boolean isSuspended;
-
-  private boolean isEnded;
 
   /** Why only a rollback is possible; to a savepoint too, unless the transaction has ended. */
   private @Nullable Exception abortCause;
@@ -84,7 +92,7 @@ public final class LocalTransaction {
   }
 
   void setHotDebit(HotDebit debit) {
-    if (isEnded || hotDebit != null) {
+    if (state == State.ENDED || hotDebit != null) {
       debit.recordTransactionEnd();
     } else {
       hotDebit = debit;
@@ -95,7 +103,7 @@ public final class LocalTransaction {
   /** Rolls back the database transaction for a query's wait. The next step replays the log. */
   public void suspendForReplay() throws SQLException {
     createReplayRunner().rollBackForReplay(null);
-    isSuspended = !log.isEmpty();
+    setSuspended(!log.isEmpty());
   }
 
   /**
@@ -107,15 +115,21 @@ public final class LocalTransaction {
       resumeTransaction();
     }
     log.addStep(query);
-    isSuspended = defersReplay;
+    setSuspended(defersReplay);
+  }
+
+  private void setSuspended(boolean isSuspended) {
+    if (state != State.ENDED) {
+      state = isSuspended ? State.SUSPENDED : State.OPEN;
+    }
   }
 
   /** Replays the log after {@link #suspendForReplay}, and aborts the transaction if that fails. */
   public void resumeTransaction() throws SQLException {
-    if (!isSuspended) {
+    if (state != State.SUSPENDED) {
       return;
     }
-    isSuspended = false;
+    state = State.OPEN;
     reads.setResuming(true);
     try {
       createReplayRunner().resumeTransaction();
@@ -174,7 +188,12 @@ public final class LocalTransaction {
         reads.addScopeReads();
         runner =
             new StepRunner(
-                participant, holder, log, joinContext(step.getAccess()), step, precedesCommit);
+                participant,
+                holder,
+                log,
+                joinContext(context, step.getAccess()),
+                step,
+                precedesCommit);
         runner.runStep();
       }
       log.addStep(step);
@@ -223,8 +242,9 @@ public final class LocalTransaction {
 
   /** Notes a refused write, so that a rollback after it fails the global transaction. */
   public void recordRefusedWrite() throws SQLException {
-    if (!isEnded && TransactionContext.getCurrent() != null) {
-      joinContext(Access.WRITE);
+    TransactionContext context = TransactionContext.getCurrent();
+    if (state != State.ENDED && context != null) {
+      joinContext(context, Access.WRITE);
     }
   }
 
@@ -282,7 +302,7 @@ public final class LocalTransaction {
   public void rollBackToSavepoint(SavepointStep savepoint) throws SQLException {
     Step rollback = savepoint.createRollback(this);
     Exception cause = abortCause;
-    abortCause = isEnded ? cause : null;
+    abortCause = state == State.ENDED ? cause : null;
     try {
       runStep(rollback, false);
       events.truncateEvents(savepoint.getEventCount());
@@ -297,46 +317,26 @@ public final class LocalTransaction {
     runStep(savepoint.createRelease(this), false);
   }
 
-  /** Commits with the undo record and votes. The transaction has ended, even after a failure. */
+  /**
+   * Acquires the remaining locks, lets the database verify, record and commit, and votes. The
+   * transaction has ended, even after a failure.
+   */
   public void commit() throws SQLException {
     Outcome debitOutcome = Outcome.NOT_APPLIED;
     DatabaseCommit databaseCommit = null;
     try {
       checkUsable();
-      if (locks instanceof BranchLocks branch) {
-        events.requireMembership(this, branch);
-      }
-      confirmConditions();
-      if (hotDebit != null && hotDebit.isPostponed() && locks instanceof BranchLocks branch) {
-        debitOutcome = hotDebit.commitInGroup(this, branch, holder);
-        if (debitOutcome == Outcome.UNKNOWN) {
-          throw new SQLException(
-              "The commit of the combined debits has an unknown result", "08007");
-        }
+      acquireRemainingLocks();
+      debitOutcome = commitDebitInGroup();
+      if (debitOutcome == Outcome.UNKNOWN) {
+        throw new SQLException("The commit of the combined debits has an unknown result", "08007");
       }
       if (holder.findSession() != null) {
-        applyFollowers();
-        BranchLocks branch = locks instanceof BranchLocks own ? own : null;
         databaseCommit = new DatabaseCommit(participant, this, holder, getCommitKind(), branch);
         databaseCommit.runCommit();
-        if (hasAttemptedWrite) {
-          participant.sessions().recordSuccess();
-        }
       }
     } catch (SQLException | RuntimeException | Error failure) {
-      if (debitOutcome != Outcome.NOT_APPLIED) {
-        reportUnknownCommit();
-      }
-      if (failure instanceof SQLException rejection && abortAfterUncapturedWrite(rejection)) {
-        throw admittedStatements.explainUncapturedWrite(participant, holder, rejection);
-      }
-      if (failure instanceof SQLException rejection) {
-        participant.sessions().recordFailure(rejection);
-      }
-      if (databaseCommit != null && databaseCommit.hasUnknownResult(failure)) {
-        reportUnknownCommit();
-      }
-      abort(failure instanceof Exception exception ? exception : new SQLException(failure));
+      abortCommit(failure, debitOutcome, databaseCommit);
       throw failure;
     }
     releaseFollowers(Outcome.COMMITTED);
@@ -345,9 +345,42 @@ public final class LocalTransaction {
     holder.recordTransactionEnd();
   }
 
+  private void acquireRemainingLocks() throws SQLException {
+    if (branch != null) {
+      events.requireMembership(this, branch);
+    }
+    confirmConditions();
+  }
+
+  /** Unless another transaction has applied a postponed debit, this one then has. */
+  private Outcome commitDebitInGroup() throws SQLException {
+    return hotDebit != null && hotDebit.isPostponed() && branch != null
+        ? hotDebit.commitInGroup(this, branch, holder)
+        : Outcome.NOT_APPLIED;
+  }
+
+  /** Votes {@code FAILED}, or reports that the commit may have happened. */
+  private void abortCommit(
+      Throwable failure, Outcome debitOutcome, @Nullable DatabaseCommit databaseCommit)
+      throws SQLException {
+    if (debitOutcome != Outcome.NOT_APPLIED) {
+      reportUnknownCommit();
+    }
+    if (failure instanceof SQLException rejection) {
+      if (abortAfterUncapturedWrite(rejection)) {
+        throw admittedStatements.explainUncapturedWrite(participant, holder, rejection);
+      }
+      participant.sessions().recordFailure(rejection);
+    }
+    if (databaseCommit != null && databaseCommit.hasUnknownResult(failure)) {
+      reportUnknownCommit();
+    }
+    abort(failure instanceof Exception exception ? exception : new SQLException(failure));
+  }
+
   /** The DDL of a branch was refused, and so did not run. */
   private DatabaseCommit.Kind getCommitKind() {
-    if (hasChangedSchema && !(locks instanceof BranchLocks)) {
+    if (hasChangedSchema && branch == null) {
       return hasAttemptedWrite ? DatabaseCommit.Kind.SCHEMA_CHANGE : DatabaseCommit.Kind.QUERY;
     } else if (hasAttemptedWrite) {
       return DatabaseCommit.Kind.WRITE;
@@ -360,17 +393,19 @@ public final class LocalTransaction {
     if (locks != null) {
       locks.reportUnknownCommit();
       locks = null;
+      branch = null;
     }
   }
 
-  private void applyFollowers() throws SQLException {
+  /** After a failure, the replay lets each follower run its own debit and get its own error. */
+  void applyFollowers() throws StaleSchemaException {
+    if (hotDebit == null) {
+      return;
+    }
     try {
-      if (hotDebit != null) {
-        hotDebit.applyFollowers(holder.getSession());
-      }
+      hotDebit.applyFollowers(holder.getSession());
     } catch (SQLException failure) {
-      // Each follower then runs its own debit, and gets its own error.
-      replayTransaction(new StaleSchemaException(hotDebit.getTableName()));
+      throw new StaleSchemaException(hotDebit.getTableName());
     }
   }
 
@@ -382,7 +417,7 @@ public final class LocalTransaction {
 
   /** Rolls back. If the transaction is a branch that tried to write, the global one rolls back. */
   public void rollback() throws SQLException {
-    if (!isEnded) {
+    if (state != State.ENDED) {
       try {
         try {
           if (!hasAttemptedWrite) {
@@ -420,7 +455,7 @@ public final class LocalTransaction {
   void repeatOnlyStep() throws SQLException {
     releaseFollowers(Outcome.NOT_APPLIED);
     holder.rollBackSession();
-    if (locks instanceof BranchLocks branch) {
+    if (branch != null) {
       branch.getUndoRecord().truncateStatements(0);
     }
     log.restoreSession(holder);
@@ -444,22 +479,22 @@ public final class LocalTransaction {
   }
 
   UndoRecord getUndoRecord() {
-    return locks instanceof BranchLocks branch ? branch.getUndoRecord() : UndoRecord.createEmpty();
+    return branch != null ? branch.getUndoRecord() : UndoRecord.createEmpty();
   }
 
   BranchVote getCommitVote() {
-    if (locks instanceof BranchLocks branch) {
+    if (branch != null) {
       return events.getEventCount() > 0 ? BranchVote.PREPARED : branch.getCommitVote();
     }
     return BranchVote.READ_ONLY;
   }
 
-  private CommitConditions joinContext(Access access) throws SQLException {
-    TransactionContext context = TransactionContext.getCurrent();
+  private CommitConditions joinContext(@Nullable TransactionContext context, Access access)
+      throws SQLException {
     hasAttemptedWrite |= access == Access.WRITE;
     CommitConditions joined = getConditions(context);
     boolean isSameContext =
-        locks instanceof BranchLocks branch
+        branch != null
             ? context != null && context.getTransactionId() == branch.getTransactionId()
             : context == null;
     if (!isSameContext) {
@@ -477,14 +512,12 @@ public final class LocalTransaction {
   private CommitConditions getConditions(@Nullable TransactionContext context) throws SQLException {
     if (conditions == null) {
       try {
-        locks =
-            context == null
-                ? new LocalWriterLocks(participant)
-                : new BranchLocks(participant, context);
+        branch = context == null ? null : new BranchLocks(participant, context);
+        locks = branch == null ? new LocalWriterLocks(participant) : branch;
       } catch (QuorateException refusal) {
         throw CoordinatorErrors.translateRefusal(refusal);
       }
-      if (locks instanceof BranchLocks branch
+      if (branch != null
           && participant.sessions().getDialect().canLockRecordWithCommit()
           && holder.hasStatementSnapshots()) {
         branch.allowOverlappedAcquire();
@@ -495,10 +528,7 @@ public final class LocalTransaction {
   }
 
   private Capture createCapture() {
-    return new Capture(
-        holder,
-        participant.catalog().getSchema(),
-        locks instanceof BranchLocks branch ? branch : null);
+    return new Capture(holder, participant.catalog().getSchema(), branch);
   }
 
   /**
@@ -531,7 +561,7 @@ public final class LocalTransaction {
 
   /** Ends the transaction at once, which frees its locks before the application reacts. */
   public void abort(Exception cause) {
-    if (!isEnded) {
+    if (state != State.ENDED) {
       abortCause = cause;
       reads.recordFailure(cause);
       try {
@@ -545,7 +575,7 @@ public final class LocalTransaction {
   }
 
   private void endTransaction(BranchVote vote) {
-    isEnded = true;
+    state = State.ENDED;
     if (hotDebit != null) {
       hotDebit.recordTransactionEnd();
     }
