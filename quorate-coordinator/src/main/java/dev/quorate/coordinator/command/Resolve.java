@@ -32,7 +32,7 @@ public record Resolve(
       if (member.resourceId() == resourceId) {
         hasDeferredWork |= member.vote() == Vote.PREPARED_DEFERRED;
         switch (member.vote()) {
-          case PREPARED, PREPARED_DEFERRED ->
+          case PREPARED, PREPARED_DEFERRED, PREPARED_IMPLIED ->
               preparedIds = appendId(preparedIds, member.branchId());
           case VOTE_UNSPECIFIED, UNRECOGNIZED ->
               unvotedIds = appendId(unvotedIds, member.branchId());
@@ -56,6 +56,20 @@ public record Resolve(
         header.hasFlag(DEFERRED_WORK),
         input.readArray(header.firstLength()),
         input.readArray(header.secondLength()));
+  }
+
+  /** Returns this outcome with {@code branchId} as prepared, if it is listed as unvoted. */
+  public Resolve withPreparedBranch(long branchId) {
+    long[] otherIds = Arrays.stream(unvotedBranchIds).filter(id -> id != branchId).toArray();
+    return otherIds.length == unvotedBranchIds.length
+        ? this
+        : new Resolve(
+            resourceId,
+            transactionId,
+            isCommitted,
+            hasDeferredWork,
+            appendId(preparedBranchIds, branchId),
+            otherIds);
   }
 
   public void writeTo(WordWriter output) {

@@ -9,6 +9,7 @@ import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.Vote;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.InstantSource;
@@ -71,7 +72,10 @@ public final class DiagnosticLog {
             clock.millis(),
             durationMs,
             isRolledBack ? transaction.getRollbackCause() : null,
-            findUnvotedResourceId(transaction));
+            // A quick rollback precedes the relay of the held votes (M4).
+            durationMs < LATE_STEP_MS && groupTimeMs < transaction.getDeadlineMs()
+                ? 0
+                : findUnvotedResourceId(transaction));
     if (isRolledBack) {
       rollbacks.addRecord(decision);
     }
@@ -84,9 +88,20 @@ public final class DiagnosticLog {
   public void recordMemberChange(Transaction transaction, int index, long groupTimeMs) {
     if (groupTimeMs - transaction.getBeginMs() >= LATE_STEP_MS) {
       Member member = transaction.getMember(index);
-      BranchStep.Kind kind = member.hasVoted() ? BranchStep.Kind.VOTED : BranchStep.Kind.JOINED;
+      if (member.vote() != Vote.PREPARED_IMPLIED) {
+        BranchStep.Kind kind = member.hasVoted() ? BranchStep.Kind.VOTED : BranchStep.Kind.JOINED;
+        branchSteps.addRecord(
+            new BranchStep(transaction.getId(), clock.millis(), member.resourceId(), kind, 0));
+      }
+    }
+  }
+
+  /** Records a vote that the home group gets later or never (M4), if it is late. */
+  public void recordImpliedVote(long resourceId, Participation holder, long groupTimeMs) {
+    if (groupTimeMs - holder.firstGrantMs() >= LATE_STEP_MS) {
       branchSteps.addRecord(
-          new BranchStep(transaction.getId(), clock.millis(), member.resourceId(), kind, 0));
+          new BranchStep(
+              holder.transactionId(), clock.millis(), resourceId, BranchStep.Kind.VOTED, 0));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Vote;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -39,6 +40,9 @@ public final class Transaction {
   private int voteCount;
   private boolean hasAllMembers;
   private int receiptedBranchCount = NO_RECEIPTS;
+
+  /** That of the commit request, or 0. */
+  private long impliedIdSum;
 
   /** Sorted, and never modified. Null unless the commit request has {@code lists_executions}. */
   private long @Nullable [] receiptedExecutionKeys;
@@ -83,11 +87,13 @@ public final class Transaction {
       List<Member> members,
       boolean hasAllMembers,
       int receiptedBranchCount,
+      long impliedIdSum,
       @Nullable List<Long> receiptedExecutionKeys) {
     this(id, initiatorToken, beginMs, deadlineMs, phase, rollbackCause);
     members.forEach(this::addMember);
     this.hasAllMembers = hasAllMembers;
     this.receiptedBranchCount = receiptedBranchCount;
+    this.impliedIdSum = impliedIdSum;
     setReceiptedExecutionKeys(receiptedExecutionKeys);
   }
 
@@ -135,6 +141,10 @@ public final class Transaction {
     return receiptedBranchCount;
   }
 
+  public long getImpliedIdSum() {
+    return impliedIdSum;
+  }
+
   public @Nullable List<Long> listReceiptedExecutionKeys() {
     return receiptedExecutionKeys == null
         ? null
@@ -177,8 +187,14 @@ public final class Transaction {
     return findFirstMember(BRANCH_ID, branchId);
   }
 
+  /** Returns whether every member has voted, or the commit request implies its vote (M4). */
   boolean hasAllVotes() {
-    return hasAllMembers && voteCount == memberCount;
+    return hasAllMembers
+        && (voteCount == memberCount || (impliedIdSum != 0 && impliedIdSum == sumImpliableIds()));
+  }
+
+  boolean hasVoted(int index) {
+    return getVoteNumber(index) != Vote.VOTE_UNSPECIFIED_VALUE;
   }
 
   /** Includes the entries for this transaction in its table and in the leader's deadline queue. */
@@ -195,19 +211,23 @@ public final class Transaction {
     copy.voteCount = voteCount;
     copy.hasAllMembers = hasAllMembers;
     copy.receiptedBranchCount = receiptedBranchCount;
+    copy.impliedIdSum = impliedIdSum;
     copy.receiptedExecutionKeys = receiptedExecutionKeys;
     return copy;
   }
 
-  void setReceiptedBranchCount(int receiptedBranchCount) {
+  void setReceipts(int receiptedBranchCount, long impliedIdSum) {
     this.receiptedBranchCount = receiptedBranchCount;
+    this.impliedIdSum = impliedIdSum;
   }
 
   void setReceiptedExecutionKeys(@Nullable List<Long> executionKeys) {
     receiptedExecutionKeys =
         executionKeys == null
             ? null
-            : executionKeys.stream().mapToLong(Long::longValue).sorted().toArray();
+            : executionKeys.isEmpty()
+                ? LongArrays.EMPTY_ARRAY
+                : executionKeys.stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
   /** Every branch in a receipt is a member, so equal counts mean equal sets (R13). */
@@ -215,24 +235,27 @@ public final class Transaction {
     if (receiptedBranchCount == NO_RECEIPTS) {
       return true;
     }
-    List<Member> allMembers = listMembers();
     int preparedCount = 0;
     boolean hasLegacyId = false;
-    for (Member member : allMembers) {
-      if (member.vote() != Vote.READ_ONLY && BranchIds.isReceipted(member.branchId())) {
+    for (int index = 0; index < memberCount; index++) {
+      if (getVoteNumber(index) != Vote.READ_ONLY_VALUE
+          && BranchIds.isReceipted(getBranchId(index))) {
         preparedCount++;
       }
-      hasLegacyId |= LegacyCallIds.isLegacyId(member.branchId());
+      hasLegacyId |= LegacyCallIds.isLegacyId(getBranchId(index));
     }
-    return preparedCount == receiptedBranchCount
-        && !(hasLegacyId
-            && LegacyCallIds.hasRepeatedExecution(
-                allMembers.stream().mapToLong(Member::branchId).toArray(),
-                allMembers.stream()
-                    .filter(member -> member.vote() != Vote.READ_ONLY)
-                    .mapToLong(Member::branchId)
-                    .toArray(),
-                receiptedExecutionKeys));
+    return preparedCount == receiptedBranchCount && !(hasLegacyId && hasRepeatedLegacyCall());
+  }
+
+  private boolean hasRepeatedLegacyCall() {
+    List<Member> members = listMembers();
+    return LegacyCallIds.hasRepeatedExecution(
+        members.stream().mapToLong(Member::branchId).toArray(),
+        members.stream()
+            .filter(member -> member.vote() != Vote.READ_ONLY)
+            .mapToLong(Member::branchId)
+            .toArray(),
+        receiptedExecutionKeys);
   }
 
   void markMembersComplete() {
@@ -278,6 +301,25 @@ public final class Transaction {
   void markRolledBack(RollbackCause cause) {
     phase = Phase.ROLLED_BACK;
     rollbackCause = cause;
+  }
+
+  private int getVoteNumber(int index) {
+    return (int) memberWords[index * WORDS_PER_MEMBER + GROUP_ID_AND_VOTE];
+  }
+
+  private long getBranchId(int index) {
+    return memberWords[index * WORDS_PER_MEMBER + BRANCH_ID];
+  }
+
+  /** Ids are unpredictable, so an equal sum means that the receipts cover exactly these members. */
+  private long sumImpliableIds() {
+    long sum = 0;
+    for (int index = 0; index < memberCount; index++) {
+      if (!hasVoted(index) || getVoteNumber(index) == Vote.PREPARED_IMPLIED_VALUE) {
+        sum += getBranchId(index);
+      }
+    }
+    return sum;
   }
 
   private int findFirstMember(int field, long value) {

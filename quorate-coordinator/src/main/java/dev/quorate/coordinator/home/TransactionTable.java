@@ -226,7 +226,7 @@ public final class TransactionTable {
     int index = transaction.findMember(branchId);
     if (!transaction.isAwaitingDecision()) {
       // A later scan can still make the branch a member without a vote.
-      return index < 0 ? !transaction.hasAllMembers() : !transaction.getMember(index).hasVoted();
+      return index < 0 ? !transaction.hasAllMembers() : !transaction.hasVoted(index);
     }
     if (index < 0) {
       // The branch failed before it became a member (R2).
@@ -234,7 +234,7 @@ public final class TransactionTable {
         rollBack(transaction, RollbackCause.BRANCH_FAILED);
         return !transaction.hasAllMembers();
       }
-    } else if (!transaction.getMember(index).hasVoted()) {
+    } else if (!transaction.hasVoted(index)) {
       transaction.recordVote(index, vote);
       observer.onMemberChanged(transaction, index);
       if (vote == Vote.FAILED) {
@@ -248,10 +248,13 @@ public final class TransactionTable {
 
   /** Precedes the {@link #decide} of a commit request that has a {@code receiptedBranchCount}. */
   public void recordReceipts(
-      long transactionId, int receiptedBranchCount, @Nullable List<Long> executionKeys) {
+      long transactionId,
+      int receiptedBranchCount,
+      long impliedIdSum,
+      @Nullable List<Long> executionKeys) {
     Transaction transaction = findForUpdate(transactionId);
     if (transaction != null && transaction.getPhase() == Phase.OPEN) {
-      transaction.setReceiptedBranchCount(receiptedBranchCount);
+      transaction.setReceipts(receiptedBranchCount, impliedIdSum);
       transactionBytes -= transaction.estimateSizeBytes();
       transaction.setReceiptedExecutionKeys(executionKeys);
       transactionBytes += transaction.estimateSizeBytes();
@@ -455,6 +458,11 @@ public final class TransactionTable {
     } else if (formatVersion < SAVED_COMMIT_FORMAT_VERSION) {
       markCommitted(transaction);
     } else {
+      for (int index = 0; index < transaction.getMemberCount(); index++) {
+        if (!transaction.hasVoted(index)) {
+          transaction.recordVote(index, Vote.PREPARED_IMPLIED);
+        }
+      }
       transaction.markCommitting();
       observer.onCommitSaved(transaction);
     }

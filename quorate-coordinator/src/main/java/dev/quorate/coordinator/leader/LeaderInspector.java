@@ -20,6 +20,7 @@ import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.protocol.wire.Vote;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -76,7 +77,11 @@ final class LeaderInspector implements GroupInspector {
         transaction.listMembers().stream()
             .map(
                 each ->
-                    new BranchView(each.branchId(), each.groupId(), each.resourceId(), each.vote()))
+                    new BranchView(
+                        each.branchId(),
+                        each.groupId(),
+                        each.resourceId(),
+                        each.vote() == Vote.PREPARED_IMPLIED ? Vote.PREPARED : each.vote()))
             .toList());
   }
 

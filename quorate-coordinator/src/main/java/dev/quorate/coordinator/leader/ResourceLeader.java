@@ -114,6 +114,7 @@ final class ResourceLeader implements ResourceObserver {
     waitMonitor.flush();
     deadlockDetector.flush();
     checks.flush();
+    votes.flush();
     orphanSweep.flush();
     for (AttachedResource resource : resources.getAll()) {
       resource.dispatcher.flush();

@@ -348,6 +348,7 @@ public final class GroupState {
         transactions.recordReceipts(
             decide.getTransactionId(),
             decide.getReceiptedBranchCount(),
+            decide.getImpliedIdSum(),
             decide.getListsExecutions() ? decide.getReceiptedExecutionKeysList() : null);
       }
       Status outcome =

@@ -56,6 +56,7 @@ final class SnapshotRecords {
             .setTransactionId(transaction.getId())
             .setInitiatorToken(transaction.getInitiatorToken())
             .setAllowsUnloggedMembers(!transaction.hasAllMembers())
+            .setImpliedIdSum(transaction.getImpliedIdSum())
             .setBeginMs(transaction.getBeginMs())
             .setDeadlineMs(transaction.getDeadlineMs())
             .setPhase(StoredTransaction.Phase.valueOf(transaction.getPhase().name()))
@@ -152,6 +153,7 @@ final class SnapshotRecords {
         stored.hasReceiptedBranchCount()
             ? stored.getReceiptedBranchCount()
             : Transaction.NO_RECEIPTS,
+        stored.getImpliedIdSum(),
         stored.getListsExecutions() ? stored.getReceiptedExecutionKeysList() : null);
   }
 

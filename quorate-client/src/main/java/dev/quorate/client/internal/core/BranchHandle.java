@@ -15,12 +15,14 @@ import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.HeaderVerification;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Vote;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -146,17 +148,20 @@ final class BranchHandle implements Branch {
       throw new IllegalStateException("Vote " + vote + " of " + this + " follows no grant");
     }
     markEnded();
+    Vote wireVote = WireConversions.convertVote(vote);
     if (vote == BranchVote.FAILED) {
       context.markRollbackOnly();
       if (!isMember) {
         requestRollbackOnce();
       }
+    } else if (vote == BranchVote.PREPARED && dispatcher.getFormatVersion() >= FormatVersions.V4) {
+      wireVote = receipts.recordImpliedBranch(branchId) ? Vote.PREPARED_IMPLIED : Vote.PREPARED;
     } else if (vote != BranchVote.READ_ONLY) {
       receipts.recordPreparedBranch();
     }
     // Read in this order: an acquire is sent before it stops being outstanding.
     if (isAcquireOutstanding || isAcquireSent) {
-      dispatcher.submit(new VoteCall(dispatcher, this, WireConversions.convertVote(vote)));
+      dispatcher.submit(new VoteCall(dispatcher, this, wireVote));
     }
   }
 

@@ -33,6 +33,7 @@ final class DecideCall extends FutureCall<Void> {
   private long failedResourceId;
   private String rollbackReason = "";
   private int receiptedBranchCount;
+  private long impliedIdSum;
   private boolean isAlwaysAdmitted;
   private Runnable commitListener = () -> {};
 
@@ -70,8 +71,9 @@ final class DecideCall extends FutureCall<Void> {
     isLate = true;
   }
 
-  /** Makes the commit conditional on the sum of the calls' receipts (R13). */
-  void setReceiptedBranchCount(int receiptedBranchCount) {
+  /** Makes the commit conditional on the sum of the calls' receipts (R13, M4). */
+  void setReceipts(int receiptedBranchCount, long impliedIdSum) {
+    this.impliedIdSum = impliedIdSum;
     this.receiptedBranchCount = receiptedBranchCount;
   }
 
@@ -139,7 +141,7 @@ final class DecideCall extends FutureCall<Void> {
           .setRollbackReason(rollbackReason);
     } else {
       request.setInitiatorToken(initiatorToken);
-      request.setReceiptedBranchCount(receiptedBranchCount);
+      request.setReceiptedBranchCount(receiptedBranchCount).setImpliedIdSum(impliedIdSum);
       // The empty list refuses what a repeated callee of release 0.3 writes without a receipt.
       request.setListsExecutions(true);
     }

@@ -152,7 +152,7 @@ final class TransactionHandle implements GlobalTransaction {
     DecideCall call =
         new DecideCall(
             dispatcher, context, cause, expectedOutcome, dispatcher.getRequestTimeoutNanos());
-    call.setReceiptedBranchCount(receipts.getCalleeBranchCount());
+    call.setReceipts(receipts.getCalleeBranchCount(), receipts.closeImpliedIdSum());
     if (cause != null) {
       var unused =
           call.getResult()

@@ -5,6 +5,7 @@ import dev.quorate.client.internal.core.ClientEnvironment;
 import dev.quorate.client.internal.core.Connection;
 import dev.quorate.client.internal.core.TunnelRoute;
 import dev.quorate.protocol.HostAddressCache;
+import dev.quorate.protocol.SipHash;
 import dev.quorate.protocol.wire.Hello;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
@@ -13,14 +14,17 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One client's view of a Netty event loop. */
 final class NettyEnvironment implements ClientEnvironment {
+  private static final SipHash RANDOM_FUNCTION =
+      new SipHash(new SecureRandom().nextLong(), new SecureRandom().nextLong());
+  private static final AtomicLong RANDOM_COUNTER = new AtomicLong();
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyEnvironment.class);
 
   /** Shared, so that the clients of one loop tick in one wake-up. */
@@ -66,7 +70,8 @@ final class NettyEnvironment implements ClientEnvironment {
 
   @Override
   public long nextRandomLong() {
-    return ThreadLocalRandom.current().nextLong();
+    // Branch ids and tokens must be unpredictable (M4), and SecureRandom takes a lock.
+    return RANDOM_FUNCTION.computeHash(RANDOM_COUNTER.incrementAndGet());
   }
 
   @Override

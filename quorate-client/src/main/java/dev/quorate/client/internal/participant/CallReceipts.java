@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the prepared branches of one context and of its callees. A participant reports the sum to
- * its caller in a receipt, and the initiator to the home group (R13). Thread-safe.
+ * its caller in a receipt, and the initiator to the home group (R13). The sum of their ids stands
+ * in for their votes (M4). Thread-safe.
  */
 public final class CallReceipts {
   /** The receipt of a call that has failed or has not joined. */
@@ -18,13 +19,16 @@ public final class CallReceipts {
 
   /** A callee of release 0.3 appends the third group if it has made calls without a receipt. */
   private static final Pattern SYNTAX =
-      Pattern.compile("(\\p{XDigit}{16})-(\\d{1,6})((?:-\\p{XDigit}{1,11}+)*+)");
+      Pattern.compile(
+          "(\\p{XDigit}{16})-(\\d{1,6})((?:-\\p{XDigit}{1,11}+)*+)(?::(\\p{XDigit}{16}))?");
 
   private final long incomingCallId;
   private volatile boolean isInitiator;
   private int preparedBranchCount;
   private int calleeBranchCount;
   private int openCallCount;
+  private long impliedIdSum;
+  private boolean isCommitRequested;
 
   private CallReceipts(long incomingCallId) {
     this.incomingCallId = incomingCallId;
@@ -49,6 +53,23 @@ public final class CallReceipts {
 
   public synchronized void recordPreparedBranch() {
     preparedBranchCount++;
+  }
+
+  /**
+   * Like {@link #recordPreparedBranch}. Returns whether a receipt or the commit request can still
+   * imply the branch's vote.
+   */
+  public synchronized boolean recordImpliedBranch(long branchId) {
+    recordPreparedBranch();
+    boolean isImplied = isInitiator ? !isCommitRequested : incomingCallId != 0;
+    impliedIdSum += isImplied ? branchId : 0;
+    return isImplied;
+  }
+
+  /** Returns the sum for the commit request. Later branches of the initiator vote explicitly. */
+  public synchronized long closeImpliedIdSum() {
+    isCommitRequested = true;
+    return impliedIdSum;
   }
 
   public boolean hasPreparedBranches() {
@@ -91,12 +112,16 @@ public final class CallReceipts {
       return "a participant of release 0.3 made a call without a receipt; replace its getHeaderValue() with beginCall()";
     }
     calleeBranchCount += Integer.parseInt(parts.group(2));
+    impliedIdSum += parts.group(4) == null ? 0 : HexFormat.fromHexDigitsToLong(parts.group(4));
     return null;
   }
 
   public synchronized String formatReceipt() {
-    return hasOpenCalls()
-        ? FAILURE_RECEIPT
-        : HexFormat.of().toHexDigits(incomingCallId) + '-' + countPreparedBranches();
+    if (hasOpenCalls()) {
+      return FAILURE_RECEIPT;
+    }
+    // The sum is 0 at format version 3, at which the caller may be of release 0.3.
+    String receipt = HexFormat.of().toHexDigits(incomingCallId) + '-' + countPreparedBranches();
+    return impliedIdSum == 0 ? receipt : receipt + ':' + HexFormat.of().toHexDigits(impliedIdSum);
   }
 }

@@ -1,11 +1,15 @@
 package dev.quorate.coordinator.leader.context;
 
+import dev.quorate.coordinator.command.Resolve;
+import dev.quorate.coordinator.leader.session.Request;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The branches that this leader has enlisted, until it appends their outcome. An acquire of an
- * accepted one precedes that outcome in the log, so it needs no second enlistment (R1).
+ * accepted one precedes that outcome in the log, so it needs no second enlistment (R1), and its
+ * vote can wait for the outcome (M4).
  */
 public final class EnlistedBranches {
   /** One branch of each transaction, which links to the others. */
@@ -18,6 +22,13 @@ public final class EnlistedBranches {
     public final long transactionId;
     public final long branchId;
     public boolean isAccepted;
+
+    /** A vote PREPARED_IMPLIED that is neither answered nor relayed. */
+    public @Nullable Request heldVote;
+
+    /** When {@link #heldVote} is relayed. */
+    public long relayMs;
+
     private @Nullable Entry next;
 
     private Entry(long resourceId, long transactionId, long branchId, @Nullable Entry next) {
@@ -26,6 +37,10 @@ public final class EnlistedBranches {
       this.branchId = branchId;
       this.next = next;
     }
+  }
+
+  public @Nullable Entry findBranch(long resourceId, long transactionId, long branchId) {
+    return findBranch(entriesByTransactionId.get(transactionId), resourceId, branchId);
   }
 
   /** Returns the branch's entry, which is not accepted if it is new. */
@@ -46,18 +61,53 @@ public final class EnlistedBranches {
     }
   }
 
-  /** Must be called when the outcome or a discard is appended. At its apply it is too late. */
-  public void removeBranches(long resourceId, long transactionId) {
+  /** Must be called when a discard is appended. Held votes are relayed when they are due. */
+  void removeDiscardedBranches(long resourceId, long transactionId) {
     removeEntries(resourceId, transactionId, /* soleEntry= */ null);
   }
 
+  /** Must be called when a commit is appended; its apply is too late. Answers the held votes. */
+  public void removeCommittedBranches(long resourceId, long transactionId) {
+    for (Entry entry = removeEntries(resourceId, transactionId, /* soleEntry= */ null);
+        entry != null;
+        entry = entry.next) {
+      if (entry.heldVote instanceof Request vote) {
+        entry.heldVote = null;
+        vote.session().addDeferredSuccess(vote.id());
+      }
+    }
+  }
+
+  /**
+   * Must be called when {@code rollback} is appended, and returns what to append instead: the
+   * rollback with the held votes. It adds those to {@code includedVotes}.
+   */
+  public Resolve removeRolledBackBranches(Resolve rollback, List<Request> includedVotes) {
+    Resolve amended = rollback;
+    for (Entry entry =
+            removeEntries(rollback.resourceId(), rollback.transactionId(), /* soleEntry= */ null);
+        entry != null;
+        entry = entry.next) {
+      if (entry.heldVote instanceof Request vote) {
+        entry.heldVote = null;
+        includedVotes.add(vote);
+        amended = amended.withPreparedBranch(entry.branchId);
+      }
+    }
+    return amended;
+  }
+
+  /** Returns the first removed entry, which links to the other removed ones. */
   @SuppressWarnings("ReferenceEquality")
-  private void removeEntries(long resourceId, long transactionId, @Nullable Entry soleEntry) {
+  private @Nullable Entry removeEntries(
+      long resourceId, long transactionId, @Nullable Entry soleEntry) {
+    Entry removed = null;
     Entry retained = null;
     for (Entry entry = entriesByTransactionId.remove(transactionId); entry != null; ) {
       Entry next = entry.next;
       if (entry.resourceId == resourceId && (soleEntry == null || entry == soleEntry)) {
-        entry.next = null;
+        entry.next = removed;
+        removed = entry;
       } else {
         entry.next = retained;
         retained = entry;
@@ -67,6 +117,7 @@ public final class EnlistedBranches {
     if (retained != null) {
       entriesByTransactionId.put(transactionId, retained);
     }
+    return removed;
   }
 
   private static @Nullable Entry findBranch(@Nullable Entry first, long resourceId, long branchId) {

@@ -12,6 +12,7 @@ import dev.quorate.coordinator.leader.context.SliceBudget;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.MessageSigner;
 import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.BeginRequest;
@@ -137,6 +138,9 @@ public final class HomeLeader implements HomeObserver {
           decide.getRollbackReason());
     } else if (decide.hasReceiptedBranchCount()) {
       command.setReceiptedBranchCount(decide.getReceiptedBranchCount());
+      if (context.proposals.getFormatVersion() >= FormatVersions.V4) {
+        command.setImpliedIdSum(decide.getImpliedIdSum());
+      }
       command.setListsExecutions(decide.getListsExecutions());
       command.addAllReceiptedExecutionKeys(decide.getReceiptedExecutionKeysList());
     }

@@ -84,7 +84,7 @@ final class OutcomeSender {
         continue;
       }
       if (isResolvedLocally && decided.getMemberGroupId(index) == context.groupId) {
-        context.enlistedBranches.removeBranches(
+        context.enlistedBranches.removeCommittedBranches(
             decided.getMember(index).resourceId(), decided.getId());
       } else {
         countdown.remainingCount++;

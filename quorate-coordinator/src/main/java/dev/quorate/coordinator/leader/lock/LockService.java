@@ -159,6 +159,11 @@ public final class LockService {
 
   private void handleLocalOutcome(PendingAcquire pending, AcquireOutcome outcome) {
     if (!(outcome instanceof AcquireOutcome.NotEnlisted)) {
+      AcquireRequest acquire = pending.message;
+      context.enlistedBranches.findOrAddBranch(
+                  acquire.getResourceId(), acquire.getTransactionId(), acquire.getBranchId())
+              .isAccepted =
+          true;
       handleAcceptance(pending);
     }
     handleOutcome(pending, outcome);

@@ -3,24 +3,37 @@ package dev.quorate.coordinator.leader.member;
 import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.format.Branch;
 import dev.quorate.coordinator.leader.channel.GroupChannel;
+import dev.quorate.coordinator.leader.context.EnlistedBranches;
 import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.lock.AttachedResource;
 import dev.quorate.coordinator.leader.lock.AttachedResources;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.Participation;
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import dev.quorate.protocol.wire.VoteRequest;
+import java.util.ArrayDeque;
 
 /**
  * Passes votes on to their home groups. Only the home group logs a vote; the outcome tells this
  * group which branches voted. The client repeats a vote until it is answered, and it is answered
  * only once it is logged (M1), so nothing is lost with either leader.
+ *
+ * <p>A vote that the commit request implies is held instead, until the outcome arrives (M4).
  */
 public final class VoteRelay {
+  /** A commit whose receipts do not match its members waits this long for the held votes. */
+  private static final long MAX_HOLD_MS = Timeouts.SILENCE_MS;
 
   private final LeaderContext context;
   private final AttachedResources resources;
+
+  /** In the order of their votes. */
+  private final ArrayDeque<EnlistedBranches.Entry> holdingBranches = new ArrayDeque<>();
 
   public VoteRelay(LeaderContext context, AttachedResources resources) {
     this.context = context;
@@ -29,7 +42,8 @@ public final class VoteRelay {
 
   public void handleVote(ClientSession session, VoteRequest vote) {
     Request request = new Request(session, vote.getRequestId());
-    if (resources.authorize(request, vote.getResourceId()) == null) {
+    AttachedResource resource = resources.authorize(request, vote.getResourceId());
+    if (resource == null) {
       return;
     }
     if (vote.getVote() == Vote.VOTE_UNSPECIFIED
@@ -45,33 +59,73 @@ public final class VoteRelay {
           RollbackCause.BRANCH_FAILED,
           vote.getResourceId(),
           /* reason= */ "");
+    } else if (vote.getVote() == Vote.PREPARED_IMPLIED
+        && resource.state.find(vote.getTransactionId()) instanceof Participation.Open holder) {
+      context.diagnostics.recordImpliedVote(vote.getResourceId(), holder, context.nowMs);
     }
-    relayVote(request, vote);
+    if (vote.getVote() == Vote.PREPARED_IMPLIED
+        && context.proposals.getFormatVersion() < FormatVersions.V4) {
+      request.refuse(Status.INVALID_REQUEST, "The vote PREPARED_IMPLIED needs format version 4");
+    } else if (vote.getVote() != Vote.PREPARED_IMPLIED || !tryHoldVote(request, vote)) {
+      relayVote(
+          request,
+          vote.getResourceId(),
+          new BranchVote(vote.getTransactionId(), vote.getBranchId(), vote.getVote()));
+    }
   }
 
-  private void relayVote(Request request, VoteRequest vote) {
-    GroupChannel home = context.getHomeChannel(vote.getTransactionId());
+  /** Relays the held votes that no outcome has ended in time. */
+  public void flush() {
+    while (holdingBranches.peek() instanceof EnlistedBranches.Entry branch
+        && (branch.heldVote == null || branch.relayMs <= context.nowMs)) {
+      holdingBranches.remove();
+      if (branch.heldVote instanceof Request request) {
+        branch.heldVote = null;
+        relayVote(
+            request,
+            branch.resourceId,
+            new BranchVote(branch.transactionId, branch.branchId, Vote.PREPARED_IMPLIED));
+      }
+    }
+  }
+
+  /** Holds a vote only if this leader will append the first outcome of its branch. */
+  private boolean tryHoldVote(Request request, VoteRequest vote) {
+    EnlistedBranches.Entry branch =
+        context.enlistedBranches.findBranch(
+            vote.getResourceId(), vote.getTransactionId(), vote.getBranchId());
+    if (branch == null || !branch.isAccepted || branch.heldVote != null) {
+      return false;
+    }
+    branch.heldVote = request;
+    branch.relayMs = context.nowMs + MAX_HOLD_MS;
+    holdingBranches.add(branch);
+    return true;
+  }
+
+  private void relayVote(Request request, long resourceId, BranchVote vote) {
+    GroupChannel home = context.getHomeChannel(vote.transactionId());
     if (home.isFull()) {
       request.reply(Status.OVERLOADED);
       return;
     }
     home.sendVote(
-        new BranchVote(vote.getTransactionId(), vote.getBranchId(), vote.getVote()),
+        vote,
         result -> {
           switch (result) {
             case LOGGED -> request.session().addDeferredSuccess(request.id());
-            case LATE -> endBranch(request, vote);
+            case LATE -> endBranch(request, resourceId, vote);
           }
         });
   }
 
   /** The rollback did not know this vote, so it may leave a barrier that is now needless (R3). */
-  private void endBranch(Request request, VoteRequest vote) {
+  private void endBranch(Request request, long resourceId, BranchVote vote) {
     context.proposals.addEndedBranch(
         Branch.newBuilder()
-            .setResourceId(vote.getResourceId())
-            .setTransactionId(vote.getTransactionId())
-            .setBranchId(vote.getBranchId())
+            .setResourceId(resourceId)
+            .setTransactionId(vote.transactionId())
+            .setBranchId(vote.branchId())
             .build(),
         () -> request.session().addDeferredSuccess(request.id()));
   }

@@ -82,8 +82,6 @@ class CheckoutCostTest {
                 13,
                 "enlistment",
                 2,
-                "vote",
-                4,
                 "decide",
                 1,
                 "saved commit",
@@ -94,7 +92,7 @@ class CheckoutCostTest {
                 1,
                 "acknowledgement",
                 1));
-    assertThat(leaderMessageCount).isEqualTo(16);
+    assertThat(leaderMessageCount).isEqualTo(8);
   }
 
   /** Names that end in consecutive numbers have different groups. */

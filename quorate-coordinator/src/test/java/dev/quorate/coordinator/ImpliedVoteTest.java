@@ -1,0 +1,189 @@
+package dev.quorate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.protocol.BranchIds;
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.protocol.wire.Vote;
+import java.io.IOException;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rule M4: the sum in a commit request replaces the votes of the branches that it covers. */
+class ImpliedVoteTest {
+  private static final long FIRST_ID = BranchIds.createId(1_000, /* isReceipted= */ true);
+  private static final long SECOND_ID = BranchIds.createId(20_000, /* isReceipted= */ true);
+
+  private final TestCluster cluster = new TestCluster();
+  private final TestInstance stock = cluster.connectInstance(1);
+  private final long transactionId = cluster.begin();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void commitAnswersAVoteThatNoGroupLogs(int groupId) {
+    TestInstance instance = cluster.connectInstance(groupId);
+    acquireKeys(instance, FIRST_ID);
+    long homeIndex = cluster.getGroup(0).getAppliedIndex();
+
+    Call vote = sendVote(instance, FIRST_ID, Vote.PREPARED_IMPLIED);
+    assertThat(vote.isAnswered()).isFalse();
+    assertThat(cluster.getGroup(0).getAppliedIndex()).isEqualTo(homeIndex);
+
+    assertThat(sendCommit(1, FIRST_ID).getStatus()).isEqualTo(Status.COMMITTED);
+    assertThat(vote.getStatus()).isEqualTo(Status.OK);
+    assertThat(instance.applyOrders().getVerificationRecordCountsList()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rollbackIsLoggedWithTheHeldVote(int groupId) {
+    TestInstance instance = cluster.connectInstance(groupId);
+    acquireKeys(instance, FIRST_ID, SECOND_ID);
+    Call vote = sendVote(instance, FIRST_ID, Vote.PREPARED_IMPLIED);
+
+    cluster.rollBack(transactionId);
+
+    assertThat(vote.getStatus()).isEqualTo(Status.OK);
+    UndoOrder undo = instance.applyOrders().getUndos(0);
+    assertThat(undo.getPreparedBranchIdsList()).containsExactly(FIRST_ID);
+    assertThat(undo.getUnvotedBranchIdsList()).containsExactly(SECOND_ID);
+  }
+
+  @Test
+  void heldVoteIsUnansweredUntilItsRollbackIsApplied() {
+    acquireKeys(stock, FIRST_ID);
+    Call vote = sendVote(stock, FIRST_ID, Vote.PREPARED_IMPLIED);
+    stock.group.isQuorumLost = true;
+
+    cluster.rollBack(transactionId);
+    assertThat(vote.isAnswered()).isFalse();
+
+    stock.group.electLeader();
+    TestInstance reconnected = cluster.connectInstance(1);
+    assertThat(sendVote(reconnected, FIRST_ID, Vote.PREPARED_IMPLIED).getStatus())
+        .isEqualTo(Status.OK);
+    reconnected.applyOrders();
+    assertThat(reconnected.applyOrders().getEndedBranchesList()).hasSize(1);
+  }
+
+  @Test
+  void repeatedCallRollsBackOnceTheVotesAreRelayed() {
+    acquireKeys(stock, FIRST_ID, SECOND_ID);
+    sendVote(stock, FIRST_ID, Vote.PREPARED_IMPLIED);
+    sendVote(stock, SECOND_ID, Vote.PREPARED_IMPLIED);
+
+    Call commit = sendCommit(1, SECOND_ID);
+    cluster.runFor(240);
+    assertThat(commit.isAnswered()).isFalse();
+    cluster.runFor(10);
+
+    assertThat(commit.getReply().getRollbackCause()).isEqualTo(RollbackCause.RECEIPT_MISMATCH);
+  }
+
+  @Test
+  void equalCountDoesNotImplyTheVoteOfAnotherBranch() {
+    acquireKeys(stock, FIRST_ID);
+
+    Call commit = sendCommit(1, SECOND_ID);
+    cluster.runFor(3_100);
+
+    assertThat(commit.getReply().getRollbackCause()).isEqualTo(RollbackCause.VOTE_MISSING);
+  }
+
+  @Test
+  void matchingSumDoesNotReplaceTheCount() {
+    acquireKeys(stock, FIRST_ID);
+
+    assertThat(sendCommit(2, FIRST_ID).getReply().getRollbackCause())
+        .isEqualTo(RollbackCause.RECEIPT_MISMATCH);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PREPARED", "PREPARED_DEFERRED", "READ_ONLY"})
+  void commitWaitsOnlyForTheBranchOutsideTheSumAcrossAFailover(Vote vote) throws IOException {
+    acquireKeys(stock, FIRST_ID, SECOND_ID);
+    assertThat(sendCommit(vote == Vote.READ_ONLY ? 1 : 2, FIRST_ID).isAnswered()).isFalse();
+    cluster.replaceLeader(0);
+
+    sendVote(stock, SECOND_ID, vote);
+
+    assertThat(cluster.connectToHome().queryOutcome(transactionId).getStatus())
+        .isEqualTo(Status.COMMITTED);
+    OrderBatch orders = stock.applyOrders();
+    assertThat(orders.getConfirmTransactionIdsCount())
+        .isEqualTo(vote == Vote.PREPARED_DEFERRED ? 1 : 0);
+  }
+
+  @Test
+  void relayedVoteStaysInTheSum() {
+    acquireKeys(stock, FIRST_ID, SECOND_ID);
+    Call vote = sendVote(stock, FIRST_ID, Vote.PREPARED_IMPLIED);
+    cluster.runFor(260);
+    assertThat(vote.getStatus()).isEqualTo(Status.OK);
+    cluster.unreachableGroupIds = Set.of(1);
+
+    assertThat(sendCommit(2, FIRST_ID + SECOND_ID).getStatus()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void formatVersionThreeLogsNeitherSumNorImpliedVote() {
+    TestCluster upgraded = TestCluster.startAtFormatVersion(FormatVersions.V3);
+    TestInstance instance = upgraded.connectInstance(1);
+    long earlierId = upgraded.begin();
+    instance.lock(earlierId, 1);
+
+    assertThat(instance.vote(earlierId, Vote.PREPARED_IMPLIED).getStatus())
+        .isEqualTo(Status.INVALID_REQUEST);
+    Call commit =
+        upgraded
+            .connectToHome()
+            .call(
+                (batch, id) ->
+                    batch
+                        .addDecidesBuilder()
+                        .setRequestId(id)
+                        .setTransactionId(earlierId)
+                        .setReceiptedBranchCount(0)
+                        .setImpliedIdSum(instance.getBranchId()));
+    assertThat(commit.isAnswered()).isFalse();
+  }
+
+  private void acquireKeys(TestInstance instance, long... branchIds) {
+    for (long branchId : branchIds) {
+      instance.acquire(instance.createAcquire(transactionId).setBranchId(branchId));
+    }
+  }
+
+  private Call sendVote(TestInstance instance, long branchId, Vote vote) {
+    return instance.call(
+        (batch, id) ->
+            batch
+                .addVotesBuilder()
+                .setRequestId(id)
+                .setResourceId(instance.resource.computeId())
+                .setTransactionId(transactionId)
+                .setBranchId(branchId)
+                .setVote(vote));
+  }
+
+  private Call sendCommit(int receiptedBranchCount, long impliedIdSum) {
+    return cluster
+        .connectToHome()
+        .call(
+            (batch, id) ->
+                batch
+                    .addDecidesBuilder()
+                    .setRequestId(id)
+                    .setTransactionId(transactionId)
+                    .setReceiptedBranchCount(receiptedBranchCount)
+                    .setImpliedIdSum(impliedIdSum));
+  }
+}
