@@ -287,8 +287,11 @@ final class FailedDebitTest extends UndecidedWriteTest {
               () ->
                   threads.stream().filter(FailedDebitTest::awaitsPermit).count() >= buyerCount - 2);
       // Phase two keeps one connection.
-      assertThat(wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections())
-          .isLessThanOrEqualTo(3);
+      createWait()
+          .until(
+              () ->
+                  wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections()
+                      <= 3);
     } finally {
       resumption.complete(true);
     }

@@ -6,6 +6,7 @@ import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.EscrowAmount;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Converts the amounts of a request. */
@@ -32,7 +33,7 @@ final class EscrowAmounts {
               saturateValue(each.getDebit()),
               saturateValue(each.getCredit())));
     }
-    return amounts;
+    return Collections.unmodifiableList(amounts);
   }
 
   private static long saturateValue(long unsigned) {
