@@ -44,7 +44,7 @@ A fourth run returned all three nodes to 0.3 under mixed services, with 951 comm
 two replacements did not start, because their schema scripts timed out waiting for global writers. The switch then stopped in step 3, as documented, and named the resource without an instance.
 That run's audit did not balance, with 15 phase-two commands still pending for those two resources. It was not repeated after they could be applied. No acknowledged order was missing.
 
-**Open.** The same start failure happened once more, while the nodes restarted, and the next start succeeded. `CREATE TABLE IF NOT EXISTS ... REFERENCES` waits for the
+**Fixed later** for tables that exist (`MigrationTest#schemaScriptDoesNotWaitIfItsTableExists`); a second migration that drops the table between that check and the statement leaves the creation unguarded. The same start failure happened once more, while the nodes restarted, and the next start succeeded. `CREATE TABLE IF NOT EXISTS ... REFERENCES` waits for the
 writers of the parent table even if the table exists. `MigrationGuard` is almost unchanged since 0.3, but the failure was not reproduced with that release.
 
 Not tested with a process of 0.3: the outbox, TCC, gRPC, replicas, PgBouncer and MariaDB.

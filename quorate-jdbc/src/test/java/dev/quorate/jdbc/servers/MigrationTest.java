@@ -69,6 +69,26 @@ final class MigrationTest extends EngineTest {
   }
 
   @Test
+  void schemaScriptDoesNotWaitIfItsTableExists() throws SQLException {
+    createStock();
+    String format =
+        "CREATE TABLE IF NOT EXISTS %s (stock_id INT, FOREIGN KEY (stock_id) REFERENCES stock (id))";
+    executeLocally(format.formatted("line"), true);
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "UPDATE stock SET quantity = 7 WHERE id = 1");
+
+    for (boolean isAutoCommit : List.of(true, false)) {
+      executeLocally(format.formatted("line"), isAutoCommit);
+      assertTimesOut(() -> executeLocally(format.formatted("other_line"), isAutoCommit));
+    }
+    try (Connection connection = openMigrationConnection(TIMEOUT)) {
+      executeSql(connection, format.formatted("line"));
+      assertTimesOut(() -> executeSql(connection, format.formatted("other_line")));
+    }
+    wrapped.rollBack(transaction);
+  }
+
+  @Test
   void backfillOfMigrationToolDoesNotCopyUndoneValue() throws SQLException {
     createStock();
     String backfill = "UPDATE stock SET depot = quantity";

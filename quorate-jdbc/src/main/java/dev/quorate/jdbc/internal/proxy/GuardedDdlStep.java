@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import java.util.List;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -30,7 +31,9 @@ record GuardedDdlStep(DirectStep ddl, MigrationGuard guard) implements Step {
     }
     if (effects.kind() == MigrationEffects.Kind.NONE
         || effects.kind() == MigrationEffects.Kind.QUERY
-        || effects.kind() == MigrationEffects.Kind.DATA) {
+        || effects.kind() == MigrationEffects.Kind.DATA
+        || MigrationGuard.createsOnlyExistingTables(
+            holder.getSession().getConnection(), dialect, List.of(sql))) {
       return null;
     }
     CatalogReader outsideReader = participant.outsideReader();

@@ -238,8 +238,11 @@ public final class MigrationConnection extends JdbcProxy {
   }
 
   private MigrationEffects resolveEffects(List<String> statements) throws SQLException {
-    return MigrationGuard.resolveAdditions(
-        delegate, dialect, MigrationEffects.findEffects(statements, dialect.getSyntax()));
+    MigrationEffects effects = MigrationEffects.findEffects(statements, dialect.getSyntax());
+    return effects.kind() == MigrationEffects.Kind.DEFINITION
+            && MigrationGuard.createsOnlyExistingTables(delegate, dialect, statements)
+        ? MigrationEffects.NONE
+        : MigrationGuard.resolveAdditions(delegate, dialect, effects);
   }
 
   /** Returns whether the writers that a statement with {@code effects} awaits remain. */

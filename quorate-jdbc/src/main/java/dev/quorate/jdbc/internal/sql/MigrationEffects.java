@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.sql;
 
+import org.jspecify.annotations.Nullable;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
@@ -21,7 +22,7 @@ public record MigrationEffects(
     List<RelationName> relations,
     List<FunctionCalls.Call> calls,
     List<Addition> additions) {
-  private static final MigrationEffects NONE = new MigrationEffects(Kind.NONE, List.of());
+  public static final MigrationEffects NONE = new MigrationEffects(Kind.NONE, List.of());
 
   /** The effects of a statement that may concern any table. */
   public static final MigrationEffects UNKNOWN = new MigrationEffects(Kind.UNKNOWN, List.of());
@@ -76,6 +77,26 @@ public record MigrationEffects(
       additions.addAll(effects.additions);
     }
     return new MigrationEffects(kind, names, calls, additions);
+  }
+
+  /**
+   * Returns the table of {@code CREATE TABLE IF NOT EXISTS} with a list of columns, or else null.
+   */
+  public static @Nullable RelationName findConditionalCreation(String sql, SqlSyntax syntax) {
+    try {
+      Tokens tokens = Lexer.tokenize(sql, syntax);
+      int nameIndex = 5;
+      return tokens.isKeyword(0, "CREATE")
+              && tokens.isKeyword(1, "TABLE")
+              && tokens.isKeyword(2, "IF")
+              && tokens.isIdentifier(nameIndex)
+              && tokens.isSymbol(TableParser.skipName(tokens, nameIndex), "(")
+              && !QueryStructure.createsTableFromQuery(sql, syntax)
+          ? RelationScanner.parseName(tokens, nameIndex)
+          : null;
+    } catch (SQLException unsupported) {
+      return null;
+    }
   }
 
   /** Returns the first word of {@code sql} in upper case, or an empty text. */

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.undo;
 
+import org.jspecify.annotations.Nullable;
+import dev.quorate.jdbc.internal.dialect.Identifier;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.TablePolicy;
@@ -102,6 +104,39 @@ public final class MigrationGuard {
       }
     }
     mayConcernAnyTable = mayConcernAnyTable || callsStoredFunction(effects.calls());
+  }
+
+  /**
+   * Returns whether each of {@code statements} creates a table only if it does not exist, and it
+   * does. A service runs such a schema script at every start, while other instances write.
+   */
+  public static boolean createsOnlyExistingTables(
+      Connection connection, Dialect dialect, List<String> statements) throws SQLException {
+    for (String sql : statements) {
+      RelationName name = MigrationEffects.findConditionalCreation(sql, dialect.getSyntax());
+      if (name == null
+          || dialect
+              .resolveTable(connection, findCreationSchema(connection, dialect, name), name.name())
+              .isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A table of that name later in the search path does not prevent the creation. */
+  private static @Nullable Identifier findCreationSchema(
+      Connection connection, Dialect dialect, RelationName name) throws SQLException {
+    if (name.schema() != null) {
+      return name.schema();
+    }
+    return switch (dialect.getConstraintControl()) {
+      case MYSQL -> null;
+      case SQLITE -> new Identifier("main", true);
+      case POSTGRESQL ->
+          new Identifier(
+              Queries.queryString(connection, "SELECT coalesce(current_schema(), 'pg_catalog')"), true);
+    };
   }
 
   /**
