@@ -5,3 +5,5 @@
 | `LeaderBalanceTest#leadershipLeavesASlowNodeUntilItHasRecovered` | Now `leadershipLeavesASlowNodeUntilItsQuarantineHasEnded`, with the same delays | It required that nothing moves for 9 s, and a return within 12 s. It now requires that nothing moves for 0.9 s, a move within 5 s, and a return between 70 and 75 s |
 | `RelayTest#everyMemberRelaysIfTheLinkToTheLeaderFails`, `failedLinksToMembersAreRetried` | A fifth node that is no member must relay too. The first is now `everyPeerRelays...` | Members alone do not suffice |
 | `SimulationTest` | The same seeds draw from two more kinds of fault, and a blocked link is reported as failing | New faults |
+| `GrayFailureTest#oneBusyNodeKeepsItsGroups` | A request costs the node 4 ms instead of 3 | With shorter batching waits, its check that the node is busy (a p99 over 100 ms) no longer held. The load is now higher |
+| `ClientBacklogsTest`, `CompletionMeterTest` | Moved to the package `admission`, unchanged | Their classes moved |

@@ -1,5 +1,7 @@
 # Admission under overload
 
+[admission-per-loop.md](admission-per-loop.md) supersedes the window per home leader.
+
 ## Problem
 
 Release 0.1.0 committed nothing during a step to three times its capacity: `overload.toml` ended with 811,000 open transactions and a 39 s outage.

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.protocol.Batching;
 
@@ -49,6 +50,12 @@ public interface GroupRuntime {
 
   /** Returns the budget that all groups of the node share. */
   MemoryBudget getMemoryBudget();
+
+  /** Returns the admission that all groups of the event loop share. */
+  LoopAdmission getLoopAdmission();
+
+  /** Ensures a flush soon, because the flush of another group may have given this one work. */
+  default void requestFlush() {}
 
   /** Returns the log that all groups of the node share. */
   DiagnosticLog getDiagnosticLog();

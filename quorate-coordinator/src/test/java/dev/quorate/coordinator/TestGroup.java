@@ -1,5 +1,6 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.replica.GroupCoordinator;
@@ -118,6 +119,11 @@ final class TestGroup implements GroupRuntime {
   @Override
   public int getClusterFormatVersion() {
     return cluster.formatVersion;
+  }
+
+  @Override
+  public LoopAdmission getLoopAdmission() {
+    return new LoopAdmission(this::getTimeMs, /* loopCount= */ 1);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.protocol.Batching;
@@ -132,6 +133,11 @@ final class TimedCluster {
     @Override
     public int getClusterFormatVersion() {
       return FormatVersions.LATEST;
+    }
+
+    @Override
+    public LoopAdmission getLoopAdmission() {
+      return new LoopAdmission(this::getTimeMs, /* loopCount= */ 1);
     }
 
     @Override

@@ -60,6 +60,8 @@ public final class AdmissionWindow<T> {
   private long intervalIndex;
   private int inFlightCount;
   private int peakInFlightCount;
+  private int minLimit = MIN_LIMIT;
+  private int idleLimit = IDLE_LIMIT;
   private int limit = IDLE_LIMIT;
   private long backlogCount;
   private long congestedMs;
@@ -105,6 +107,13 @@ public final class AdmissionWindow<T> {
     this.backlogCount = backlogCount;
   }
 
+  /** Replaces {@link #MIN_LIMIT} and {@link #IDLE_LIMIT}. */
+  public void setBounds(int newMinLimit, int newIdleLimit) {
+    limit = limit == idleLimit ? newIdleLimit : limit;
+    minLimit = newMinLimit;
+    idleLimit = newIdleLimit;
+  }
+
   /** Counts work that started without this window, such as under an earlier leader. */
   public void recordStart(long startMs) {
     changeInFlightCount(startMs, 1);
@@ -122,12 +131,12 @@ public final class AdmissionWindow<T> {
     return requests;
   }
 
-  public int getWaiterCount() {
-    return waiters.size();
-  }
-
   public int getLimit() {
     return limit;
+  }
+
+  public int getMinLimit() {
+    return minLimit;
   }
 
   private long getMaxWaitMs(long nowMs) {
@@ -152,11 +161,13 @@ public final class AdmissionWindow<T> {
     congestedMs = factor < 1 ? congestedMs + elapsedMs : 0;
     long usedCount = peakInFlightCount - backlogCount;
     if (factor >= 1) {
-      limit = Math.max(limit, Math.min(IDLE_LIMIT, (int) (factor * limit)));
-      limit = Math.max(limit, (int) (factor * usedCount));
+      // In an overload, the excess of long work over the limit must not undo a reduction.
+      long baseCount = isOverloaded ? Math.min(limit, usedCount) : usedCount;
+      limit = Math.max(limit, Math.min(idleLimit, (int) Math.ceil(factor * limit)));
+      limit = Math.max(limit, (int) Math.ceil(factor * baseCount));
     } else if (isOverloaded || congestedMs >= Timeouts.SILENCE_MS) {
       // Shrinking for a mere pause would block new work until enough slow work has left the window.
-      limit = Math.max(MIN_LIMIT, (int) (factor * Math.min(limit, usedCount)));
+      limit = Math.max(minLimit, (int) (factor * Math.min(limit, usedCount)));
     }
   }
 

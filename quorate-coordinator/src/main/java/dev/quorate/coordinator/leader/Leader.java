@@ -83,6 +83,7 @@ public final class Leader {
 
   public void close() {
     context.memory.releaseLeaderBytes();
+    home.getAdmission().close();
     context.state.setObservers(HomeObserver.NONE, ResourceObserver.NONE, DeliveryObserver.NONE);
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.server.core;
 
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.MemoryBudget;
+import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.raft.Member;
@@ -34,6 +35,7 @@ public final class HostedGroup {
   private final int nodeId;
   private final LoopRuntime runtime;
   private final MessageRouter router;
+  private final LoopAdmission admission;
   private final DataDirectory dataDirectory;
   private final HeapLayout heap;
   private final GroupCoordinator coordinator;
@@ -49,6 +51,7 @@ public final class HostedGroup {
   private boolean hasInput = true;
 
   private boolean hasDueEntries;
+  private boolean isFlushing;
 
   HostedGroup(
       NodeConfig config,
@@ -58,11 +61,13 @@ public final class HostedGroup {
       LogChannel log,
       LoopRuntime runtime,
       MessageRouter router,
+      LoopAdmission admission,
       RandomGenerator random) {
     this.groupId = options.groupId();
     this.nodeId = options.nodeId();
     this.runtime = runtime;
     this.router = router;
+    this.admission = admission;
     load = new GroupLoad(runtime.getMonotonicTimeMs());
     this.dataDirectory = dataDirectory;
     this.heap = heap;
@@ -145,7 +150,9 @@ public final class HostedGroup {
     clients.releaseWaitingSessions();
     if (replica.isLeading()) {
       announceRouteIfDue();
+      isFlushing = true;
       coordinator.flush();
+      isFlushing = false;
     }
     hasDueEntries = replica.flush();
     hasInput |= hasDueEntries;
@@ -188,6 +195,19 @@ public final class HostedGroup {
     @Override
     public MemoryBudget getMemoryBudget() {
       return heap.getMemoryBudget();
+    }
+
+    @Override
+    public LoopAdmission getLoopAdmission() {
+      return admission;
+    }
+
+    @Override
+    public void requestFlush() {
+      if (!hasInput && !isFlushing) {
+        hasInput = true;
+        runtime.execute(HostedGroup.this::recordInput);
+      }
     }
 
     @Override

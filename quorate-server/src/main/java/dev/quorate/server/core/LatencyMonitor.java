@@ -25,31 +25,32 @@ final class LatencyMonitor {
   private final LoopRuntime runtime;
   private final SlowNodeDetector detector = new SlowNodeDetector();
   private final Map<Integer, PeerLatency> peers = new TreeMap<>();
-  private long lastTickMs;
-  private long tickDelayMs;
+  private final TickDelayGauge tickDelay;
   private long nextReportMs;
   private boolean hasPublishedSlowNode;
 
   LatencyMonitor(
-      int nodeId, ClusterDirectory directory, MessageRouter router, LoopRuntime runtime) {
+      int nodeId,
+      ClusterDirectory directory,
+      MessageRouter router,
+      LoopRuntime runtime,
+      TickDelayGauge tickDelay) {
     this.nodeId = nodeId;
     this.directory = directory;
     this.router = router;
     this.runtime = runtime;
-    lastTickMs = runtime.getMonotonicTimeMs();
-    nextReportMs = lastTickMs;
+    this.tickDelay = tickDelay;
+    nextReportMs = runtime.getMonotonicTimeMs();
   }
 
   void handleReport(int senderNodeId, LatencyReport report) {
     if (peers.get(senderNodeId) instanceof PeerLatency peer) {
       long nowMs = runtime.getMonotonicTimeMs();
-      peer.recordReport(report, nowMs - Math.max(tickDelayMs, measureTickDelayMs(nowMs)));
+      peer.recordReport(report, nowMs - tickDelay.getDelayMs(nowMs));
     }
   }
 
   void tick(long nowMs, boolean isStarting) {
-    tickDelayMs = measureTickDelayMs(nowMs);
-    lastTickMs = nowMs;
     if (nowMs < nextReportMs) {
       return;
     }
@@ -83,10 +84,6 @@ final class LatencyMonitor {
     reports.put(nodeId, judgedReport);
     sendReports(judgedReport);
     publishSlowNodes(reports);
-  }
-
-  private long measureTickDelayMs(long nowMs) {
-    return Math.max(0, nowMs - lastTickMs - LoopCore.TICK_INTERVAL_MS);
   }
 
   /** Writes at once, so that the rest of the turn is no part of the round trip. */

@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
@@ -52,7 +53,9 @@ public final class LoopCore {
   private final LogChannel log;
   private final ClusterDirectory directory;
   private final MessageRouter router;
+  private final TickDelayGauge tickDelay;
   private final RequestQueue requestQueue;
+  private final LoopAdmission admission;
   private final LeaderBalancer balancer;
   private final LatencyMonitor latencyMonitor;
   private final RevocationSync revocationSync;
@@ -100,7 +103,9 @@ public final class LoopCore {
     revocationSync.recordQueryResult(
         !dataDirectory.listInitialReplicas().isEmpty() && directory.listPeerIds().isEmpty());
     revocationQueries = new RevocationQueries(config.nodeId(), directory, router, revocationSync);
-    requestQueue = new RequestQueue(runtime);
+    tickDelay = new TickDelayGauge(nextMaintenanceMs);
+    requestQueue = new RequestQueue(runtime, tickDelay);
+    admission = new LoopAdmission(runtime::getMonotonicTimeMs, layout.loopCount());
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
       if (ownsGroup(options.groupId())) {
@@ -109,7 +114,7 @@ public final class LoopCore {
     }
     balancer =
         new LeaderBalancer(config.nodeId(), config.cluster().replicasPerGroup(), nextMaintenanceMs);
-    latencyMonitor = new LatencyMonitor(config.nodeId(), directory, router, runtime);
+    latencyMonitor = new LatencyMonitor(config.nodeId(), directory, router, runtime, tickDelay);
   }
 
   /** Creates the answer to a Hello that {@link HelloValidator} accepts. */
@@ -160,6 +165,7 @@ public final class LoopCore {
 
   /** Checks the timeouts. Call it every {@link #TICK_INTERVAL_MS}. */
   public void tick() {
+    tickDelay.recordTick(runtime.getMonotonicTimeMs());
     router.sendAllDeferredMessages();
     for (HostedGroup group : groups) {
       group.tick();
@@ -586,7 +592,8 @@ public final class LoopCore {
 
   private void openGroup(ReplicaOptions options) {
     HostedGroup group =
-        new HostedGroup(config, dataDirectory, heap, options, log, runtime, router, random);
+        new HostedGroup(
+            config, dataDirectory, heap, options, log, runtime, router, admission, random);
     groups.add(group);
     groupsById[options.groupId()] = group;
   }

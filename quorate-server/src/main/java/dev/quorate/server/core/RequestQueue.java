@@ -22,12 +22,14 @@ final class RequestQueue {
   }
 
   private final LoopRuntime runtime;
+  private final TickDelayGauge tickDelay;
   private final Queue<QueuedFrame> frames = new ArrayDeque<>();
   private final List<ClientSession> pausedSessions = new ArrayList<>();
   private long queuedBytes;
   private long previousTurnMs;
 
-  RequestQueue(LoopRuntime runtime) {
+  RequestQueue(LoopRuntime runtime, TickDelayGauge tickDelay) {
+    this.tickDelay = tickDelay;
     this.runtime = runtime;
   }
 
@@ -80,6 +82,8 @@ final class RequestQueue {
   private void serveOldestFrame(long nowMs) {
     QueuedFrame queued = frames.remove();
     queuedBytes -= queued.getSizeBytes();
-    queued.session().serveFrame(queued.frame(), previousTurnMs + nowMs - queued.arrivalMs());
+    long delayMs =
+        Math.max(previousTurnMs + nowMs - queued.arrivalMs(), tickDelay.getDelayMs(nowMs));
+    queued.session().serveFrame(queued.frame(), delayMs);
   }
 }

@@ -1,5 +1,7 @@
 package dev.quorate.coordinator.leader.channel;
 
+import static dev.quorate.coordinator.admission.LoopAdmission.MAX_TARGET_DELAY_MS;
+
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.command.Enlistment;
@@ -26,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * replicated state.
  */
 public final class GroupChannel {
-  /** A transaction meets this wait for an event loop about twenty times. */
-  public static final int MAX_TARGET_DELAY_MS = 40;
-
   private static final int MAX_IN_FLIGHT_COUNT = RecentDeliveries.CAPACITY;
   private static final int MAX_COMMANDS_PER_DELIVERY = 1_024;
 

@@ -1,176 +1,183 @@
 package dev.quorate.coordinator.leader.home;
 
-import static dev.quorate.coordinator.leader.channel.GroupChannel.MAX_TARGET_DELAY_MS;
-
 import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.coordinator.format.CongestionReport;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.protocol.AdmissionWindow;
-import dev.quorate.protocol.CongestionMeter;
-import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
-import java.util.LongSummaryStatistics;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.ObjLongConsumer;
 
-/**
- * Decides when a home leader begins a transaction. Its window shrinks while most begins or most
- * branches wait in queues, or while transactions finish later and later.
- *
- * <p>A begin does not name its databases, so the window ignores a queue that only some branches
- * meet. The client of that database limits those. See journal/overload.md.
- */
-public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.PendingBegin> {
-  private static final int MIN_TARGET_DELAY_MS = 10;
+/** Connects one home leader to the {@link LoopAdmission} of its event loop. */
+public final class BeginAdmission {
+  private static final long RENEWAL_AGE_MS = AdmissionWindow.HISTORY_MS / 4;
 
   record PendingBegin(Request request, BeginRequest message) {}
 
   private final LeaderContext context;
   private final ObjLongConsumer<PendingBegin> beginHandler;
-  private final AdmissionWindow<PendingBegin> window;
-  private final CongestionMeter beginMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
-  private final CongestionMeter branchMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
-  private final CompletionMeter completionMeter = new CompletionMeter();
-  private final ClientBacklogs backlogs = new ClientBacklogs();
-  private LongSummaryStatistics logLatencies = new LongSummaryStatistics();
+  private final LoopAdmission loop;
 
-  /** The mean of the latest interval in which a begin was logged. */
-  private long logLatencyMs;
+  /** The loop's time minus the group time, which is constant during a term. */
+  private final long clockOffsetMs;
 
-  /** The highest latency of any entry in this interval, and in the previous one that had any. */
-  private long peakEntryLatencyMs = -1;
+  /**
+   * By transaction id, the group time from which the window counts it, unless that is its begin.
+   */
+  private final Long2LongMap renewalTimesMs = new Long2LongOpenHashMap();
 
-  private long previousPeakEntryLatencyMs;
+  private int waitingCount;
+  private boolean isClosed;
 
   /** {@code beginHandler} receives each admitted begin, and the milliseconds that it has waited. */
   BeginAdmission(LeaderContext context, ObjLongConsumer<PendingBegin> beginHandler) {
     this.context = context;
     this.beginHandler = beginHandler;
-    window = new AdmissionWindow<>(this, context.nowMs);
+    loop = context.runtime.getLoopAdmission();
+    clockOffsetMs = loop.getTimeMs() - context.runtime.getTimeMs();
   }
 
   void addBegin(Request request, BeginRequest message) {
+    long nowMs = context.nowMs + clockOffsetMs;
     if (message.getBacklogCount() > 0) {
-      backlogs.recordReport(message.getInitiatorToken(), message.getBacklogCount(), context.nowMs);
+      loop.recordBacklog(request.session(), message.getBacklogCount(), nowMs);
     }
-    completionMeter.recordBegin(message.getTimeoutMs());
-    window.addRequest(new PendingBegin(request, message), context.nowMs);
+    waitingCount++;
+    loop.addBegin(new Waiter(new PendingBegin(request, message)), message.getTimeoutMs(), nowMs);
   }
 
   int getWaitingCount() {
-    return window.getWaiterCount();
+    return waitingCount;
   }
 
   /** Serves the waiting begins. It follows all other requests of a turn. */
   void flush() {
-    window.setBacklogCount(backlogs.countAdmissibleBegins(context.nowMs));
-    window.serveRequests(context.nowMs);
+    loop.serveBegins(context.nowMs + clockOffsetMs);
   }
 
-  /**
-   * The target falls with the square root of the window, as in Swift. A delay at a small window is
-   * more often a busy machine than a queue of transactions, and a large window lengthens collection
-   * pauses.
-   */
+  /** Drops the waiting begins. The open transactions leave the window by their age. */
+  public void close() {
+    isClosed = true;
+  }
+
   public int computeTargetDelayMs() {
-    double scale = Math.sqrt(4.0 * AdmissionWindow.MIN_LIMIT / window.getLimit());
-    return Math.clamp(
-        Math.round(scale * MAX_TARGET_DELAY_MS), MIN_TARGET_DELAY_MS, MAX_TARGET_DELAY_MS);
+    return loop.computeTargetDelayMs();
   }
 
-  /**
-   * Returns the congestion that {@code batch} has met, in milliseconds. A client may be late by the
-   * latency of a slow log, because the replies of one write reach it together.
-   */
+  /** Returns the congestion that {@code batch} has met, in milliseconds. */
   public long recordRequests(RequestBatch batch, long leaderDelayMs) {
-    long clientDelayMs = Integer.toUnsignedLong(batch.getQueueDelayMs());
-    long delayMs = leaderDelayMs + Math.max(0, clientDelayMs - getSlowLogLatencyMs());
-    beginMeter.recordDelay(delayMs, batch.getBeginsCount());
-    backlogs.recordLeaderDelay(leaderDelayMs);
-    return delayMs;
+    return loop.recordFrame(
+        batch.getBeginsCount(), Integer.toUnsignedLong(batch.getQueueDelayMs()), leaderDelayMs);
   }
 
-  /** Returns the highest latency of the recent entries, or 0 if the log is not slow. */
   public long getSlowLogLatencyMs() {
-    long latencyMs = Math.max(peakEntryLatencyMs, previousPeakEntryLatencyMs);
-    return latencyMs > MAX_TARGET_DELAY_MS ? latencyMs : 0;
+    return loop.getSlowLogLatencyMs();
   }
 
-  /** Returns the latency of the log beyond that of any working disk or network: a queue. */
   public long computeLogQueueDelayMs() {
-    return Math.max(0, logLatencyMs - Timeouts.FAILOVER_MS);
+    return loop.computeLogQueueDelayMs();
   }
 
   void recordLateDecision() {
-    completionMeter.recordLateDecision();
+    loop.recordLateDecision();
   }
 
   public void recordBranchCongestion(CongestionReport report) {
-    branchMeter.recordLevel(report.getLevel(), report.getRequestCount());
+    loop.recordBranchCongestion(report.getLevel(), report.getRequestCount());
   }
 
   void recordInheritedTransaction(Transaction transaction) {
-    window.recordStart(transaction.getBeginMs());
+    loop.recordStart(transaction.getBeginMs() + clockOffsetMs);
   }
 
-  /** Begins alone understate a slow log, when they arrive in bursts just before its writes. */
   public void recordAppliedEntry(long entryTimeMs) {
-    peakEntryLatencyMs = Math.max(peakEntryLatencyMs, context.nowMs - entryTimeMs);
+    loop.recordEntryLatency(context.nowMs - entryTimeMs);
   }
 
   void recordLoggedBegin(Transaction transaction) {
-    logLatencies.accept(context.nowMs - transaction.getBeginMs());
-    logLatencyMs = (long) logLatencies.getAverage();
+    loop.recordBeginLatency(context.nowMs - transaction.getBeginMs());
+  }
+
+  /**
+   * Keeps a transaction in the window while it adds branches, so that the window bounds the work in
+   * flight however many branches a transaction has. One that has been idle does not return.
+   */
+  void recordActivity(Transaction transaction) {
+    if (context.nowMs - transaction.getBeginMs() < RENEWAL_AGE_MS || transaction.isDecided()) {
+      return;
+    }
+    loop.recordPartialBranchCount(transaction.getMemberCount());
+    long startMs = renewalTimesMs.getOrDefault(transaction.getId(), transaction.getBeginMs());
+    long ageMs = context.nowMs - startMs;
+    if (ageMs >= RENEWAL_AGE_MS && ageMs < AdmissionWindow.HISTORY_MS) {
+      renewalTimesMs.put(transaction.getId(), context.nowMs);
+      loop.recordEnd(startMs + clockOffsetMs);
+      loop.recordStart(context.nowMs + clockOffsetMs);
+    }
   }
 
   void recordDecision(Transaction transaction) {
-    window.recordEnd(transaction.getBeginMs());
+    long startMs =
+        renewalTimesMs.containsKey(transaction.getId())
+            ? renewalTimesMs.remove(transaction.getId())
+            : transaction.getBeginMs();
+    loop.recordEnd(startMs + clockOffsetMs);
     if (transaction.getPhase() == Transaction.Phase.COMMITTED) {
-      completionMeter.recordCommit(
+      loop.recordCommit(
           context.nowMs - transaction.getBeginMs(),
           transaction.getDeadlineMs() - context.nowMs,
           transaction.getMemberCount());
+    } else {
+      loop.recordPartialBranchCount(transaction.getMemberCount());
     }
   }
 
-  @Override
-  public double takeCongestionLevel() {
-    if (window.getLimit() == AdmissionWindow.MIN_LIMIT) {
-      completionMeter.raiseBase();
-    }
-    backlogs.adjustLimit();
-    if (logLatencies.getCount() == 0) {
-      // A group that gets no more begins must not report an old queue forever.
-      logLatencyMs -= Math.min(computeLogQueueDelayMs(), AdmissionWindow.INTERVAL_MS);
-    }
-    logLatencies = new LongSummaryStatistics();
-    if (peakEntryLatencyMs >= 0) {
-      previousPeakEntryLatencyMs = peakEntryLatencyMs;
-      peakEntryLatencyMs = -1;
-    }
-    double queueLevel = Math.max(beginMeter.takeLevel(), branchMeter.takeLevel());
-    beginMeter.setTargetDelayMs(computeTargetDelayMs());
-    return Math.max(queueLevel, completionMeter.takeLevel(logLatencyMs));
-  }
+  /** The flush of any group of the loop may end its wait. */
+  private final class Waiter implements LoopAdmission.PendingBegin {
+    private final PendingBegin begin;
 
-  @Override
-  public void startRequest(PendingBegin begin, long waitMs) {
-    // Other groups of the node may have used the memory meanwhile.
-    if (context.memory.checkBegin(begin.request(), /* waitingCount= */ 0)) {
-      beginHandler.accept(begin, waitMs);
+    Waiter(PendingBegin begin) {
+      this.begin = begin;
     }
-  }
 
-  @Override
-  public void refuseRequest(PendingBegin begin) {
-    context.counters.increment(Counter.OVERLOAD_REFUSALS);
-    begin
-        .request()
-        .refuse(
-            Status.OVERLOADED,
-            "The admission window of " + window.getLimit() + " transactions is full");
+    @Override
+    public boolean tryStart(long waitMs) {
+      if (!endWait()) {
+        return false;
+      }
+      // Other groups of the node may have used the memory meanwhile. A refusal still counts in the
+      // window, so that a brief shortage does not refuse all waiting begins at once.
+      if (context.memory.checkBegin(begin.request(), /* waitingCount= */ 0)) {
+        beginHandler.accept(begin, waitMs);
+      }
+      return true;
+    }
+
+    @Override
+    public void refuse(int windowLimit) {
+      if (endWait()) {
+        context.counters.increment(Counter.OVERLOAD_REFUSALS);
+        begin
+            .request()
+            .refuse(
+                Status.OVERLOADED,
+                "The admission window of " + windowLimit + " transactions is full");
+      }
+    }
+
+    /** Returns false if the term has ended. */
+    private boolean endWait() {
+      waitingCount--;
+      if (!isClosed) {
+        context.runtime.requestFlush();
+      }
+      return !isClosed;
+    }
   }
 }

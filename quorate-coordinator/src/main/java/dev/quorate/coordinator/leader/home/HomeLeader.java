@@ -199,6 +199,7 @@ public final class HomeLeader implements HomeObserver {
 
   @Override
   public void onMemberChanged(Transaction transaction, int index) {
+    admission.recordActivity(transaction);
     context.diagnostics.recordMemberChange(transaction, index, table.getTimeMs());
   }
 

@@ -1,4 +1,4 @@
-package dev.quorate.coordinator.leader.home;
+package dev.quorate.coordinator.admission;
 
 import static dev.quorate.protocol.AdmissionWindow.IDLE_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;

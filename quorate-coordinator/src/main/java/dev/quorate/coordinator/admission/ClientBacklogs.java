@@ -1,6 +1,5 @@
-package dev.quorate.coordinator.leader.home;
+package dev.quorate.coordinator.admission;
 
-import dev.quorate.coordinator.leader.channel.GroupChannel;
 import dev.quorate.protocol.AdmissionWindow;
 import dev.quorate.protocol.CongestionMeter;
 import java.util.LinkedHashMap;
@@ -14,15 +13,15 @@ import java.util.SequencedMap;
 final class ClientBacklogs {
   private record Report(int beginCount, long timeMs) {}
 
-  /** Each client's latest report by its token, oldest first. */
-  private final SequencedMap<Long, Report> reports = new LinkedHashMap<>();
+  /** Each client's latest report by its connection, oldest first. */
+  private final SequencedMap<Object, Report> reports = new LinkedHashMap<>();
 
-  private final CongestionMeter meter = new CongestionMeter(GroupChannel.MAX_TARGET_DELAY_MS);
+  private final CongestionMeter meter = new CongestionMeter(LoopAdmission.MAX_TARGET_DELAY_MS);
   private long totalCount;
   private long limit = AdmissionWindow.IDLE_LIMIT;
 
-  void recordReport(long initiatorToken, int beginCount, long nowMs) {
-    Report previous = reports.putLast(initiatorToken, new Report(beginCount, nowMs));
+  void recordReport(Object client, int beginCount, long nowMs) {
+    Report previous = reports.putLast(client, new Report(beginCount, nowMs));
     totalCount += beginCount - (previous == null ? 0 : previous.beginCount());
   }
 

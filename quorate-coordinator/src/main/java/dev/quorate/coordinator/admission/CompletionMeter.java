@@ -1,6 +1,6 @@
-package dev.quorate.coordinator.leader.home;
+package dev.quorate.coordinator.admission;
 
-import static dev.quorate.coordinator.leader.channel.GroupChannel.MAX_TARGET_DELAY_MS;
+import static dev.quorate.coordinator.admission.LoopAdmission.MAX_TARGET_DELAY_MS;
 
 import dev.quorate.protocol.CongestionMeter;
 
@@ -19,6 +19,9 @@ final class CompletionMeter {
 
   /** The queue of a tenfold overload is ten times the wait that its commits show. */
   private static final int TIMEOUT_TO_EXCESS_RATIO = 10;
+
+  /** The begin, and the two entries of a commit. */
+  private static final int WRITES_BESIDE_BRANCHES = 3;
 
   private static final int NO_BEGIN = Integer.MAX_VALUE;
   private static final long NO_COMMIT = Long.MAX_VALUE;
@@ -45,7 +48,7 @@ final class CompletionMeter {
   void recordCommit(long durationMs, long remainingMs, int branchCount) {
     if (durationMs < minDurationMs) {
       minDurationMs = durationMs;
-      logWriteCount = branchCount + 3; // The begin, and the two entries of a commit.
+      logWriteCount = branchCount + WRITES_BESIDE_BRANCHES;
     }
     commitCount++;
     hasTimelyCommit |= durationMs < remainingMs;
@@ -66,7 +69,10 @@ final class CompletionMeter {
   /** Returns the level since the previous call. */
   double takeLevel(long logLatencyMs) {
     if (minTimeoutMs != NO_BEGIN) {
-      meter.setTargetDelayMs(Math.max(TARGET_EXCESS_MS, minTimeoutMs / TIMEOUT_TO_EXCESS_RATIO));
+      // Each branch adds the waits for event loops, which the other meters bound.
+      double weight = TransactionSize.computeWeight(logWriteCount - WRITES_BESIDE_BRANCHES);
+      double excessMs = minTimeoutMs * Math.min(weight / TIMEOUT_TO_EXCESS_RATIO, 0.5);
+      meter.setTargetDelayMs(Math.max(TARGET_EXCESS_MS, (int) excessMs));
       minTimeoutMs = NO_BEGIN;
     }
     if (minDurationMs != NO_COMMIT) {

@@ -1,4 +1,4 @@
-package dev.quorate.coordinator.leader.home;
+package dev.quorate.coordinator.admission;
 
 import static dev.quorate.protocol.CongestionMeter.TARGET_LEVEL;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,0 +1,5 @@
+/** The admission of new transactions under overload. */
+@NullMarked
+package dev.quorate.coordinator.admission;
+
+import org.jspecify.annotations.NullMarked;
