@@ -43,4 +43,10 @@ public record LockRequest(
       List<ReadSet> reads) {
     this(writeKeys, reservationKeys, marks, reads, OptionalLong.empty());
   }
+
+  /** Returns the request that {@link #awaitsEarlierAmounts} for the granted {@code amount}. */
+  public static LockRequest forEarlierAmounts(EscrowAmount amount) {
+    return new LockRequest(
+        List.of(), List.of(), List.of(), List.of(), OptionalLong.empty(), List.of(amount), true);
+  }
 }

@@ -36,8 +36,35 @@ public record DataSourceOptions(
 
   public static final DataSourceOptions DEFAULTS = builder().build();
 
-  /** A counter that transactions change concurrently and that stays at or above a bound. */
-  public record ReservableColumn(String table, String column, BigDecimal lowerBound) {}
+  /** A counter that transactions change concurrently. It has at most one of the upper bounds. */
+  public record ReservableColumn(
+      String table,
+      String column,
+      BigDecimal lowerBound,
+      @Nullable BigDecimal upperBound,
+      @Nullable String upperBoundColumn) {
+    public ReservableColumn {
+      if (upperBound != null && upperBoundColumn != null) {
+        throw new IllegalArgumentException(
+            table + "." + column + " has both an upperBound and an upperBoundColumn");
+      } else if (upperBound != null && upperBound.compareTo(lowerBound) < 0) {
+        throw new IllegalArgumentException(
+            "upperBound "
+                + upperBound
+                + " of "
+                + table
+                + "."
+                + column
+                + " is below lowerBound "
+                + lowerBound);
+      }
+    }
+
+    /** Creates one whose only upper bound is that of its type. */
+    public ReservableColumn(String table, String column, BigDecimal lowerBound) {
+      this(table, column, lowerBound, null, null);
+    }
+  }
 
   /** A column for optimistic locking. */
   public record VersionColumn(String table, String column, List<String> secondaryTables) {}
@@ -90,16 +117,40 @@ public record DataSourceOptions(
     private Builder() {}
 
     /**
-     * Lets {@code SET column = column - ?} on a primary key take a shared reservation instead of
-     * the row's write lock. A debit below {@code lowerBound} fails with SQLSTATE 23514. A credit
-     * takes the write lock.
+     * Lets {@code SET column = column - ?} and {@code + ?} on one row take a shared reservation
+     * instead of the row's write lock. A debit below {@code lowerBound} fails with SQLSTATE 23514.
      *
      * <p>It lifts a hot row's limit of one commit per lock hold time. It is off by default because
-     * its readers and its credits wait for every undecided debit; declare it for counters with over
-     * a hundred writes per second. See journal/reservable-columns.md.
+     * other writes of the row, and transactions that read the column, wait for every undecided
+     * addition; declare it for counters with over a hundred writes per second. See
+     * journal/reservable-columns.md.
      */
     public Builder addReservableColumn(String table, String column, long lowerBound) {
       reservableColumns.add(new ReservableColumn(table, column, BigDecimal.valueOf(lowerBound)));
+      return this;
+    }
+
+    /**
+     * Like {@link #addReservableColumn(String, String, long)}; a credit above {@code upperBound}
+     * fails too.
+     */
+    public Builder addReservableColumn(
+        String table, String column, long lowerBound, long upperBound) {
+      reservableColumns.add(
+          new ReservableColumn(
+              table, column, BigDecimal.valueOf(lowerBound), BigDecimal.valueOf(upperBound), null));
+      return this;
+    }
+
+    /**
+     * Like {@link #addReservableColumn(String, String, long, long)}, with the bound in another
+     * column of the row, which must not be reservable. NULL there means no bound.
+     */
+    public Builder addReservableColumn(
+        String table, String column, long lowerBound, String upperBoundColumn) {
+      reservableColumns.add(
+          new ReservableColumn(
+              table, column, BigDecimal.valueOf(lowerBound), null, upperBoundColumn));
       return this;
     }
 

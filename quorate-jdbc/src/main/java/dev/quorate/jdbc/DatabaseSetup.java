@@ -209,7 +209,12 @@ record DatabaseSetup(
         options.reservableColumns().stream()
             .map(
                 column ->
-                    new Declarations.Counter(column.table(), column.column(), column.lowerBound()))
+                    new Declarations.Counter(
+                        column.table(),
+                        column.column(),
+                        column.lowerBound(),
+                        column.upperBound(),
+                        column.upperBoundColumn()))
             .toList(),
         options.versionColumns().stream()
             .map(

@@ -17,8 +17,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares concurrent debits, credits, reads, rollbacks and crashes with a {@link CounterOracle}.
@@ -44,20 +45,30 @@ final class RandomCounterTest extends EngineTest {
   private final Map<String, Integer> eventCounts = new ConcurrentHashMap<>();
   private CounterOracle oracle;
   private long maxValue;
+  private String tableName;
 
   @Override
   DataSourceOptions.Builder createOptions() {
     return super.createOptions()
         .addReservableColumn("wallet", "cents", 0)
+        .addReservableColumn("coupon", "cents", 0, "max_cents")
         .addVersionColumn("wallet", "version");
   }
 
-  @Test
-  void concurrentHistoryEqualsASerialOne() throws Exception {
+  /**
+   * The upper bound of {@code wallet} is that of its type, and that of {@code coupon} is a column.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"wallet", "coupon"})
+  void concurrentHistoryEqualsASerialOne(String table) throws Exception {
+    tableName = table;
+    boolean hasBoundColumn = table.equals("coupon");
+    maxValue =
+        hasBoundColumn ? 20 * UNIT : engine == Engine.SQLITE ? Long.MAX_VALUE : Short.MAX_VALUE;
     database.execute(
-        "CREATE TABLE wallet (id INT PRIMARY KEY, cents SMALLINT, version INT)",
-        "INSERT INTO wallet VALUES (1, " + INITIAL_VALUE + ", 0)");
-    maxValue = engine == Engine.SQLITE ? Long.MAX_VALUE : Short.MAX_VALUE;
+        "CREATE TABLE %s (id INT PRIMARY KEY, cents %s, max_cents BIGINT, version INT)"
+            .formatted(table, hasBoundColumn ? "INT" : "SMALLINT"),
+        "INSERT INTO %s VALUES (1, %d, %d, 0)".formatted(table, INITIAL_VALUE, maxValue));
     oracle = new CounterOracle(INITIAL_VALUE, maxValue);
 
     List<CompletableFuture<Void>> threads =
@@ -65,7 +76,7 @@ final class RandomCounterTest extends EngineTest {
     CompletableFuture.allOf(threads.toArray(CompletableFuture[]::new)).join();
     wrapped.waitUntilSettled();
 
-    assertThat(database.queryRows("SELECT cents FROM wallet"))
+    assertThat(database.queryRows("SELECT cents FROM " + table))
         .containsExactly(String.valueOf(oracle.getValue()));
     assertThat(eventCounts)
         .containsKeys("commit", "rollback", "crash", "read", "debit APPLIED", "credit APPLIED");
@@ -82,6 +93,8 @@ final class RandomCounterTest extends EngineTest {
                 runCrash(random);
               } else if (random.nextInt(5) == 0) {
                 runRead();
+              } else if (random.nextInt(10) == 0) {
+                runLocalIncrement(random);
               } else {
                 runTransaction(random);
               }
@@ -95,6 +108,7 @@ final class RandomCounterTest extends EngineTest {
 
   private void runTransaction(Random random) throws SQLException, InterruptedException {
     try (GlobalTransaction transaction = wrapped.beginTransaction()) {
+      long firstAmount = 0;
       long netAmount = 0;
       for (int count = random.nextInt(6) == 0 ? 2 : 1; count > 0; count--) {
         long amount = drawAmount(random);
@@ -105,6 +119,7 @@ final class RandomCounterTest extends EngineTest {
             return;
           }
         }
+        firstAmount = firstAmount == 0 ? amount : firstAmount;
         netAmount += amount;
         Thread.sleep(random.nextInt(15));
       }
@@ -113,12 +128,23 @@ final class RandomCounterTest extends EngineTest {
         return;
       }
       synchronized (commitLock) {
-        oracle.beginCommit(netAmount);
+        int index = oracle.beginCommit(firstAmount, netAmount);
         transaction.commit();
-        oracle.endCommit();
+        oracle.endCommit(index, /* isCommitted= */ true);
       }
       recordEvent("commit");
     }
+  }
+
+  private void runLocalIncrement(Random random) throws SQLException {
+    int index = oracle.beginCommit(UNIT, UNIT);
+    Result result;
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(random.nextBoolean());
+      result = executeAddition(connection, UNIT, null);
+    }
+    oracle.endCommit(index, result == Result.APPLIED);
+    recordEvent("increment " + result);
   }
 
   /** An instance stops after a local commit, and has not voted. */
@@ -142,8 +168,9 @@ final class RandomCounterTest extends EngineTest {
     Start start = oracle.beginStatement();
     try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
       long value =
-          Long.parseLong(Queries.queryString(connection, "SELECT cents FROM wallet WHERE id = 1"));
-      assertThat(value).as("read").isBetween(0L, oracle.computeMaxValue(start));
+          Long.parseLong(
+              Queries.queryString(connection, "SELECT cents FROM " + tableName + " WHERE id = 1"));
+      assertThat(value).as("read").isBetween(0L, oracle.computeMaxReadValue(start));
     }
     recordEvent("read");
   }
@@ -170,11 +197,12 @@ final class RandomCounterTest extends EngineTest {
     return result;
   }
 
-  private static Result executeAddition(Connection connection, long amount, Long minValue)
+  private Result executeAddition(Connection connection, long amount, Long minValue)
       throws SQLException {
     String sql =
-        "UPDATE wallet SET cents = cents %s ? WHERE id = 1%s"
-            .formatted(amount < 0 ? "-" : "+", minValue == null ? "" : " AND cents >= ?");
+        "UPDATE %s SET cents = cents %s ? WHERE id = 1%s"
+            .formatted(
+                tableName, amount < 0 ? "-" : "+", minValue == null ? "" : " AND cents >= ?");
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       statement.setLong(1, Math.abs(amount));
       if (minValue != null) {

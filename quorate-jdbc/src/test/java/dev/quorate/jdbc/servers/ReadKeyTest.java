@@ -333,7 +333,7 @@ class ReadKeyTest {
     LockSet debit = new LockSet();
     product
         .getMarkFormat()
-        .addDebitMarks(product.createKeyImage(new Tuple(new Object[] {1L})), debit);
+        .addReservationMarks(product.createKeyImage(new Tuple(new Object[] {1L})), false, debit);
     for (String predicate : List.of("id = 1", "sku = 'a-1'", "amount > 0", "id = 2")) {
       ReadKeys keys = observeCall("select * from product where " + predicate).keys();
       assertThat(

@@ -291,8 +291,11 @@ final class ReservationTest extends EngineTest {
     wrapped.assertWaits(DEBIT, "UPDATE wallet SET cents = 0 WHERE id = 1");
     wrapped.assertWaits(CREDIT, "UPDATE wallet SET cents = cents - 1, note = 1 WHERE id = 1");
     wrapped.assertWaits("UPDATE wallet SET note = 1 WHERE id = 1", DEBIT);
-    wrapped.assertWaits(CREDIT, DEBIT);
-    wrapped.assertWaits(DEBIT, CREDIT);
+    wrapped.assertWaits("UPDATE wallet SET note = 1 WHERE id = 1", CREDIT);
+    wrapped.assertWaits(CREDIT, "UPDATE wallet SET cents = cents - 11 WHERE id = 1");
+    wrapped.assertDoesNotWait(CREDIT, DEBIT);
+    wrapped.assertDoesNotWait(DEBIT, CREDIT);
+    wrapped.assertDoesNotWait(CREDIT, CREDIT);
     wrapped.assertDoesNotWait(DEBIT, DEBIT);
     assertThat(readCents()).isEqualTo(10);
   }
@@ -355,7 +358,7 @@ final class ReservationTest extends EngineTest {
     committed.commit();
     wrapped.rollBack(undone);
     String hold = debit.formatted("held = held + 1");
-    wrapped.assertWaits(sale, hold);
+    wrapped.assertDoesNotWait(sale, hold);
     executeInNewTransaction(hold).commit();
 
     wrapped.assertWaits(sale, debit.formatted("expires_at = CURRENT_TIMESTAMP"));

@@ -8,7 +8,9 @@ import dev.quorate.testkit.participant.ParticipantSettings;
 import dev.quorate.testkit.workload.Table;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,6 +158,7 @@ final class AuditCheck {
         table.openWriters.computeIfAbsent(write.row(), _ -> new ArrayList<>(1));
     openWriters.removeIf(other -> hasEnded(other, write.timeUs()));
     checkOverlaps(write, writer, openWriters);
+    checkSpentCredits(write, writer, table, openWriters);
     // Phase two changes reservable rows without a trace of its transaction; the replay covers them.
     boolean isExclusive = !settings.reservable() || !catalog.takesDeltas(write.tableIndex());
     long committedValue = table.committedValues.getValue(write.row());
@@ -181,6 +184,35 @@ final class AuditCheck {
     return writer.evidence.isCommitted()
         ? writer.evidence.requestTimeUs() <= timeUs
         : writer.hasObeyedOrder;
+  }
+
+  /** A debit must leave room for the undo of every other transaction's undecided credit. */
+  private void checkSpentCredits(
+      DatabaseEntry.AuditedWrite write,
+      BranchTrace writer,
+      TableTrace table,
+      List<BranchTrace> openWriters) {
+    if (!settings.takesReservations(writer.evidence.write())
+        || write.afterValue() >= write.beforeValue()
+        || table.table.lowerBound().isEmpty()) {
+      return;
+    }
+    Map<Long, Long> sumsByTransaction = new HashMap<>();
+    for (BranchTrace other : openWriters) {
+      if (other.evidence.transactionId() != write.transactionId()
+          && other.evidence.write().isDelta()) {
+        sumsByTransaction.merge(
+            other.evidence.transactionId(), other.evidence.write().operand(), Long::sum);
+      }
+    }
+    long creditSum = sumsByTransaction.values().stream().mapToLong(sum -> Math.max(0, sum)).sum();
+    if (creditSum > 0 && write.afterValue() - creditSum < table.table.lowerBound().getAsLong()) {
+      findings.addViolation(
+          SafetyCheck.ISOLATION,
+          write.transactionId(),
+          "took %s to %d, which includes undecided credits of %d"
+              .formatted(formatRow(write), write.afterValue(), creditSum));
+    }
   }
 
   private void checkOverlaps(

@@ -9,8 +9,8 @@ import dev.quorate.testkit.history.BranchWrite;
  * @param audited whether databases record every write and every order that they obey
  */
 public record ParticipantSettings(boolean reservable, boolean audited) {
-  /** Returns whether {@code write} takes reservations. A credit takes write locks. */
+  /** Returns whether {@code write} takes reservations, as a delta in either direction does. */
   public boolean takesReservations(BranchWrite write) {
-    return reservable && write.isDelta() && write.operand() <= 0;
+    return reservable && write.isDelta();
   }
 }

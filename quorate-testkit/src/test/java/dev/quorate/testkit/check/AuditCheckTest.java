@@ -55,14 +55,28 @@ class AuditCheckTest {
 
   @ParameterizedTest
   @CsvSource({"1, 1", "1, -1", "-1, 1"})
-  void creditThatOverlapsAnotherDeltaViolatesIsolation(long firstDelta, long secondDelta) {
+  void creditOverlapsAnotherDeltaOnlyOnAReservableColumn(long firstDelta, long secondDelta) {
     history.addCommit(1, 0, 30, createDelta(firstDelta));
     history.addCommit(2, 0, 40, createDelta(secondDelta));
     history.auditWrite(1, 10, 2, 2 + firstDelta);
     history.auditWrite(2, 20, 2 + firstDelta, 2 + firstDelta + secondDelta);
     history.setStock(2 + firstDelta + secondDelta);
 
-    assertViolations(RESERVABLE, SafetyCheck.ISOLATION);
+    assertViolations(RESERVABLE);
+    assertViolations(EXCLUSIVE, SafetyCheck.ISOLATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void debitThatSpendsAnUndecidedCreditViolatesIsolation(boolean isUndecided) {
+    history.addCommit(1, 0, 30, createDelta(5));
+    history.addCommit(2, 0, 50, createDelta(-3));
+    history.auditWrite(1, 10, 2, 7);
+    history.auditWrite(2, isUndecided ? 29 : 30, 7, 4);
+    history.setStock(4);
+
+    assertViolations(
+        RESERVABLE, isUndecided ? new SafetyCheck[] {SafetyCheck.ISOLATION} : new SafetyCheck[0]);
   }
 
   @Test

@@ -17,18 +17,14 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
-import dev.quorate.jdbc.internal.undo.Counters;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.protocol.LockKey;
-import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLIntegrityConstraintViolationException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to run a statement or a batch: what it may use, and what it locks and changes. */
@@ -46,6 +42,8 @@ public final class Capture implements SessionSupplier {
 
     boolean holdsWriteLock(LockKey key);
 
+    BranchEscrow getEscrow();
+
     /** Refuses {@code table} unless its schema belongs to the branch's resource. */
     void claimSchema(TableName table) throws SQLException;
   }
@@ -60,6 +58,7 @@ public final class Capture implements SessionSupplier {
   private final List<FailedDebit> failedDebits = new ArrayList<>(0);
   private final List<InsertedRows> insertedRows = new ArrayList<>(0);
   private Debit.@Nullable Row debitedRow;
+  private @Nullable Map<BranchEscrow.Demand, Integer> predictedCounts;
   private boolean locksDebitedRows;
   private boolean hasWritten;
   private boolean isReplayable = true;
@@ -141,6 +140,14 @@ public final class Capture implements SessionSupplier {
 
   void setDebitedRow(Debit.@Nullable Row row) {
     debitedRow = row;
+  }
+
+  /** Counts a predicted addition, and returns how many equal ones precede it in this attempt. */
+  int countPrediction(BranchEscrow.Demand demand) {
+    if (predictedCounts == null) {
+      predictedCounts = new HashMap<>();
+    }
+    return predictedCounts.merge(demand, 1, Integer::sum) - 1;
   }
 
   public List<FailedDebit> getFailedDebits() {
@@ -302,7 +309,7 @@ public final class Capture implements SessionSupplier {
       if (before.equals(after)) {
         return;
       }
-      checkLowerBounds(table, List.of(before), List.of(after));
+      CounterBounds.checkUpdate(table, List.of(before), List.of(after));
       columns = table.getChangedColumns(before, after);
     }
     table.getMarkFormat().addMarks(before, after, locks);
@@ -340,16 +347,6 @@ public final class Capture implements SessionSupplier {
     }
   }
 
-  static SQLException createBoundViolation(Table table, int columnIndex) {
-    return new SQLIntegrityConstraintViolationException(
-        table
-            + "."
-            + table.getColumn(columnIndex).name()
-            + " would fall below its lower bound of "
-            + table.getPolicy().checkedBounds().get(columnIndex),
-        "23514");
-  }
-
   /** A trial of the undo can pass, although the id is rejected after the commit. */
   private void checkDocumentId(Table table, Tuple before, @Nullable Tuple after)
       throws SQLException {
@@ -374,35 +371,5 @@ public final class Capture implements SessionSupplier {
                 + " that violates a CHECK constraint, depends on another time_zone than that of the pool, or has a value without an exact text, because no undo could restore it; repair it outside a global transaction");
       }
     }
-  }
-
-  /** Checks an update of the rows {@code before} to {@code after}, which are paired by value. */
-  static void checkLowerBounds(Table table, List<Tuple> before, List<Tuple> after)
-      throws SQLException {
-    for (Map.Entry<Integer, BigDecimal> bound : table.getPolicy().checkedBounds().entrySet()) {
-      Comparator<Tuple> byValue =
-          Comparator.comparing(
-              image ->
-                  Objects.requireNonNullElse(
-                      convertForComparison(image.getValue(bound.getKey())), bound.getValue()));
-      List<Tuple> oldRows = before.stream().sorted(byValue).toList();
-      List<Tuple> newRows = after.stream().sorted(byValue).toList();
-      for (int index = 0; index < newRows.size(); index++) {
-        BigDecimal oldValue = convertForComparison(oldRows.get(index).getValue(bound.getKey()));
-        BigDecimal newValue = convertForComparison(newRows.get(index).getValue(bound.getKey()));
-        if (newValue != null
-            && newValue.compareTo(bound.getValue()) < 0
-            && (oldValue == null || newValue.compareTo(oldValue) < 0)) {
-          throw createBoundViolation(table, bound.getKey());
-        }
-      }
-    }
-  }
-
-  /** SQLite's integer column can hold a float, and even an infinite one. */
-  private static @Nullable BigDecimal convertForComparison(@Nullable Object value) {
-    return value instanceof Double number
-        ? BigDecimal.valueOf(Math.max(-Double.MAX_VALUE, Math.min(number, Double.MAX_VALUE)))
-        : Counters.toDecimal(value);
   }
 }

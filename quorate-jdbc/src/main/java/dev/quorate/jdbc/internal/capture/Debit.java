@@ -2,7 +2,6 @@ package dev.quorate.jdbc.internal.capture;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.quorate.jdbc.internal.capture.ReservationPlan.Reservation;
 import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -20,15 +19,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An execution of a statement that debits one row, which the database transaction of another
- * execution on that row can apply. See journal/combined-debits.md.
+ * An execution of a statement that debits or credits one row, which the database transaction of
+ * another execution on that row can apply. See journal/combined-debits.md.
  */
 public final class Debit {
   /** Concurrent debits are unlikely to exhaust a row that can serve this many. */
   private static final BigDecimal MIN_REMAINING_DEBIT_COUNT = BigDecimal.valueOf(1_000);
 
-  /** Equal for the executions of one plan that select the same row. */
-  public record Target(Plan.Write plan, Tuple values) {}
+  /** Equal for the executions of one plan that change the same row in the same direction. */
+  public record Target(Plan.Write plan, Tuple values, boolean hasCredit) {}
 
   /** The values by which executions select one row of {@code table}. */
   public record Row(TableName table, Tuple values) {}
@@ -43,7 +42,7 @@ public final class Debit {
     this.plan = plan;
     this.parameters = parameters;
     this.amounts = amounts;
-    target = new Target(plan, values);
+    target = new Target(plan, values, amounts.stream().anyMatch(Amount::isCredit));
   }
 
   public static @Nullable Debit findDebit(Plan plan, Parameters parameters) throws SQLException {
@@ -68,37 +67,38 @@ public final class Debit {
     reservation = plan.previewReservation(capture, parameters, amounts);
   }
 
-  /** Returns whether {@link #predictLocks} has found a row that is far from its lower bounds. */
+  /** Returns whether {@link #predictLocks} has found a row that is far from its bounds. */
   public boolean isLikelyToSucceed() {
+    if (reservation == null) {
+      return false;
+    }
+    Tuple image = reservation.getImage();
     for (Amount amount : amounts) {
-      BigDecimal lowerBound = amount.counter().lowerBound();
-      BigDecimal value =
-          reservation == null
-              ? null
-              : Counters.toDecimal(reservation.image().getValue(amount.counter().columnIndex()));
-      if (value == null
-          || (lowerBound != null
-              && value.add(amount.value().multiply(MIN_REMAINING_DEBIT_COUNT)).compareTo(lowerBound)
-                  < 0)) {
+      CounterBounds bounds = amount.counter().bounds();
+      if (Counters.toDecimal(image.getValue(amount.counter().columnIndex())) == null
+          || (bounds != null
+              && !bounds.hasRoom(image, amount.value().multiply(MIN_REMAINING_DEBIT_COUNT)))) {
         return false;
       }
     }
-    return true;
+    return reservation.fitsMargins(image);
   }
 
   public SqlBuilder composeWrite() throws SQLException {
-    return plan.composeDebit(parameters, amounts, null);
+    SqlBuilder sql = plan.composeWrite(parameters, amounts, null);
+    requireNonNull(reservation).appendMarginGuards(sql);
+    return sql;
   }
 
   /** Returns whether {@code record} has only debited the row that this one has previewed. */
   public boolean hasSameRow(UndoRecord record) {
     List<CounterChange> changes = record.listChanges(CounterChange.class);
-    Tuple key = requireNonNull(reservation).key();
+    Tuple key = requireNonNull(reservation).getKey();
     return !changes.isEmpty() && changes.stream().allMatch(change -> change.key().equals(key));
   }
 
   public UndoRecord createUndoRecord() {
-    Tuple key = requireNonNull(reservation).key();
+    Tuple key = requireNonNull(reservation).getKey();
     List<Change> changes = new ArrayList<>();
     for (Amount amount : amounts) {
       if (amount.value().signum() != 0) {

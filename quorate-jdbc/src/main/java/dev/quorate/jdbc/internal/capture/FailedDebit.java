@@ -12,8 +12,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An execution that subtracts from a reservable column, and may have skipped a row or has failed.
+ * An execution that adds to a reservable column in either direction, and may have skipped a row or
+ * has failed.
  *
+ * @param direction -1 for a debit, 1 for a credit, and 0 for both or if it is unknown
  * @param rowKey null unless its row is known
  * @param isRowLocked whether the transaction has held the row's database lock since before the
  *     failure
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record FailedDebit(
     Table table,
+    int direction,
     @Nullable LockKey rowKey,
     boolean isRowLocked,
     @Nullable LockKey debitedKey,
@@ -41,9 +44,10 @@ public record FailedDebit(
             .anyMatch(change -> change.layout().table().equals(table.getName()));
   }
 
-  /** Returns whether the undo of {@code change} may return an amount to this debit's row. */
+  /** Returns whether the undo of {@code change} may make room for this execution in its row. */
   public boolean dependsOn(CounterChange change) {
-    if (change.amount().signum() >= 0 || !change.layout().table().equals(table.getName())) {
+    if (change.amount().signum() == -direction
+        || !change.layout().table().equals(table.getName())) {
       return false;
     }
     LockKey changedKey =

@@ -46,7 +46,7 @@ record KeyUpdate(Table table, Assignments assignments) {
       throw SqlErrors.createRefusal(
           "an UPDATE of " + table + " that changes a primary key indirectly");
     }
-    Capture.checkLowerBounds(table, vanished, appeared);
+    CounterBounds.checkUpdate(table, vanished, appeared);
     // The undo deletes the row, which no child may reference at that time.
     for (ForeignKey foreignKey : table.getChildKeys()) {
       if (capture.getBranch() != null

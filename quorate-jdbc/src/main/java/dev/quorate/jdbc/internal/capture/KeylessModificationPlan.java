@@ -76,7 +76,7 @@ final class KeylessModificationPlan implements Plan.Write {
     if (before.size() - after.size() != deleteCount) {
       throw ConcurrentInsertException.forTable(table);
     } else if (statement.kind() == WriteKind.UPDATE) {
-      Capture.checkLowerBounds(table, before, after);
+      CounterBounds.checkUpdate(table, before, after);
     }
     for (Tuple image : selected) {
       capture.recordRow(table, image, image);

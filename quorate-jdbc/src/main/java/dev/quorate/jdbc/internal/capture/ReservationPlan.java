@@ -30,15 +30,13 @@ import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs {@code UPDATE ... SET counter = counter - amount WHERE ...} on one row under a reservation,
- * within the lower bound. Any other execution, including a credit, takes the write lock.
+ * Runs {@code UPDATE ... SET counter = counter + amount WHERE ...} on one row under a reservation,
+ * within the bounds and the margin (C2). Any other execution takes the write lock.
  */
 final class ReservationPlan implements Plan.Write {
-  record Reservation(Tuple image, Tuple key, LockKey lockKey, List<Amount> amounts) {}
 
   private final Modification statement;
   private final RowSelector selector;
@@ -87,11 +85,11 @@ final class ReservationPlan implements Plan.Write {
   @Override
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
-    List<Amount> amounts = capture.getBranch() == null ? null : shape.evaluateAmounts(parameters);
+    List<Amount> amounts = capture.getBranch() == null ? null : evaluateBranchAmounts(parameters);
     Reservation reservation = null;
     if (amounts != null) {
       capture.setDebitedRow(findRow(parameters));
-      List<Tuple> images = computeKeyImages(parameters);
+      List<Tuple> images = needsRowImage(amounts) ? null : computeKeyImages(parameters);
       if (images == null && mayRead) {
         images = selector.previewRows(capture.beginWritePreview(table), parameters);
       }
@@ -100,7 +98,7 @@ final class ReservationPlan implements Plan.Write {
     if (reservation == null) {
       exclusivePlan.predictLocks(capture, parameters, mayRead);
     } else {
-      addLocks(capture, reservation);
+      addLocks(capture, reservation, /* isPrediction= */ true);
     }
   }
 
@@ -131,6 +129,7 @@ final class ReservationPlan implements Plan.Write {
             .add(
                 new FailedDebit(
                     table,
+                    findDirection(parameters),
                     rowKey,
                     rowKey != null && !lockedImages.isEmpty(),
                     null,
@@ -141,9 +140,45 @@ final class ReservationPlan implements Plan.Write {
             lockedImages.size() == 1
                 ? table.getLockKeyFormat().createRowKey(lockedImages.get(0))
                 : null;
-        capture.getFailedDebits().add(new FailedDebit(table, null, false, debitedKey, null));
+        capture
+            .getFailedDebits()
+            .add(new FailedDebit(table, findDirection(parameters), null, false, debitedKey, null));
       }
     }
+  }
+
+  /** Returns the sign of all its amounts, or 0. */
+  private int findDirection(Parameters parameters) throws SQLException {
+    List<Amount> amounts = shape.evaluateAmounts(parameters);
+    return amounts == null || isDebit(amounts) == hasCredit(amounts)
+        ? 0
+        : isDebit(amounts) ? -1 : 1;
+  }
+
+  /** Returns null if the execution of a branch needs the write lock. */
+  private @Nullable List<Amount> evaluateBranchAmounts(Parameters parameters) throws SQLException {
+    List<Amount> amounts = shape.evaluateAmounts(parameters);
+    if (amounts != null && hasCredit(amounts) && !shape.listOtherCounters().isEmpty()) {
+      // A query of that column would not wait for the credit.
+      shape.logWriteLock("its credit also adds to a column that is not reservable");
+      return null;
+    }
+    return amounts;
+  }
+
+  /** Outside a global transaction, only an increment commutes with undecided amounts (C5). */
+  private @Nullable List<Amount> evaluateLocalAmounts(Parameters parameters) throws SQLException {
+    List<Amount> amounts = namesOneRow ? shape.evaluateAmounts(parameters) : null;
+    return amounts != null
+            && hasCredit(amounts)
+            && amounts.stream().allMatch(amount -> amount.debitDemand() == 0)
+        ? amounts
+        : null;
+  }
+
+  /** Without the row's index values, every query by an index would wait for the credit. */
+  private boolean needsRowImage(List<Amount> amounts) {
+    return hasCredit(amounts) && table.getMarkFormat().hasIndexMarks();
   }
 
   private FailedDebit.@Nullable Condition findCondition(Parameters parameters, boolean isError)
@@ -175,21 +210,25 @@ final class ReservationPlan implements Plan.Write {
       Capture capture,
       Parameters parameters,
       KeyRequest keyRequest,
-      @Nullable List<Tuple> keyImages,
+      @Nullable List<Tuple> namedImages,
       List<Tuple> lockedImages)
       throws SQLException {
+    boolean isLocal = capture.getBranch() == null;
     List<Amount> amounts =
-        capture.getBranch() == null || returnsRowAsKeys(capture, keyRequest)
+        returnsRowAsKeys(capture, keyRequest)
             ? null
-            : shape.evaluateAmounts(parameters);
+            : isLocal ? evaluateLocalAmounts(parameters) : evaluateBranchAmounts(parameters);
+    List<Tuple> keyImages =
+        isLocal || (amounts != null && needsRowImage(amounts)) ? null : namedImages;
     Reservation reservation = null;
     if (amounts != null && !holdsInexactValue(capture, parameters, amounts)) {
       WriteResult result =
-          keyImages == null ? tryDebitByUniqueKey(capture, amounts, parameters, keyRequest) : null;
+          keyImages == null ? tryWriteByUniqueKey(capture, amounts, parameters, keyRequest) : null;
       if (result != null) {
         return result;
       }
       if (keyImages == null) {
+        lockedImages.clear();
         lockedImages.addAll(selector.lockRows(capture, parameters));
       }
       reservation =
@@ -199,8 +238,8 @@ final class ReservationPlan implements Plan.Write {
       return executeExclusively(capture, parameters, keyRequest);
     }
     capture.beginStatement();
-    addLocks(capture, reservation);
-    return applyDebit(capture, reservation, keyImages != null, parameters, keyRequest);
+    addLocks(capture, reservation, /* isPrediction= */ false);
+    return applyAmounts(capture, reservation, keyImages != null, parameters, keyRequest);
   }
 
   @Override
@@ -219,8 +258,8 @@ final class ReservationPlan implements Plan.Write {
 
   /** Returns null unless another branch's transaction could run this execution. */
   @Nullable Debit findDebit(Parameters parameters) throws SQLException {
-    List<Amount> amounts = isCombinable ? shape.evaluateAmounts(parameters) : null;
-    Debit.Row row = amounts == null || !isDebit(amounts) ? null : findRow(parameters);
+    List<Amount> amounts = isCombinable ? evaluateBranchAmounts(parameters) : null;
+    Debit.Row row = amounts == null || !changesCounter(amounts) ? null : findRow(parameters);
     return amounts == null || row == null
         ? null
         : new Debit(this, parameters, amounts, row.values());
@@ -249,16 +288,18 @@ final class ReservationPlan implements Plan.Write {
         createReservation(
             capture, selector.previewRows(capture.beginWritePreview(table), parameters), amounts);
     if (previewed != null) {
-      addLocks(
-          capture,
-          Objects.requireNonNullElse(
-              createReservation(capture, computeKeyImages(parameters), amounts), previewed));
+      Reservation named =
+          needsRowImage(amounts)
+              ? null
+              : createReservation(capture, computeKeyImages(parameters), amounts);
+      addRowLocks(capture, named == null ? previewed : named);
+      previewed.addEscrowEntries(capture, /* isPrediction= */ true);
     }
     return previewed;
   }
 
-  /** Returns the statement with its lower bounds. A {@code key} replaces its predicate. */
-  SqlBuilder composeDebit(Parameters parameters, List<Amount> amounts, @Nullable Tuple key)
+  /** Returns the statement with its bounds. A {@code key} replaces its predicate. */
+  SqlBuilder composeWrite(Parameters parameters, List<Amount> amounts, @Nullable Tuple key)
       throws SQLException {
     SqlBuilder sql = new SqlBuilder("").appendFragment("", statement.head(), parameters);
     if (key == null) {
@@ -267,12 +308,9 @@ final class ReservationPlan implements Plan.Write {
       table.getKey().bindValues(sql.appendText(" WHERE " + table.getKeyPredicate()), key);
     }
     for (Amount amount : amounts) {
-      BigDecimal lowerBound = amount.counter().lowerBound();
-      if (lowerBound != null && amount.value().signum() < 0) {
-        sql.appendText(" AND ")
-            .appendText(table.getImageFormat().getColumnSql(amount.counter().columnIndex()))
-            .appendText(" >= ?")
-            .addBinding(Counters.bindAmount(lowerBound.subtract(amount.value())));
+      CounterBounds bounds = amount.counter().bounds();
+      if (bounds != null) {
+        bounds.appendBoundGuards(sql, amount.value());
       }
       BigDecimal limit = findClampLimit(amount);
       if (limit != null) {
@@ -289,10 +327,13 @@ final class ReservationPlan implements Plan.Write {
   /** Returns null if no server would clamp the sum, or if the lower bound prevents that. */
   private @Nullable BigDecimal findClampLimit(Amount amount) {
     int sign = amount.value().signum();
-    BigDecimal lowerBound = amount.counter().lowerBound();
+    CounterBounds bounds = amount.counter().bounds();
     BigDecimal limit =
         sign == 0 ? null : Counters.findClampLimit(table, amount.counter().columnIndex(), sign > 0);
-    return (limit != null && sign < 0 && lowerBound != null && lowerBound.compareTo(limit) >= 0)
+    return (limit != null
+            && sign < 0
+            && bounds != null
+            && bounds.getLowerBound().compareTo(limit) >= 0)
         ? null
         : limit;
   }
@@ -302,7 +343,7 @@ final class ReservationPlan implements Plan.Write {
     return amounts.stream()
         .anyMatch(
             amount ->
-                amount.counter().lowerBound() != null
+                amount.counter().bounds() != null
                     && amount.value().signum() < 0
                     && image.getValue(amount.counter().columnIndex()) == null);
   }
@@ -348,34 +389,57 @@ final class ReservationPlan implements Plan.Write {
     return amounts.stream().anyMatch(amount -> amount.value().signum() < 0);
   }
 
+  private static boolean hasCredit(List<Amount> amounts) {
+    return amounts.stream().anyMatch(Amount::isCredit);
+  }
+
+  private static boolean changesCounter(List<Amount> amounts) {
+    return isDebit(amounts) || hasCredit(amounts);
+  }
+
   /** Saves a round trip under the row's database lock. Returns null if nothing was written. */
-  private @Nullable WriteResult tryDebitByUniqueKey(
+  private @Nullable WriteResult tryWriteByUniqueKey(
       Capture capture, List<Amount> amounts, Parameters parameters, KeyRequest keyRequest)
       throws SQLException {
     Dialect dialect = capture.getSession().getDialect();
-    if (!selectsOneRow || !isDebit(amounts) || !dialect.supportsReturning(WriteKind.UPDATE)) {
+    if (!selectsOneRow
+        || !changesCounter(amounts)
+        || !dialect.supportsReturning(WriteKind.UPDATE)) {
       return null;
     }
     WriteExecutor.Outcome outcome =
         WriteExecutor.executeWrite(
             capture,
-            composeDebit(parameters, amounts, null),
+            composeWrite(parameters, amounts, null),
             table,
             true,
             WriteExecutor.getReturningList(dialect, statement.returningList(), keyRequest),
             parameters);
     capture.beginStatement();
     for (Tuple image : outcome.images()) {
-      Tuple key = table.getKey().selectValues(image);
       LockKey lockKey = table.getLockKeyFormat().createRowKey(image);
       if (lockKey == null) {
         throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
       }
-      addLocks(capture, new Reservation(image, key, lockKey, amounts));
-      recordAmounts(capture, key, amounts);
-      incrementSharedVersion(capture, key);
+      Reservation reservation =
+          new Reservation(table, subtractAmounts(image, amounts), lockKey, amounts);
+      addLocks(capture, reservation, /* isPrediction= */ false);
+      recordAmounts(capture, reservation);
+      reservation.checkMargins(reservation.getImage());
     }
     return outcome.images().isEmpty() ? null : outcome.result();
+  }
+
+  /** Returns {@code image} with the values that its counters had before {@code amounts}. */
+  private static Tuple subtractAmounts(Tuple image, List<Amount> amounts) {
+    @Nullable Object[] values = image.copyValues();
+    for (Amount amount : amounts) {
+      BigDecimal value = Counters.toDecimal(values[amount.counter().columnIndex()]);
+      if (value != null) {
+        values[amount.counter().columnIndex()] = value.subtract(amount.value());
+      }
+    }
+    return new Tuple(values);
   }
 
   private static ModificationPlan createExclusivePlan(Modification statement, RowSelector selector)
@@ -420,13 +484,23 @@ final class ReservationPlan implements Plan.Write {
     return exclusivePlan.execute(capture, parameters, keyRequest);
   }
 
-  private void addLocks(Capture capture, Reservation reservation) {
-    capture.getLocks().addReservationKey(reservation.lockKey);
-    Tuple image = shape.selectStableValues(reservation.image);
-    table.getMarkFormat().addDebitMarks(image, capture.getLocks());
+  private void addLocks(Capture capture, Reservation reservation, boolean isPrediction) {
+    addRowLocks(capture, reservation);
+    reservation.addEscrowEntries(capture, isPrediction);
+  }
+
+  private void addRowLocks(Capture capture, Reservation reservation) {
+    capture.getLocks().addReservationKey(reservation.getLockKey());
+    if (capture.getBranch() == null) {
+      return;
+    }
+    Tuple image = shape.selectStableValues(reservation.getImage());
+    table
+        .getMarkFormat()
+        .addReservationMarks(image, hasCredit(reservation.getAmounts()), capture.getLocks());
     for (int columnIndex : shape.listOtherCounters()) {
       LockKey columnValue = MarkFormat.createAdditionValue(table, columnIndex);
-      LockKey rowValue = MarkFormat.createRowAdditionValue(columnValue, reservation.lockKey);
+      LockKey rowValue = MarkFormat.createRowAdditionValue(columnValue, reservation.getLockKey());
       capture.getLocks().addMark(Mark.ofValue(columnValue));
       capture.getLocks().addMark(Mark.ofValue(rowValue));
       table.getMarkFormat().addAdditionMarks(image, capture.getLocks());
@@ -445,18 +519,17 @@ final class ReservationPlan implements Plan.Write {
     if (images != null && images.size() > 1) {
       shape.logWriteLock("it changes several rows");
     }
-    if (branch == null || images == null || images.size() != 1) {
+    if (images == null || images.size() != 1) {
       return null;
     }
     LockKey lockKey = table.getLockKeyFormat().createRowKey(images.get(0));
-    return lockKey == null || branch.holdsWriteLock(lockKey)
+    return lockKey == null || (branch != null && branch.holdsWriteLock(lockKey))
         ? null
-        : new Reservation(
-            images.get(0), table.getKey().selectValues(images.get(0)), lockKey, amounts);
+        : new Reservation(table, images.get(0), lockKey, amounts);
   }
 
   /** Unless the statement {@code namesKey}, a query has evaluated its predicate. */
-  private WriteResult applyDebit(
+  private WriteResult applyAmounts(
       Capture capture,
       Reservation reservation,
       boolean namesKey,
@@ -464,46 +537,56 @@ final class ReservationPlan implements Plan.Write {
       KeyRequest keyRequest)
       throws SQLException {
     SqlBuilder sql =
-        composeDebit(parameters, reservation.amounts, namesKey ? null : reservation.key);
-    int debitedIndex = -1;
-    for (Amount amount : reservation.amounts) {
-      debitedIndex = amount.value().signum() < 0 ? amount.counter().columnIndex() : debitedIndex;
-    }
+        composeWrite(parameters, reservation.getAmounts(), namesKey ? null : reservation.getKey());
+    reservation.appendMarginGuards(sql);
     SqlFragment returningList =
         WriteExecutor.getReturningList(
             capture.getSession().getDialect(), statement.returningList(), keyRequest);
     WriteResult result =
-        returningList.isEmpty() && debitedIndex >= 0 && capture.mayDeferWrite(table)
+        returningList.isEmpty()
+                && changesCounter(reservation.getAmounts())
+                && capture.mayDeferWrite(table)
             ? capture.deferWrite(sql)
             : WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters)
                 .result();
     if (result.updateCount() == 0) {
       boolean hasGuard =
-          debitedIndex >= 0
-              || reservation.amounts.stream().anyMatch(amount -> findClampLimit(amount) != null);
+          reservation.hasMarginGuards()
+              || reservation.getAmounts().stream().anyMatch(this::hasGuard);
       List<Tuple> images = hasGuard ? selector.lockRows(capture, parameters) : List.of();
       if (images.isEmpty()) {
         return result;
-      } else if (exceedsClampLimit(images.get(0), reservation.amounts)
-          || debitsNull(images.get(0), reservation.amounts)) {
-        return executeExclusively(capture, parameters, keyRequest);
-      } else if (namesKey) {
-        // An undo or a credit may have replenished the row before it was locked.
-        return applyDebit(capture, reservation, false, parameters, keyRequest);
-      } else if (debitedIndex >= 0) {
-        throw Capture.createBoundViolation(table, debitedIndex);
       }
-      return result;
+      for (Amount amount : reservation.getAmounts()) {
+        CounterBounds bounds = amount.counter().bounds();
+        if (bounds != null) {
+          bounds.checkAddition(images.get(0), amount.value());
+        }
+      }
+      if (exceedsClampLimit(images.get(0), reservation.getAmounts())
+          || debitsNull(images.get(0), reservation.getAmounts())) {
+        return executeExclusively(capture, parameters, keyRequest);
+      }
+      reservation.checkMargins(images.get(0));
+      // Another transaction may have changed the row before it was locked.
+      return namesKey ? applyAmounts(capture, reservation, false, parameters, keyRequest) : result;
     }
-    recordAmounts(capture, reservation.key, reservation.amounts);
-    incrementSharedVersion(capture, reservation.key);
+    recordAmounts(capture, reservation);
     return result;
   }
 
-  private void recordAmounts(Capture capture, Tuple key, List<Amount> amounts) {
+  private boolean hasGuard(Amount amount) {
+    CounterBounds bounds = amount.counter().bounds();
+    return amount.value().signum() < 0
+        || (bounds != null && bounds.hasUpperBound())
+        || findClampLimit(amount) != null;
+  }
+
+  private void recordAmounts(Capture capture, Reservation reservation) throws SQLException {
+    Tuple key = reservation.getKey();
     capture.markWritten();
     VersionChange version = Versions.createChange(table, key);
-    for (Amount amount : amounts) {
+    for (Amount amount : reservation.getAmounts()) {
       if (amount.value().signum() != 0) {
         capture.addChange(new CounterChange(amount.counter().layout(), key, amount.value(), false));
         if (version != null) {
@@ -511,6 +594,8 @@ final class ReservationPlan implements Plan.Write {
         }
       }
     }
+    reservation.recordExecution(capture);
+    incrementSharedVersion(capture, key);
   }
 
   /** Accompanies an addition to a row whose version is in another table. */

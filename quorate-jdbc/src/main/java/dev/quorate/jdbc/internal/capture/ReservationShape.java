@@ -12,7 +12,6 @@ import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.Operand.Delta;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.Release03Times;
-import dev.quorate.jdbc.internal.sql.Scripts;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import dev.quorate.jdbc.internal.undo.Counters;
 import dev.quorate.jdbc.internal.undo.Versions;
@@ -20,12 +19,12 @@ import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,31 +40,20 @@ final class ReservationShape {
   /** Messages name only tables and columns, so their number is bounded. */
   private static final Set<String> LOGGED_MESSAGES = ConcurrentHashMap.newKeySet();
 
-  private static final Pattern NEGATION = Pattern.compile("(?i)\\b(NOT|CASE|XOR|IS|IF)\\b|!");
+  /** A column that the statement adds to. {@code bounds} is null unless it is reservable. */
+  record Counter(int columnIndex, Delta delta, Layout layout, @Nullable CounterBounds bounds) {}
 
-  /** The start of a condition, and the qualifiers of its column. */
-  private static final String GUARD_PREFIX =
-      "(?i)(?:^|\\b(?:AND|OR)\\b)[\\s(]*(?:[\"`\\[]?\\w+[\"`\\]]?\\.)*[\"`\\[]?";
-
-  private static final String GUARD_SUFFIX = "[\"`\\]]?\\s*(?:-\\s*[?\\d.]+\\s*)?>=?";
-
-  private static final Pattern INNERMOST_PARENTHESES = Pattern.compile("\\([^()]*\\)");
-  private static final Pattern LOGICAL_OPERATOR = Pattern.compile("(?i)\\b(?:AND|OR)\\b");
-  private static final Pattern CONDITION_START =
-      Pattern.compile("(?i)(?:^|\\b(?:AND|OR)\\b)[\\s(]*");
-  private static final Pattern COMPARISON = Pattern.compile("(?i)[<>=]|\\b(?:IN|BETWEEN|LIKE)\\b");
-  private static final Pattern CONDITION_AS_OPERAND =
-      Pattern.compile("(?i)\\)\\s*+(?!\\)|AND\\b|OR\\b|$)");
-
-  /** A column that the statement adds to. {@code lowerBound} is null unless it is reservable. */
-  record Counter(int columnIndex, Delta delta, Layout layout, @Nullable BigDecimal lowerBound) {}
-
-  /** What one execution adds to a counter. */
-  record Amount(Counter counter, BigDecimal value) {}
+  /** What one execution adds to a counter, with the demands of its {@code EscrowAmount}. */
+  record Amount(Counter counter, BigDecimal value, long debitDemand, long creditDemand) {
+    boolean isCredit() {
+      return counter.bounds != null && value.signum() > 0;
+    }
+  }
 
   private final Modification statement;
   private final Table table;
   private final List<Counter> counters = new ArrayList<>();
+  private final Map<Integer, CounterGuards> guards = new HashMap<>();
   private final Set<Integer> assignedColumns;
   private final boolean assignsReservableColumn;
   private @Nullable String exclusionReason;
@@ -83,19 +71,20 @@ final class ReservationShape {
     }
     if (statement.selection().isJoin() || !statement.selection().limitClause().isEmpty()) {
       exclusionReason = "it has a join or a limit";
-    } else if (!hasOnlyLowerBoundGuards(syntax) || mayReturnCounter(syntax)) {
-      exclusionReason = "it returns that column, or compares it other than with a minimum";
+    } else if (!parseGuards(syntax) || mayReturnCounter(syntax)) {
+      exclusionReason =
+          "it returns that column, or compares it other than with a minimum or a maximum";
     }
   }
 
   boolean addsToReservableColumn() {
-    return counters.stream().anyMatch(counter -> counter.lowerBound != null);
+    return counters.stream().anyMatch(counter -> counter.bounds != null);
   }
 
   /** Returns the columns that it adds to and that are not reservable. */
   List<Integer> listOtherCounters() {
     return counters.stream()
-        .filter(counter -> counter.lowerBound == null)
+        .filter(counter -> counter.bounds == null)
         .map(Counter::columnIndex)
         .toList();
   }
@@ -169,26 +158,15 @@ final class ReservationShape {
         || table.getColumn(index).hasTrait(Trait.AUTO_UPDATED);
   }
 
-  /**
-   * Returns whether a row that matches also matches with a higher counter, as with {@code n >= ?}.
-   */
-  private boolean hasOnlyLowerBoundGuards(SqlSyntax syntax) {
-    String predicate =
-        Scripts.maskCommentsAndStrings(statement.selection().predicate().text(), syntax);
+  /** Returns whether the predicate uses only guards of the values that reservations change. */
+  private boolean parseGuards(SqlSyntax syntax) {
     for (int index : streamPredicateCounters().toArray()) {
-      String name = "\\b" + Pattern.quote(table.getColumn(index).name()) + "\\b";
-      String remainder = predicate.replaceAll(GUARD_PREFIX + name + GUARD_SUFFIX, " ");
-      if (NEGATION.matcher(predicate).find()
-          || Pattern.compile("(?i)" + name).matcher(remainder).find()
-          || Pattern.compile(GUARD_PREFIX + name + GUARD_SUFFIX)
-              .matcher(predicate)
-              .results()
-              .anyMatch(
-                  guard ->
-                      opensOperand(predicate.substring(0, guard.end()))
-                          || usesGuardAsOperand(predicate.substring(guard.end())))) {
+      CounterGuards found =
+          CounterGuards.findGuards(table, index, statement.selection().predicate(), syntax);
+      if (found == null || (!found.isMinimum() && !assignedColumns.contains(index))) {
         return false;
       }
+      guards.put(index, found);
     }
     return statement.selection().predicateNames().stream()
         .map(table::findColumn)
@@ -197,26 +175,6 @@ final class ReservationShape {
                 index >= 0
                     && !table.getPolicy().lowerBounds().containsKey(index)
                     && (mayChangeColumn(index) || index == Versions.findOwnColumn(table)));
-  }
-
-  /** {@code suffix} follows the operator of a guard, as in {@code (n > ?) = false}. */
-  private static boolean usesGuardAsOperand(String suffix) {
-    String text = collapseParentheses(suffix);
-    return CONDITION_AS_OPERAND.matcher(text).find()
-        || COMPARISON.matcher(LOGICAL_OPERATOR.split(text, 2)[0]).find();
-  }
-
-  /** Returns whether {@code prefix} ends inside an operand, as in {@code false = (a AND n >}. */
-  private static boolean opensOperand(String prefix) {
-    return CONDITION_START.matcher(collapseParentheses(prefix)).replaceAll(" ").contains("(");
-  }
-
-  private static String collapseParentheses(String sql) {
-    String text = sql;
-    while (INNERMOST_PARENTHESES.matcher(text).find()) {
-      text = INNERMOST_PARENTHESES.matcher(text).replaceAll(" ? ");
-    }
-    return text;
   }
 
   /** Returns the amount of each counter, or null if the execution needs the write lock. */
@@ -232,12 +190,26 @@ final class ReservationShape {
       BigDecimal value = Assignments.evaluateAmount(counter.delta, parameters);
       if (value == null || !isExact(counter, value, parameters)) {
         reason = "its amount for " + name + " is not a number that the column stores exactly";
-      } else if (counter.lowerBound == null && value.signum() < 0) {
+      } else if (counter.bounds == null && value.signum() < 0) {
         reason = "it subtracts from " + name + ", which is not reservable";
-      } else if (counter.lowerBound != null && value.signum() > 0) {
-        return null; // The write lock keeps others from spending a credit that may be undone.
+      } else if (counter.bounds == null) {
+        amounts.add(new Amount(counter, value, 0, 0));
+      } else if (value.signum() > 0 && table.getPolicy().agreement().version() == 0) {
+        return null; // Until the declarations are logged, a debit may hold no amount.
+      } else if (value.signum() > 0 && counter.bounds.hasUnknownLimits()) {
+        reason = "it credits " + name + ", which has a domain or is used by a generated column";
       } else {
-        amounts.add(new Amount(counter, value));
+        CounterGuards guard = guards.get(counter.columnIndex);
+        if (guard != null && guard.isMinimum() == (value.signum() > 0)) {
+          reason = "it compares " + name + " with a limit that its amount moves away from";
+        } else {
+          CounterGuards.Limit limit = guard == null ? null : guard.evaluateLimit(parameters);
+          amounts.add(
+              value.signum() > 0
+                  ? new Amount(counter, value, 0, counter.bounds.computeCreditDemand(value, limit))
+                  : new Amount(
+                      counter, value, counter.bounds.computeDebitDemand(value.negate(), limit), 0));
+        }
       }
     }
     if (reason != null) {
@@ -278,10 +250,17 @@ final class ReservationShape {
           && table.getMarkFormat().getIndexes().stream()
               .anyMatch(index -> index.getColumns().contains(columnIndex))) {
         problem = "it is indexed and not reservable";
+      } else if (table.getPolicy().upperBounds().stream()
+          .anyMatch(bound -> bound.boundIndex() == columnIndex)) {
+        problem = "it is an upper bound";
       }
       if (problem == null) {
         counters.add(
-            new Counter(columnIndex, delta, Counters.createLayout(table, columnIndex), lowerBound));
+            new Counter(
+                columnIndex,
+                delta,
+                Counters.createLayout(table, columnIndex),
+                lowerBound == null ? null : new CounterBounds(table, columnIndex, lowerBound)));
       } else {
         exclusionReason = "it adds to " + column.name() + ", and " + problem;
       }

@@ -1,22 +1,52 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import dev.quorate.client.Mark;
 import dev.quorate.client.ReadKey;
 import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.MarkHashes;
+import java.util.Collection;
+import java.util.List;
 
 /**
- * A credit that release 0.2 has deferred to the commit has a second mark for each mark of its
- * reservation. A debit that fails waits for those only, because waiting for other debits would
- * deadlock the buyers of a sold-out row.
+ * A credit under a reservation has the marks of a debit, and a second mark for each of them. A
+ * local query waits for those only (C4). Instances compare these hashes, so they never change.
  */
 public final class CreditMarks {
+  private static final long VALUE_PREFIX = 0x7FFEL << 48;
+  private static final long VALUE_MASK = (1L << 48) - 1;
+
+  /** Changes the table's id, and keeps the index list. */
+  private static final long TABLE_ID_DIFFERENCE = 0x5A5AL << Integer.SIZE;
+
   private CreditMarks() {}
+
+  public static Mark convertDebitMark(Mark mark) {
+    return new Mark(convertHash(mark.hash()));
+  }
 
   /** Returns the key that matches the credits among the reservations that {@code key} matches. */
   public static ReadKey convertDebitKey(ReadKey key) {
-    return ReadKey.ofCounter(createKey(((ReadKey.MarkPattern) key).pattern()));
+    return new ReadKey.MarkPattern(convertHash(((ReadKey.MarkPattern) key).pattern()));
   }
 
-  private static LockKey createKey(long markHash) {
-    return LockKey.inNamespace("credit").addInteger(markHash).build();
+  /** Returns the key that each credit of a row reserves, so that its write lock pauses them. */
+  public static LockKey createPauseKey(long creditHash) {
+    return LockKey.inNamespace("credits of row").addInteger(creditHash).build();
+  }
+
+  /** Returns a superset of the keys that pause the credits of the rows that {@code keys} name. */
+  public static List<LockKey> listPauseKeys(Collection<ReadKey> keys) {
+    return keys.stream()
+        .filter(ReadKey.MarkPattern.class::isInstance)
+        .mapToLong(key -> ((ReadKey.MarkPattern) key).pattern())
+        .filter(pattern -> (pattern & ~VALUE_MASK) == VALUE_PREFIX)
+        .mapToObj(CreditMarks::createPauseKey)
+        .toList();
+  }
+
+  private static long convertHash(long hash) {
+    return MarkHashes.isTable(hash)
+        ? hash ^ TABLE_ID_DIFFERENCE
+        : VALUE_PREFIX | (hash & VALUE_MASK);
   }
 }

@@ -36,7 +36,16 @@ public record Declarations(
   }
 
   /** A reservable column. */
-  public record Counter(String table, String column, BigDecimal lowerBound) {}
+  public record Counter(
+      String table,
+      String column,
+      BigDecimal lowerBound,
+      @Nullable BigDecimal upperBound,
+      @Nullable String upperBoundColumn) {
+    public Counter(String table, String column, BigDecimal lowerBound) {
+      this(table, column, lowerBound, null, null);
+    }
+  }
 
   /** A version column, which also covers the rows with the same key in {@code secondaryTables}. */
   public record Version(String table, String column, List<String> secondaryTables) {}

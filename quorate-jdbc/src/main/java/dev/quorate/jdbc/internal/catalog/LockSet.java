@@ -7,11 +7,15 @@ import dev.quorate.protocol.MarkHashes;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** Write locks, reservations and marks. A write lock covers a reservation of the same key. */
+/**
+ * Write locks, reservations with their amounts, and marks. A write lock covers a reservation of the
+ * same key.
+ */
 public final class LockSet {
   private final Set<LockKey> writeKeys = new LinkedHashSet<>();
   private final Set<LockKey> reservationKeys = new LinkedHashSet<>();
   private final Set<Mark> marks = new LinkedHashSet<>();
+  private Set<EscrowEntry> escrowEntries = Set.of();
 
   public void addWriteKey(LockKey key) {
     writeKeys.add(key);
@@ -28,6 +32,17 @@ public final class LockSet {
     marks.add(mark);
   }
 
+  public void addEscrowEntry(EscrowEntry entry) {
+    if (escrowEntries.isEmpty()) {
+      escrowEntries = new LinkedHashSet<>();
+    }
+    escrowEntries.add(entry);
+  }
+
+  public Set<EscrowEntry> getEscrowEntries() {
+    return escrowEntries;
+  }
+
   public void addAll(LockSet other) {
     marks.addAll(other.marks);
     addKeys(other);
@@ -37,6 +52,7 @@ public final class LockSet {
   public void addKeys(LockSet other) {
     other.writeKeys.forEach(this::addWriteKey);
     other.reservationKeys.forEach(this::addReservationKey);
+    other.escrowEntries.forEach(this::addEscrowEntry);
   }
 
   public Set<LockKey> getWriteKeys() {
@@ -51,9 +67,9 @@ public final class LockSet {
     return marks;
   }
 
-  /** Returns whether there is no write lock and no reservation, whatever the marks. */
+  /** Returns whether there is no write lock, reservation or amount, whatever the marks. */
   public boolean isEmpty() {
-    return writeKeys.isEmpty() && reservationKeys.isEmpty();
+    return writeKeys.isEmpty() && reservationKeys.isEmpty() && escrowEntries.isEmpty();
   }
 
   /** Returns whether a read with {@code key} depends on the holder of this set. */
@@ -79,6 +95,7 @@ public final class LockSet {
     LockSet locks = new LockSet();
     locks.writeKeys.addAll(writeKeys);
     locks.reservationKeys.addAll(reservationKeys);
+    escrowEntries.forEach(locks::addEscrowEntry);
     return locks;
   }
 
@@ -98,6 +115,11 @@ public final class LockSet {
     for (Mark mark : marks) {
       if (!held.marks.contains(mark)) {
         missing.marks.add(mark);
+      }
+    }
+    for (EscrowEntry entry : escrowEntries) {
+      if (!entry.hasMargin()) {
+        missing.addEscrowEntry(entry);
       }
     }
     return missing;

@@ -144,17 +144,29 @@ public final class MarkFormat {
   }
 
   /** Adds the marks of a reservation. At least the key of {@code image} must be known. */
-  public void addDebitMarks(Tuple image, LockSet locks) {
+  public void addReservationMarks(Tuple image, boolean hasCredit, LockSet locks) {
     boolean isComplete = true;
     for (MarkedIndex index : indexes) {
       List<Object> values = readKeyValues(index, image, null);
       isComplete &= values != null;
       if (values != null && !values.isEmpty()) {
-        locks.addMark(index.createDebitMark(values));
+        Mark mark = index.createDebitMark(values);
+        addReservationMark(mark, hasCredit, locks);
+        if (hasCredit && index.getKind() == Kind.ROW_KEY) {
+          locks.addReservationKey(
+              CreditMarks.createPauseKey(CreditMarks.convertDebitMark(mark).hash()));
+        }
       }
     }
-    locks.addMark(isComplete ? debitMark : incompleteDebitMark);
-    locks.addMark(debitIndexListMark);
+    addReservationMark(isComplete ? debitMark : incompleteDebitMark, hasCredit, locks);
+    addReservationMark(debitIndexListMark, hasCredit, locks);
+  }
+
+  private static void addReservationMark(Mark mark, boolean hasCredit, LockSet locks) {
+    locks.addMark(mark);
+    if (hasCredit) {
+      locks.addMark(CreditMarks.convertDebitMark(mark));
+    }
   }
 
   /** Returns the value that a reservation marks if it adds to a column that is not reservable. */

@@ -16,6 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The declarations on which all instances of a resource must agree.
@@ -60,13 +61,19 @@ public record SharedDeclarations(
   public String encodeText() {
     SortedSet<String> lines = new TreeSet<>(unsupportedLines);
     for (Counter counter : counters) {
-      lines.add(
-          encodeLine(
-              Stream.of(
+      List<String> words =
+          new ArrayList<>(
+              List.of(
                   "reservable",
                   counter.table(),
                   counter.column(),
-                  counter.lowerBound().toPlainString())));
+                  counter.lowerBound().toPlainString()));
+      if (counter.upperBound() != null) {
+        words.addAll(List.of("upper-bound", counter.upperBound().toPlainString()));
+      } else if (counter.upperBoundColumn() != null) {
+        words.addAll(List.of("upper-bound-column", counter.upperBoundColumn()));
+      }
+      lines.add(encodeLine(words.stream()));
     }
     for (Version version : versions) {
       lines.add(
@@ -153,10 +160,9 @@ public record SharedDeclarations(
   private void addLine(String line) {
     List<String> words = decodeLine(line);
     String kind = words.get(0);
-    if (kind.equals("reservable")
-        && words.size() == 4
-        && words.get(3).matches("-?\\d+(\\.\\d+)?")) {
-      counters.add(new Counter(words.get(1), words.get(2), new BigDecimal(words.get(3))));
+    Counter counter = kind.equals("reservable") ? decodeCounter(words) : null;
+    if (counter != null) {
+      counters.add(counter);
     } else if (kind.equals("version") && words.size() >= 3) {
       versions.add(new Version(words.get(1), words.get(2), words.subList(3, words.size())));
     } else if (kind.equals("modification-time") && words.size() == 3) {
@@ -168,6 +174,21 @@ public record SharedDeclarations(
     } else {
       unsupportedLines.add(line);
     }
+  }
+
+  private static @Nullable Counter decodeCounter(List<String> words) {
+    BigDecimal lowerBound = words.size() < 4 ? null : decodeNumber(words.get(3));
+    String boundKind = words.size() == 6 ? words.get(4) : "";
+    BigDecimal upperBound = boundKind.equals("upper-bound") ? decodeNumber(words.get(5)) : null;
+    String upperBoundColumn = boundKind.equals("upper-bound-column") ? words.get(5) : null;
+    return lowerBound == null
+            || (words.size() > 4 && upperBound == null && upperBoundColumn == null)
+        ? null
+        : new Counter(words.get(1), words.get(2), lowerBound, upperBound, upperBoundColumn);
+  }
+
+  private static @Nullable BigDecimal decodeNumber(String word) {
+    return word.matches("-?\\d+(\\.\\d+)?") ? new BigDecimal(word) : null;
   }
 
   private static String encodeLine(Stream<String> words) {

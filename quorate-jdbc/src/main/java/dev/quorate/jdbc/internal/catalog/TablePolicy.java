@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param immutableColumns the key, and the columns whose change would cascade to child rows
  * @param lowerBounds the bound of each reservable column, by column index
  * @param checkedBounds those bounds, and the ones that only this instance has declared
+ * @param upperBounds the declared upper bounds of those columns
  * @param agreement the declarations from which the policy was derived
  * @param debitedColumns the reservable columns, and those with an unsettled debit at startup
  * @param increasedColumns the columns with an unsettled addition of a reservation at startup
@@ -50,6 +53,7 @@ public record TablePolicy(
     Set<String> immutableColumns,
     Map<Integer, BigDecimal> lowerBounds,
     Map<Integer, BigDecimal> checkedBounds,
+    List<UpperBound> upperBounds,
     Agreement agreement,
     Set<Integer> debitedColumns,
     Set<Integer> increasedColumns,
@@ -152,6 +156,7 @@ public record TablePolicy(
         immutableColumns,
         lowerBounds,
         checkedBounds,
+        UpperBound.findBounds(table, declarations, checkedBounds.keySet()),
         declarations.agreement(),
         debitedColumns,
         findRecordedColumns(table, declarations, /* isDebit= */ false),
@@ -329,11 +334,36 @@ public record TablePolicy(
     return columnIndexes;
   }
 
-  private static int findDeclaredColumn(TableMetadata table, String name) {
+  static int findDeclaredColumn(TableMetadata table, String name) {
     return IntStream.range(0, table.columns().size())
         .filter(index -> table.columns().get(index).name().equalsIgnoreCase(name))
         .findFirst()
         .orElse(-1);
+  }
+
+  /** Returns the lower bound that all instances enforce on a reservable column. */
+  public BigDecimal getSharedLowerBound(TableMetadata table, int columnIndex) {
+    return agreement.logged().counters().stream()
+        .filter(
+            counter ->
+                Declarations.matchesTable(counter.table(), table.name())
+                    && findDeclaredColumn(table, counter.column()) == columnIndex)
+        .map(Declarations.Counter::lowerBound)
+        .reduce((earlier, later) -> later)
+        .orElseGet(() -> requireNonNull(lowerBounds.get(columnIndex)));
+  }
+
+  /** Returns the constraints that depend on {@code column}. */
+  public static List<String> listChecks(TableMetadata table, Column column) {
+    return table.checkConstraints().stream()
+        .filter(compileMention(table, column).asPredicate())
+        .toList();
+  }
+
+  /** Returns whether a generated column depends on {@code column}. */
+  public static boolean isInGeneratedColumn(TableMetadata table, Column column) {
+    return table.generationExpressions().values().stream()
+        .anyMatch(compileMention(table, column).asPredicate());
   }
 
   /** Returns whether a unique or foreign key depends on {@code column}. */
@@ -372,7 +402,6 @@ public record TablePolicy(
       return "it is not a stored integer or decimal";
     }
     String name = Pattern.quote(column.name());
-    Pattern mention = compileMention(table, column);
     if (isInKey(table, column)) {
       return "it is part of a unique or foreign key";
     }
@@ -381,8 +410,7 @@ public record TablePolicy(
             "(?i)(CHECK)?[\\s(\"`\\[]*"
                 + name
                 + "[\\s)\"`\\]]*>=?[\\s(']*-?[0-9.]+[\\s)']*(::\\w+[\\s)]*)*");
-    return table.checkConstraints().stream()
-        .filter(mention.asPredicate())
+    return listChecks(table, column).stream()
         .filter(check -> !lowerBound.matcher(check).matches())
         .map(check -> "the constraint " + check + " is not a constant lower bound")
         .findFirst()

@@ -37,6 +37,8 @@ public record Column(
     HIDDEN,
     /** An integer or decimal type, in which adding and then subtracting a value is exact. */
     EXACT_NUMERIC,
+    /** Has a PostgreSQL domain, whose constraints are not among those of the table. */
+    DOMAIN,
     /** Holds a date and a time. */
     TIMESTAMP,
     /** On MariaDB and MySQL: a text, binary, JSON or spatial value outside the row's buffer. */

@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.proxy.QueryRun.Fetch;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.transaction.CreditPause;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
@@ -25,6 +26,9 @@ final class DecidedQuery {
   /** After this many runs, a range is validated row by row, and the application gets a copy. */
   private static final int RUN_COUNT_BEFORE_REPAIR = 2;
 
+  /** After this many runs, a query may pause the credits of its rows. */
+  private static final int RUN_COUNT_BEFORE_PAUSE = 4;
+
   private final LogicalConnection connection;
   private final SessionHolder holder;
   private final LocalTransaction transaction;
@@ -42,6 +46,7 @@ final class DecidedQuery {
   private int waitCount;
   private int runCount;
   private boolean isRepairable;
+  private @Nullable CreditPause pause;
 
   /** Whether the next repair must give up the transaction's snapshot for its wait. */
   private boolean releasesSnapshot;
@@ -73,7 +78,12 @@ final class DecidedQuery {
 
   /** Returns the run whose result the application gets. */
   QueryRun runQuery() throws SQLException {
-    QueryRun run = repeatUntilDecided();
+    QueryRun run;
+    try {
+      run = repeatUntilDecided();
+    } finally {
+      resumeCredits();
+    }
     if (!hasSideEffect && !connection.isAutoCommit()) {
       transaction.getLog().recordPureQuery();
     }
@@ -108,6 +118,12 @@ final class DecidedQuery {
           renewSnapshot();
         }
         wait.prepareRepetition(run.getRead());
+        if (runCount >= RUN_COUNT_BEFORE_PAUSE && !holdsLocks() && wait.canFindStaleKeys()) {
+          if (connection.isAutoCommit() && !holder.isPinned()) {
+            holder.releaseSession();
+          }
+          pause = CreditPause.tryStartPause(connection.getParticipant(), run.getKeys().keys());
+        }
       } catch (SQLException | RuntimeException failure) {
         run.abortQuery(failure);
         throw failure;
@@ -123,6 +139,7 @@ final class DecidedQuery {
     RecordedRead read = run.getRead();
     Set<ReadKey> keys = run.getKeys().keys();
     ReadStatus status = wait.checkKeys(read, keys);
+    resumeCredits();
     if (status != ReadStatus.VALID
         && fetch == Fetch.AS_REQUESTED
         && run.isStreamedRange()
@@ -157,6 +174,13 @@ final class DecidedQuery {
     }
     discardRun(run);
     return status;
+  }
+
+  private void resumeCredits() {
+    if (pause != null) {
+      pause.close();
+      pause = null;
+    }
   }
 
   private void renewSnapshot() throws SQLException {

@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.reads;
 
 import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.CreditMarks;
 import dev.quorate.jdbc.internal.catalog.MarkedIndex;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.reads.RowKeyPlan.Source;
@@ -54,7 +55,7 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
     ReturnedValues values = new ReturnedValues(plan.getResultColumns());
     List<SourceRows> sources = new ArrayList<>();
     for (Source source : plan.getRowKeyPlan().sources()) {
-      sources.add(new SourceRows(source, plan.getRowKeyPlan().hiddenColumnCount()));
+      sources.add(new SourceRows(plan, source, plan.getRowKeyPlan().hiddenColumnCount()));
     }
     while (rows != null && rows.next()) {
       values.addRow(rows);
@@ -82,7 +83,7 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
           || source.isMatchedByLabel()) {
         return null;
       }
-      readers.add(new SourceRows(source, plan.getRowKeyPlan().hiddenColumnCount()));
+      readers.add(new SourceRows(plan, source, plan.getRowKeyPlan().hiddenColumnCount()));
     }
     ReturnedValues values = new ReturnedValues(plan.getResultColumns());
     KeyComputation byParameters = new KeyComputation(sessions, parameters, null);
@@ -109,8 +110,9 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
         byParameters.tryAddLookups(read);
       }
     }
-    Set<ReadKey> sharedKeys = new HashSet<>(byParameters.getKeys().getKeys());
-    sharedKeys.addAll(byValues.getKeys().getKeys());
+    Set<ReadKey> sharedKeys =
+        new HashSet<>(plan.includeUsedCredits(byParameters.getKeys()).getKeys());
+    sharedKeys.addAll(plan.includeUsedCredits(byValues.getKeys()).getKeys());
     return new RowKeys(sharedKeys, tableRows);
   }
 
@@ -118,8 +120,8 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
   public QueryKeys coverColumns(ReadPlan plan, ResultSetMetaData metadata) throws SQLException {
     Set<ReadKey> extended = new HashSet<>(keys);
     for (Source source : plan.getRowKeyPlan().sources()) {
-      if (source.isMatchedByLabel() && new SourceRows(source, 0).resolveColumns(metadata)) {
-        extended.add(source.read().table().getMarkFormat().getTableKey());
+      if (source.isMatchedByLabel() && new SourceRows(plan, source, 0).resolveColumns(metadata)) {
+        addTableKeys(extended, plan, source.read().table());
       }
     }
     return new QueryKeys(extended, coverage, false);
@@ -159,7 +161,7 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
           if (returnedRows != null) {
             returnedRows.get(index).addKeysTo(keys, computation);
           } else if (!source.isMatchedByLabel()) {
-            keys.add(read.table().getMarkFormat().getTableKey());
+            addTableKeys(keys, plan, read.table());
           }
         }
       }
@@ -167,17 +169,28 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
           && !read.alternatives().isEmpty()
           && !plan.getResultColumns().isEmpty()) {
         needsRows = true;
-        keys.add(read.table().getMarkFormat().getTableKey());
+        addTableKeys(keys, plan, read.table());
       }
       omitsWriters = true;
       isPartial |= !isReturned;
     }
-    keys.addAll(computation.getKeys().getKeys());
+    keys.addAll(plan.includeUsedCredits(computation.getKeys()).getKeys());
 
     return new QueryKeys(
         keys,
         isPartial ? Coverage.PARTIAL : omitsWriters ? Coverage.RETURNED_ROWS : Coverage.ALL_WRITERS,
         needsRows && returnedRows == null);
+  }
+
+  /** Adds the keys of every writer of {@code table}, and of every credit that the query may use. */
+  private static void addTableKeys(Set<ReadKey> keys, ReadPlan plan, Table table) {
+    keys.add(table.getMarkFormat().getTableKey());
+    if (plan.usesCounter(table)) {
+      table
+          .getMarkFormat()
+          .getDebitKeys()
+          .forEach(key -> keys.add(CreditMarks.convertDebitKey(key)));
+    }
   }
 
   /** Returns the index of the source of {@code read}, or -1 unless it seeks a secondary index. */
@@ -200,13 +213,15 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
 
   /** The index values of the rows that a result has of one source. */
   private static final class SourceRows {
+    private final ReadPlan plan;
     private final Source source;
     private final int hiddenColumnCount;
     private final List<Integer> columnIndexes = new ArrayList<>();
     private final Set<List<Object>> tuples = new HashSet<>();
     private boolean hasUnknownRow;
 
-    SourceRows(Source source, int hiddenColumnCount) {
+    SourceRows(ReadPlan plan, Source source, int hiddenColumnCount) {
+      this.plan = plan;
       this.source = source;
       this.hiddenColumnCount = hiddenColumnCount;
     }
@@ -288,7 +303,7 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
 
     void addKeysTo(Set<ReadKey> keys, KeyComputation computation) throws SQLException {
       if (!tryAddRowKeys(keys, computation) && !source.isMatchedByLabel()) {
-        keys.add(source.read().table().getMarkFormat().getTableKey());
+        addTableKeys(keys, plan, source.read().table());
       }
     }
 
@@ -305,6 +320,15 @@ public record QueryKeys(Set<ReadKey> keys, Coverage coverage, boolean needsRows)
             return false;
           }
           keys.add(index.createReadKey(keyValues));
+          if (plan.usesCounter(table)) {
+            keys.add(CreditMarks.convertDebitKey(index.createDebitReadKey(keyValues)));
+            if (index.getKind() != MarkedIndex.Kind.ROW_KEY) {
+              table
+                  .getMarkFormat()
+                  .getIncompleteDebitKeys()
+                  .forEach(key -> keys.add(CreditMarks.convertDebitKey(key)));
+            }
+          }
           if (index.getKind() != MarkedIndex.Kind.ROW_KEY) {
             keys.add(table.getMarkFormat().getIncompleteTableKey());
           }

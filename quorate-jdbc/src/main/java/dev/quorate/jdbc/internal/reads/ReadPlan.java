@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.reads;
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.Agreement;
 import dev.quorate.jdbc.internal.catalog.Catalog;
+import dev.quorate.jdbc.internal.catalog.CreditMarks;
 import dev.quorate.jdbc.internal.catalog.RoutineVersions;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -265,7 +266,7 @@ public final class ReadPlan {
     if (reads.others.getUnknownCause() != null) {
       keys.addKey(ReadKey.EVERY_WRITER);
     }
-    return keys;
+    return includeUsedCredits(keys);
   }
 
   /**
@@ -282,7 +283,7 @@ public final class ReadPlan {
     if (reads.target != null) {
       computation.addRead(reads.target);
     }
-    return computation.getKeys();
+    return includeUsedCredits(computation.getKeys());
   }
 
   /** Returns the keys that an execution has read in addition if it has violated a constraint. */
@@ -335,6 +336,21 @@ public final class ReadPlan {
     for (TableName table : reads.others.getCounterTables()) {
       keys.getDebitKeys().getOrDefault(table, Set.of()).forEach(keys::addKey);
       keys.getDebitKeys().remove(table);
+    }
+    return keys;
+  }
+
+  /** Returns whether the statement may use a reservable column of {@code table}. */
+  boolean usesCounter(Table table) {
+    return reads.others.getCounterTables().contains(table.getName());
+  }
+
+  /** Like {@link #includeUsedDebits}, for the credits among those reservations (C4). */
+  ReadKeys includeUsedCredits(ReadKeys keys) {
+    for (TableName table : reads.others.getCounterTables()) {
+      keys.getDebitKeys()
+          .getOrDefault(table, Set.of())
+          .forEach(key -> keys.addKey(CreditMarks.convertDebitKey(key)));
     }
     return keys;
   }

@@ -4,12 +4,15 @@ import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.CheckResult;
+import dev.quorate.client.LockRequest;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.capture.BranchEscrow;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.InsertedRows;
+import dev.quorate.jdbc.internal.catalog.EscrowEntry;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
@@ -56,6 +59,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final CatalogReader outsideReader;
   private final UndoRecord undoRecord = UndoRecord.createEmpty();
   private final LockSet held = new LockSet();
+  private final BranchEscrow escrow = new BranchEscrow(undoRecord);
   private final Set<TableName> assignedKeyTables = new HashSet<>();
   private final Map<LockKey, Long> grantNanosByKey = new HashMap<>();
   private final EarlyMarks earlyMarks = new EarlyMarks();
@@ -139,7 +143,24 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
       Long grantNanos = System.nanoTime();
       missing.getWriteKeys().forEach(key -> grantNanosByKey.put(key, grantNanos));
     }
-    return result;
+    return GlobalLocks.recordMargins(missing, result);
+  }
+
+  /**
+   * Waits for holders of earlier amounts that are opposite to the granted {@code entry}, and renews
+   * its margin (C3).
+   */
+  void awaitEarlierAmounts(EscrowEntry entry, Duration timeout) {
+    AcquireResult result =
+        branch.acquire(LockRequest.forEarlierAmounts(entry.getAmount()), timeout);
+    if (result.isGranted()) {
+      entry.recordMargin(result.getMargin(0));
+    }
+  }
+
+  @Override
+  public BranchEscrow getEscrow() {
+    return escrow;
   }
 
   @Override

@@ -39,6 +39,7 @@ final class EarlierBranches {
   synchronized OptionalLong findCoveringBranch(LockSet locks) {
     boolean isCovered =
         locks.getReservationKeys().isEmpty()
+            && locks.getEscrowEntries().isEmpty()
             && grantNanosByKey.keySet().containsAll(locks.getWriteKeys())
             && marks.containsAll(locks.getMarks());
     return isCovered ? firstBranchId : OptionalLong.empty();

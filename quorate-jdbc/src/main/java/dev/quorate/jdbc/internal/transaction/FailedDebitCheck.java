@@ -171,7 +171,7 @@ final class FailedDebitCheck {
       wait.checkDeadline();
       if (System.nanoTime() - deadlineNanos > 0) {
         throw SqlErrors.createSerializationFailure(
-            "its debit needs an amount that other debits have reserved, and those were not decided within "
+            "its addition needs an amount that other transactions have reserved, and those were not decided within "
                 + MAX_WAIT.toMillis()
                 + " ms",
             null);

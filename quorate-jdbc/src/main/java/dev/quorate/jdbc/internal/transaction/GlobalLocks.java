@@ -6,6 +6,7 @@ import dev.quorate.client.CheckResult;
 import dev.quorate.client.LockRequest;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
+import dev.quorate.jdbc.internal.catalog.EscrowEntry;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.protocol.LockKey;
 import java.time.Duration;
@@ -23,7 +24,27 @@ sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
         locks.getReservationKeys(),
         locks.getMarks(),
         reads,
-        declarationsVersion);
+        declarationsVersion,
+        locks.getEscrowEntries().isEmpty()
+            ? List.of()
+            : locks.getEscrowEntries().stream().map(EscrowEntry::getAmount).toList(),
+        /* awaitsEarlierAmounts= */ false);
+  }
+
+  /**
+   * Follows the request for {@code locks}. A grant does not count if an addition that has run does
+   * not fit its margin (C2).
+   */
+  static AcquireResult recordMargins(LockSet locks, AcquireResult result) {
+    if (!result.isGranted()) {
+      return result;
+    }
+    boolean doAllFit = true;
+    int index = 0;
+    for (EscrowEntry entry : locks.getEscrowEntries()) {
+      doAllFit &= entry.recordMargin(result.getMargin(index++));
+    }
+    return doAllFit ? result : new AcquireResult(false, result.readStatuses());
   }
 
   /** Returns those of {@code locks} that need a request. */

@@ -4,6 +4,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.FutureWaits;
+import dev.quorate.jdbc.internal.catalog.EscrowEntry;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
@@ -75,6 +76,25 @@ final class GlobalWait {
       return false;
     }
     return isConfirmed;
+  }
+
+  /**
+   * Waits until the margin of {@code entry} may have fallen. No database transaction may be open.
+   */
+  void awaitEarlierAmounts(BranchLocks branch, EscrowEntry entry) throws SQLException {
+    checkDeadline();
+    try {
+      runWait(
+          () ->
+              branch.awaitEarlierAmounts(
+                  entry,
+                  Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime())).plusMillis(1)));
+    } catch (QuorateException refusal) {
+      if (isQueryTimeout && refusal.getCode() == ErrorCode.LOCK_WAIT_TIMEOUT) {
+        throw createTimeout(refusal);
+      }
+      throw refusal;
+    }
   }
 
   /** Waits for the answers of {@link ScanValidator}, which ignore writers that followed a scan. */

@@ -214,13 +214,22 @@ public final class HotDebit {
   /** The drivers of MariaDB and MySQL may report no counts for a batch. */
   private static List<Integer> executeWrites(Session session, List<SqlBuilder> writes)
       throws SQLException {
-    if (!writes.isEmpty()
-        && session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL) {
-      return session.executeBatch(writes, null).updateCounts();
-    }
+    boolean isBatched = session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL;
     List<Integer> updateCounts = new ArrayList<>();
-    for (SqlBuilder each : writes) {
-      updateCounts.add((int) session.executeUpdate(each));
+    while (updateCounts.size() < writes.size()) {
+      List<SqlBuilder> remaining = writes.subList(updateCounts.size(), writes.size());
+      String text = remaining.get(0).getText();
+      if (isBatched) {
+        // Only a write with a margin has that guard.
+        updateCounts.addAll(
+            session
+                .executeBatch(
+                    remaining.stream().takeWhile(each -> each.getText().equals(text)).toList(),
+                    null)
+                .updateCounts());
+      } else {
+        updateCounts.add((int) session.executeUpdate(remaining.get(0)));
+      }
     }
     return updateCounts;
   }

@@ -12,6 +12,7 @@ public final class HotRows {
   private static final int MAX_FOLLOWER_COUNT = 256;
 
   private final FinalFailures finalFailures = new FinalFailures();
+  private final CreditPauseBudget pauseBudget = new CreditPauseBudget();
   private final FailedDebitQueues failedDebitQueues = new FailedDebitQueues();
   private final Map<Target, Integer> debitCounts = new HashMap<>();
 
@@ -71,5 +72,9 @@ public final class HotRows {
 
   FailedDebitQueues getFailedDebitQueues() {
     return failedDebitQueues;
+  }
+
+  CreditPauseBudget getPauseBudget() {
+    return pauseBudget;
   }
 }

@@ -8,6 +8,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.catalog.EscrowEntry;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
@@ -30,6 +31,11 @@ final class LocalWriterLocks implements GlobalLocks {
   private @Nullable QueueTicket ticket;
   private boolean hasLockConflict;
 
+  /**
+   * Whether an increment was too near a bound, so that the ticket must exclude all reservations.
+   */
+  private boolean hasMarginConflict;
+
   LocalWriterLocks(Participant participant) {
     this.participant = participant;
   }
@@ -49,9 +55,15 @@ final class LocalWriterLocks implements GlobalLocks {
       LockSet missing, List<ReadSet> reads, long declarationsVersion) {
     if (ticket != null) {
       // Asking again for granted keys proves that the ticket's transaction has not timed out.
-      return ticket.branch.acquire(
-          GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)),
-          Duration.ZERO);
+      return recordMargins(
+          missing,
+          ticket.branch.acquire(
+              GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)),
+              Duration.ZERO));
+    } else if (!missing.getEscrowEntries().isEmpty()
+        && missing.getWriteKeys().size() + missing.getReservationKeys().size()
+            <= Limits.MAX_KEY_COUNT / 2) {
+      return confirmIncrements(missing, reads);
     }
     List<LockKey> keys = new ArrayList<>(missing.getWriteKeys());
     keys.addAll(missing.getReservationKeys());
@@ -62,7 +74,34 @@ final class LocalWriterLocks implements GlobalLocks {
       end = Math.min(keys.size(), start + Limits.MAX_KEY_COUNT);
       hasLockConflict = !findLockedKeys(keys.subList(start, end)).isEmpty();
     }
-    return new AcquireResult(!hasLockConflict, result.readStatuses());
+    return recordMargins(missing, new AcquireResult(!hasLockConflict, result.readStatuses()));
+  }
+
+  /** The row of an increment may be reserved (C5). */
+  private AcquireResult confirmIncrements(LockSet missing, List<ReadSet> reads) {
+    LockSet checked = new LockSet();
+    for (EscrowEntry entry : missing.getEscrowEntries()) {
+      checked.addReservationKey(entry.getRowKey());
+      checked.addEscrowEntry(entry);
+    }
+    missing.getWriteKeys().forEach(checked::addWriteKey);
+    missing.getReservationKeys().stream()
+        .filter(key -> !checked.getReservationKeys().contains(key))
+        .forEach(checked::addWriteKey);
+    AcquireResult result =
+        recordMargins(
+            checked,
+            participant
+                .resource()
+                .checkRequest(GlobalLocks.createRequest(checked, reads, OptionalLong.empty())));
+    hasLockConflict = !result.isGranted();
+    return result;
+  }
+
+  private AcquireResult recordMargins(LockSet locks, AcquireResult answer) {
+    AcquireResult result = GlobalLocks.recordMargins(locks, answer);
+    hasMarginConflict |= answer.isGranted() && !result.isGranted();
+    return result;
   }
 
   @Override
@@ -82,8 +121,13 @@ final class LocalWriterLocks implements GlobalLocks {
                 transaction, participant.resource().openBranch(transaction.getContext()));
       }
     }
+    LockSet awaited = new LockSet();
+    missing.getWriteKeys().forEach(awaited::addWriteKey);
+    missing
+        .getReservationKeys()
+        .forEach(hasMarginConflict ? awaited::addWriteKey : awaited::addReservationKey);
     return ticket.branch.acquire(
-        GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)), timeout);
+        GlobalLocks.createRequest(awaited, reads, OptionalLong.of(declarationsVersion)), timeout);
   }
 
   @Override

@@ -2,7 +2,7 @@ package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
-import dev.quorate.jdbc.internal.catalog.CreditMarks;
+import dev.quorate.jdbc.internal.catalog.DeferredCreditMarks;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
@@ -372,7 +372,7 @@ public final class RecordedRead {
     if (awaitsCredits) {
       all.getDebitKeys().values().stream()
           .flatMap(Set::stream)
-          .forEach(key -> keys.add(CreditMarks.convertDebitKey(key)));
+          .forEach(key -> keys.add(DeferredCreditMarks.convertDebitKey(key)));
     }
     for (TableName table : assignedTables) {
       keys.addAll(all.getDebitKeys().getOrDefault(table, Set.of()));

@@ -1,8 +1,11 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
+import dev.quorate.jdbc.internal.capture.MarginConflictException;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -133,6 +136,9 @@ final class StepRunner {
         if (isDone && isFirstDeclaration) {
           holder.rollBackForRetry(); // Later reads must see the writers that it has waited for.
         }
+      } catch (MarginConflictException conflict) {
+        rollBackForReplay(conflict);
+        wait.awaitEarlierAmounts(requireNonNull(branch), conflict.getEntry());
       } catch (SQLException failure) {
         if (!prepareRetry(failure)) {
           throw failure instanceof ConcurrentInsertException attempt

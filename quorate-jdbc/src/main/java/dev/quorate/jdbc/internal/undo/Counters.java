@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.DecimalCodec;
@@ -59,13 +60,23 @@ public final class Counters {
    * failing, as on MariaDB and MySQL, and otherwise null.
    */
   public static @Nullable BigDecimal findClampLimit(Table table, int columnIndex, boolean isMax) {
-    ValueCodec codec = table.getColumn(columnIndex).codec();
-    if (table.getMetadata().version() == null) {
-      return null;
-    } else if (codec instanceof IntegerCodec integer) {
+    Column column = table.getColumn(columnIndex);
+    return table.getMetadata().version() != null
+            && (column.codec() instanceof IntegerCodec || column.codec() instanceof DecimalCodec)
+        ? findTypeLimit(column, isMax)
+        : null;
+  }
+
+  /** Returns the highest or lowest exact value of a numeric column, if it has one. */
+  public static @Nullable BigDecimal findTypeLimit(Column column, boolean isMax) {
+    ValueCodec codec = column.codec();
+    if (codec instanceof IntegerCodec integer) {
       return BigDecimal.valueOf(isMax ? integer.maxValue() : integer.minValue());
     }
-    DecimalCodec.Limits limits = codec instanceof DecimalCodec decimal ? decimal.limits() : null;
+    if (!(codec instanceof DecimalCodec decimal)) {
+      return BigDecimal.valueOf(isMax ? Long.MAX_VALUE : Long.MIN_VALUE);
+    }
+    DecimalCodec.Limits limits = decimal.limits();
     if (limits == null) {
       return null;
     }

@@ -38,11 +38,29 @@ public record DataSourceProperties(
   static final DataSourceProperties DEFAULTS =
       new Binder().bindOrCreate("quorate.data-source", DataSourceProperties.class);
 
-  /** A counter that stays at or above {@code lowerBound}. */
-  public record ReservableColumn(String table, String column, long lowerBound) {
+  /** A counter that stays within its bounds. It has at most one of the upper bounds. */
+  public record ReservableColumn(
+      String table,
+      String column,
+      long lowerBound,
+      @Nullable Long upperBound,
+      @Nullable String upperBoundColumn) {
     public ReservableColumn {
       if (table == null || column == null) {
         throw new IllegalArgumentException("A reservable column needs both table and column");
+      } else if (upperBound != null && upperBoundColumn != null) {
+        throw new IllegalArgumentException(
+            table + "." + column + " has both upper-bound and upper-bound-column");
+      }
+    }
+
+    void addTo(DataSourceOptions.Builder builder) {
+      if (upperBound != null) {
+        builder.addReservableColumn(table, column, lowerBound, upperBound);
+      } else if (upperBoundColumn != null) {
+        builder.addReservableColumn(table, column, lowerBound, upperBoundColumn);
+      } else {
+        builder.addReservableColumn(table, column, lowerBound);
       }
     }
   }
@@ -96,8 +114,7 @@ public record DataSourceProperties(
 
   DataSourceOptions.Builder createOptionsBuilder() {
     DataSourceOptions.Builder builder = DataSourceOptions.builder();
-    reservableColumns.forEach(
-        column -> builder.addReservableColumn(column.table, column.column, column.lowerBound));
+    reservableColumns.forEach(column -> column.addTo(builder));
     for (VersionColumn version : versionColumns) {
       if (version.table != null) {
         builder.addVersionColumn(version.table, version.column);

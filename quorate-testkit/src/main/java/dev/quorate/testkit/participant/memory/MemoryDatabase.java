@@ -45,6 +45,26 @@ final class MemoryDatabase implements InMemoryBranchStore.Rows<MemoryUndoRecord>
         new RecordWriter<>(DatabaseEntry.FORMAT, historyDirectory, database.name().value());
   }
 
+  /**
+   * Returns the position of a row of {@code write} that fits its lower bound but not its margin
+   * (C2), or -1. The caller must hold this monitor until {@link #commitBranch}.
+   */
+  synchronized int findMarginConflict(BranchWrite write, List<Long> margins) {
+    Table table = catalog.getTable(write.tableIndex());
+    for (int position = 0;
+        position < margins.size() && table.lowerBound().isPresent();
+        position++) {
+      long value = tables.get(write.tableIndex()).getValue(write.rows().getLong(position));
+      long fall = margins.get(position) / TableLocks.UNITS_PER_VALUE - Math.max(0, write.operand());
+      if (margins.get(position) != 0
+          && write.checkPrecondition(table, value) == BranchResult.SUCCEEDED
+          && value - fall < table.lowerBound().getAsLong()) {
+        return position;
+      }
+    }
+    return -1;
+  }
+
   /** Writes all rows of {@code call} together with its undo record, or nothing. */
   synchronized BranchResult commitBranch(BranchCall call, long branchId) {
     if (store.hasBarrier(call.transactionId(), branchId)) {

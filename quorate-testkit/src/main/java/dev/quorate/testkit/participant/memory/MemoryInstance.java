@@ -3,6 +3,8 @@ package dev.quorate.testkit.participant.memory;
 import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.EscrowAmount;
+import dev.quorate.client.LockRequest;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
@@ -31,6 +33,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +59,9 @@ final class MemoryInstance {
       ScheduledExecutorService timer,
       StripedRecordWriter<DeliveryRecord> deliveryWriter,
       RecordWriter<AcquireRecord> acquireWriter) {}
+
+  /** The amount of each row, and its margin unless all are 0. */
+  private record Grant(List<EscrowAmount> amounts, List<Long> margins) {}
 
   private final Environment environment;
   private final MemoryDatabase database;
@@ -156,10 +162,10 @@ final class MemoryInstance {
     Branch branch = resource.openBranch(context);
     boolean isSampled = AcquireRecord.isSampled(call.transactionId());
     long startUs = isSampled ? HistoryClock.getTimeUs() : 0;
-    CompletableFuture<AcquireResult> grant =
-        branch.acquireAsync(locks.createRequest(call), LOCK_WAIT);
+    LockRequest request = locks.createRequest(call);
+    CompletableFuture<AcquireResult> grant = branch.acquireAsync(request, LOCK_WAIT);
     grant.whenComplete(
-        (_, failure) -> {
+        (result, failure) -> {
           if (isSampled && failure == null) {
             environment
                 .acquireWriter()
@@ -167,7 +173,14 @@ final class MemoryInstance {
           }
           scheduleStep(
               failure == null ? call.localCommitDelayUs() + faults.getCommitDelayUs() : 0,
-              () -> finishBranch(call, context, branch, failure, callback));
+              () ->
+                  finishBranch(
+                      call,
+                      context,
+                      branch,
+                      new Grant(request.amounts(), failure == null ? result.margins() : List.of()),
+                      failure,
+                      callback));
         });
   }
 
@@ -184,6 +197,7 @@ final class MemoryInstance {
       BranchCall call,
       TransactionContext context,
       Branch branch,
+      Grant grant,
       @Nullable Throwable acquireFailure,
       BranchCallback callback) {
     if (state == State.KILLED) {
@@ -195,14 +209,41 @@ final class MemoryInstance {
       result = BranchFailures.classifyFailure(acquireFailure);
     } else if (faults.isDatabaseUnreachable()) {
       result = BranchResult.FAILED;
+    } else if (call.isProbe()) {
+      result = BranchResult.SUCCEEDED;
     } else {
-      result =
-          call.isProbe()
-              ? BranchResult.SUCCEEDED
-              : database.commitBranch(call, branch.getBranchId());
+      int position;
+      synchronized (database) {
+        position = database.findMarginConflict(call.write(), grant.margins);
+        result =
+            position < 0 ? database.commitBranch(call, branch.getBranchId()) : BranchResult.FAILED;
+      }
+      if (position >= 0) {
+        awaitEarlierAmounts(
+            branch,
+            grant,
+            position,
+            (renewed, failure) -> finishBranch(call, context, branch, renewed, failure, callback));
+        return;
+      }
     }
     branch.vote(selectVote(call, result));
     callback.handleResponse(result, context.createReceipt());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // nextStep receives every failure.
+  private void awaitEarlierAmounts(
+      Branch branch, Grant grant, int position, BiConsumer<Grant, @Nullable Throwable> nextStep) {
+    branch
+        .acquireAsync(LockRequest.forEarlierAmounts(grant.amounts.get(position)), LOCK_WAIT)
+        .whenComplete(
+            (result, failure) -> {
+              List<Long> margins = new ArrayList<>(grant.margins);
+              if (failure == null) {
+                margins.set(position, result.getMargin(0));
+              }
+              runStep(() -> nextStep.accept(new Grant(grant.amounts, margins), failure));
+            });
   }
 
   private static BranchVote selectVote(BranchCall call, BranchResult result) {

@@ -1,13 +1,18 @@
 package dev.quorate.testkit.participant.memory;
 
+import dev.quorate.client.EscrowAmount;
 import dev.quorate.client.LockRequest;
 import dev.quorate.client.Mark;
+import dev.quorate.jdbc.internal.catalog.CreditMarks;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.testkit.participant.BranchCall;
 import dev.quorate.testkit.participant.ParticipantSettings;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /**
  * The keys and marks that the JDBC wrapper requests for a table whose only index is its primary
@@ -17,11 +22,15 @@ public final class TableLocks {
   /** Any value serves, because all instances have the same indexes. */
   private static final long INDEX_LIST_HASH = 1;
 
+  /** The wrapper counts amounts in units of four decimal places. */
+  static final long UNITS_PER_VALUE = 10_000;
+
   private final String tableName;
   private final String debitNamespace;
   private final ParticipantSettings settings;
   private final List<Mark> writeMarks;
   private final List<Mark> debitMarks;
+  private final List<Mark> creditMarks;
 
   public TableLocks(String tableName, ParticipantSettings settings) {
     this.tableName = tableName;
@@ -30,6 +39,9 @@ public final class TableLocks {
     writeMarks = List.of(Mark.ofTable(LockKey.inNamespace(tableName).build(), INDEX_LIST_HASH));
     LockKey reservation = LockKey.inNamespace("reservation in " + tableName).build();
     debitMarks = List.of(Mark.ofCounter(reservation), Mark.ofTable(reservation, INDEX_LIST_HASH));
+    creditMarks =
+        Stream.concat(debitMarks.stream(), debitMarks.stream().map(CreditMarks::convertDebitMark))
+            .toList();
   }
 
   public LockRequest createRequest(BranchCall call) {
@@ -40,10 +52,32 @@ public final class TableLocks {
     } else if (!settings.takesReservations(call.write())) {
       return new LockRequest(keys, List.of(), writeMarks, List.of());
     }
-    List<Mark> marks = new ArrayList<>(debitMarks.size() + rows.size());
-    marks.addAll(debitMarks);
-    createKeys(debitNamespace, rows).forEach(key -> marks.add(Mark.ofCounter(key)));
-    return new LockRequest(List.of(), keys, marks, List.of());
+    long unitCount = call.write().operand() * UNITS_PER_VALUE;
+    List<Mark> marks = new ArrayList<>(unitCount > 0 ? creditMarks : debitMarks);
+    List<EscrowAmount> amounts = new ArrayList<>(rows.size());
+    for (LockKey debitKey : createKeys(debitNamespace, rows)) {
+      Mark mark = Mark.ofCounter(debitKey);
+      marks.add(mark);
+      if (unitCount > 0) {
+        Mark creditMark = CreditMarks.convertDebitMark(mark);
+        marks.add(creditMark);
+        keys.add(CreditMarks.createPauseKey(creditMark.hash()));
+      }
+      amounts.add(
+          new EscrowAmount(
+              ThreadLocalRandom.current().nextLong(),
+              mark.hash(),
+              Math.max(0, -unitCount),
+              Math.max(0, unitCount)));
+    }
+    return new LockRequest(
+        List.of(),
+        keys,
+        marks,
+        List.of(),
+        OptionalLong.empty(),
+        amounts,
+        /* awaitsEarlierAmounts= */ false);
   }
 
   private static List<LockKey> createKeys(String namespace, LongList rows) {

@@ -8,7 +8,9 @@ public record Change(Kind kind, Row row, long amount) {
     /** Subtracts in phase one, under a reservation. */
     DEBIT,
     /** Adds in phase two, under a reservation. */
-    CREDIT
+    CREDIT,
+    /** Adds in phase one, under a reservation and within its margin (C2). */
+    ESCROW_CREDIT
   }
 
   public boolean isExclusive() {
@@ -19,7 +21,7 @@ public record Change(Kind kind, Row row, long amount) {
     return switch (kind) {
       case SET -> amount;
       case DEBIT -> value - amount;
-      case CREDIT -> value + amount;
+      case CREDIT, ESCROW_CREDIT -> value + amount;
     };
   }
 }

@@ -39,6 +39,7 @@ final class BranchRun {
   /** Null if the branch's keys do not depend on declarations. */
   private @Nullable LoggedDeclarations declarations;
 
+  private @Nullable EscrowAcquire escrow;
   private boolean isMember;
   private boolean isReadOnly;
 
@@ -156,6 +157,20 @@ final class BranchRun {
         .startRead();
   }
 
+  /** Starts a branch whose only change is to the escrow row. */
+  void startWithAmount() {
+    escrow = new EscrowAcquire(session, scheduler, branch, changes.getFirst());
+    escrow.startAcquire(
+        isGranted -> {
+          isMember = isGranted;
+          if (isGranted) {
+            runLocalTransaction();
+          } else {
+            endBranch(BranchVote.FAILED);
+          }
+        });
+  }
+
   static Duration drawLockWait(Scheduler scheduler) {
     return Duration.ofMillis(scheduler.drawElement(List.of(20, 300, 2_000)));
   }
@@ -225,7 +240,10 @@ final class BranchRun {
 
   private boolean commitLocally() {
     boolean isCommitted =
-        session.database().commitBranch(branch.getTransactionId(), branch.getBranchId(), changes);
+        (escrow == null || escrow.mayApply())
+            && session
+                .database()
+                .commitBranch(branch.getTransactionId(), branch.getBranchId(), changes);
     if (isCommitted) {
       if (declarations != null) {
         history.recordObservation(

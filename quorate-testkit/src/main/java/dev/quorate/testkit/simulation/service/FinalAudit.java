@@ -92,7 +92,7 @@ public final class FinalAudit {
         "EveryTransactionSettles",
         () -> queryUndecidedIds().isEmpty() ? listUnsettledIds() : queryUndecidedIds());
     for (ModelDatabase database : services.listDatabases()) {
-      for (Row row : database.listRows()) {
+      for (Row row : database.listAllRows()) {
         history.recordObservation(new Observation.FinalValue(row, database.getValue(row)));
       }
     }
@@ -141,7 +141,7 @@ public final class FinalAudit {
             .filter(candidate -> candidate.database().equals(database))
             .findFirst()
             .orElseThrow();
-    List<LockKey> keys = database.listRows().stream().map(Row::toLockKey).toList();
+    List<LockKey> keys = database.listAllRows().stream().map(Row::toLockKey).toList();
     CompletableFuture<Void> probe =
         session
             .client()

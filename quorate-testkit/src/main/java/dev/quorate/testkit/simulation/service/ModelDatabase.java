@@ -37,6 +37,9 @@ public final class ModelDatabase {
 
   private record UndoRecord(long branchId, List<UndoEntry> entries) {}
 
+  /** The upper bound of {@link #getEscrowRow}. */
+  static final long MAX_ESCROW_VALUE = 2 * Row.INITIAL_VALUE;
+
   private final ResourceName name;
   private final History history;
   private final long[] values;
@@ -55,7 +58,7 @@ public final class ModelDatabase {
   public ModelDatabase(ResourceName name, int rowCount, History history) {
     this.name = name;
     this.history = history;
-    values = new long[rowCount];
+    values = new long[rowCount + 1];
     Arrays.fill(values, Row.INITIAL_VALUE);
   }
 
@@ -63,7 +66,17 @@ public final class ModelDatabase {
     return name;
   }
 
+  /** Returns the row whose debits and credits all hold amounts, and apply in phase one. */
+  public Row getEscrowRow() {
+    return new Row(name, values.length - 1);
+  }
+
+  /** Omits {@link #getEscrowRow}. */
   public List<Row> listRows() {
+    return listAllRows().subList(0, values.length - 1);
+  }
+
+  public List<Row> listAllRows() {
     return IntStream.range(0, values.length).mapToObj(index -> new Row(name, index)).toList();
   }
 
@@ -223,6 +236,12 @@ public final class ModelDatabase {
           }
           values[row.index()] += entry.before() - entry.after();
         }
+      }
+      long value = getValue(getEscrowRow());
+      if (value < 0 || value > MAX_ESCROW_VALUE) {
+        throw new InvariantViolation(
+            "UndoStaysWithinBounds",
+            "the undo of %d takes %s to %d".formatted(undo.transactionId(), getEscrowRow(), value));
       }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.testkit.simulation.invariant.Change;
 import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.Observation;
@@ -108,14 +109,20 @@ public final class Services {
     if (callee == null) {
       return null;
     }
-    List<Change> changes = drawChanges(callee.database());
+    boolean usesEscrow =
+        callee.resource().getFormatVersion() >= FormatVersions.V4
+            && scheduler.drawChance(reservationShare / 2);
+    List<Change> changes =
+        usesEscrow ? List.of(drawEscrowChange(callee.database())) : drawChanges(callee.database());
     BranchRun branch =
         new BranchRun(callee, scheduler, history, context, changes, isRequired, responder);
     callee
         .process()
         .schedule(
             scheduler.drawDelayNanos(0.05, 2),
-            scheduler.drawChance(readerShare) ? branch::startWithRead : branch::start);
+            usesEscrow
+                ? branch::startWithAmount
+                : scheduler.drawChance(readerShare) ? branch::startWithRead : branch::start);
     return branch;
   }
 
@@ -238,6 +245,16 @@ public final class Services {
     Collections.shuffle(rows, scheduler.getRandom());
     int changeCount = scheduler.getRandom().nextInt(MAX_CHANGE_COUNT) + 1;
     return rows.stream().limit(changeCount).map(this::drawChange).toList();
+  }
+
+  /** The amounts are so large that the row is often near a bound. */
+  private Change drawEscrowChange(ModelDatabase database) {
+    Change.Kind kind =
+        scheduler.drawChance(0.05)
+            ? Change.Kind.SET
+            : scheduler.drawChance(0.5) ? Change.Kind.DEBIT : Change.Kind.ESCROW_CREDIT;
+    return new Change(
+        kind, database.getEscrowRow(), scheduler.getRandom().nextLong(Row.INITIAL_VALUE) + 1);
   }
 
   private Change drawChange(Row row) {

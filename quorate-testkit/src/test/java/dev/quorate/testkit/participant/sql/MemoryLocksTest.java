@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.ClientConfig;
+import dev.quorate.client.EscrowAmount;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.LockRequest;
 import dev.quorate.client.Mark;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
@@ -160,12 +162,24 @@ class MemoryLocksTest {
 
   private static LockRequest mergeRequests(List<LockRequest> requests) {
     LockRequest merged =
-        new LockRequest(new HashSet<>(), new HashSet<>(), new HashSet<>(), new ArrayList<>());
+        new LockRequest(
+            new HashSet<>(),
+            new HashSet<>(),
+            new HashSet<>(),
+            new ArrayList<>(),
+            OptionalLong.empty(),
+            new ArrayList<>(),
+            false);
     for (LockRequest request : requests) {
       merged.writeKeys().addAll(request.writeKeys());
       merged.reservationKeys().addAll(request.reservationKeys());
       request.marks().forEach(mark -> merged.marks().add(clearIndexListHash(mark)));
       merged.reads().addAll(request.reads());
+      request
+          .amounts()
+          .forEach(
+              amount ->
+                  merged.amounts().add(new EscrowAmount(0, 0, amount.debit(), amount.credit())));
     }
     return merged;
   }

@@ -82,6 +82,7 @@ final class PostgresqlCatalog {
         a.attidentity <> '' OR pg_get_expr(d.adbin, d.adrelid) ~ '^nextval\\([^()]*\\)$'
           AS is_auto_increment,
         t.typname, format('%I.%I', n.nspname, t.typname) AS type_sql, t.typtype, r.modifier,
+        declared.typtype = 'd' AS has_domain,
         format_type(t.oid, r.modifier) AS modified_type_sql,
         element.typname AS element_name, CASE WHEN NOT l.collisdeterministic THEN CAST(l.collnamespace AS regnamespace) || '.'
           || quote_ident(l.collname) END AS nondeterministic_collation
@@ -434,13 +435,22 @@ final class PostgresqlCatalog {
     SqlTemplate conversion = new SqlTemplate("CAST({} AS " + castType + ")");
     Map<Trait, Boolean> hasTrait =
         Map.of(
-            Trait.NOT_NULL, row.getBoolean("attnotnull"),
-            Trait.HAS_DEFAULT, row.getBoolean("has_default"),
-            Trait.AUTO_INCREMENT, row.getBoolean("is_auto_increment"),
-            Trait.GENERATED, row.getBoolean("is_generated"),
-            Trait.TIMESTAMP, row.getString("typname").startsWith("timestamp"),
-            Trait.OBJECT_ID, row.getString("typname").equals("oid"),
-            Trait.EXACT_NUMERIC, PostgresqlCodecs.isExactNumeric(codec));
+            Trait.NOT_NULL,
+            row.getBoolean("attnotnull"),
+            Trait.HAS_DEFAULT,
+            row.getBoolean("has_default"),
+            Trait.AUTO_INCREMENT,
+            row.getBoolean("is_auto_increment"),
+            Trait.GENERATED,
+            row.getBoolean("is_generated"),
+            Trait.TIMESTAMP,
+            row.getString("typname").startsWith("timestamp"),
+            Trait.OBJECT_ID,
+            row.getString("typname").equals("oid"),
+            Trait.DOMAIN,
+            row.getBoolean("has_domain"),
+            Trait.EXACT_NUMERIC,
+            PostgresqlCodecs.isExactNumeric(codec));
     return new Attribute(
         CatalogRows.createColumn(row.getString("attname"), codec, conversion, hasTrait),
         type.name(),

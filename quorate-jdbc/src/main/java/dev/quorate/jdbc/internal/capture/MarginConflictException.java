@@ -1,0 +1,23 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.catalog.EscrowEntry;
+import java.sql.SQLException;
+
+/**
+ * An addition fits its counter's value, but not every outcome of the other transactions' amounts
+ * (C2). Its local transaction must roll back, wait and run again.
+ */
+public final class MarginConflictException extends SQLException {
+  private static final long serialVersionUID = 1;
+
+  private final transient EscrowEntry entry;
+
+  MarginConflictException(String columnName, EscrowEntry entry) {
+    super(columnName + " is too near a bound for its undecided debits and credits");
+    this.entry = entry;
+  }
+
+  public EscrowEntry getEntry() {
+    return entry;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.client.Mark;
+import dev.quorate.jdbc.internal.capture.BranchEscrow.Demand;
+import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
+import dev.quorate.jdbc.internal.catalog.EscrowEntry;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.protocol.LockKey;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** The row of one execution under a reservation, and the escrow entry of each of its amounts. */
+final class Reservation {
+  private record Part(Amount amount, CounterBounds bounds, Demand demand, EscrowEntry entry) {
+    boolean fitsMargin(Tuple image, long margin) {
+      return margin == 0 || bounds.fitsMargin(image, entry.getAmount(), margin);
+    }
+  }
+
+  private final Table table;
+  private final Tuple image;
+  private final Tuple key;
+  private final LockKey lockKey;
+  private final List<Amount> amounts;
+  private final List<Part> parts = new ArrayList<>(1);
+
+  /** {@code image} precedes the execution. Only its key must be known. */
+  Reservation(Table table, Tuple image, LockKey lockKey, List<Amount> amounts) {
+    this.table = table;
+    this.image = image;
+    this.lockKey = lockKey;
+    this.amounts = amounts;
+    key = table.getKey().selectValues(image);
+  }
+
+  Tuple getImage() {
+    return image;
+  }
+
+  Tuple getKey() {
+    return key;
+  }
+
+  LockKey getLockKey() {
+    return lockKey;
+  }
+
+  List<Amount> getAmounts() {
+    return amounts;
+  }
+
+  /** Adds the entries to the locks of {@code capture}. It precedes the methods below. */
+  void addEscrowEntries(Capture capture, boolean isPrediction) {
+    Capture.BranchState branch = capture.getBranch();
+    long rowHash = Mark.ofValue(lockKey).hash();
+    for (Amount amount : amounts) {
+      CounterBounds bounds = amount.counter().bounds();
+      if (bounds != null && (amount.debitDemand() != 0 || amount.creditDemand() != 0)) {
+        String name = table.getColumn(amount.counter().columnIndex()).name();
+        Demand demand =
+            new Demand(
+                lockKey,
+                rowHash + name.toLowerCase(Locale.ROOT).hashCode(),
+                amount.debitDemand(),
+                amount.creditDemand());
+        EscrowEntry entry =
+            branch == null
+                ? demand.createEntry()
+                : branch
+                    .getEscrow()
+                    .getEntry(demand, isPrediction ? capture.countPrediction(demand) : 0);
+        parts.add(new Part(amount, bounds, demand, entry));
+        capture.getLocks().addEscrowEntry(entry);
+      }
+    }
+  }
+
+  /** Returns whether each margin is granted, and the value in {@code row} fits it. */
+  boolean fitsMargins(Tuple row) {
+    return parts.stream()
+        .allMatch(part -> part.entry.hasMargin() && part.fitsMargin(row, part.entry.getMargin()));
+  }
+
+  boolean hasMarginGuards() {
+    return parts.stream().anyMatch(part -> part.entry.getMargin() != 0);
+  }
+
+  void appendMarginGuards(SqlBuilder sql) {
+    for (Part part : parts) {
+      if (part.entry.getMargin() != 0) {
+        part.bounds.appendMarginGuards(sql, part.entry.getAmount(), part.entry.getMargin());
+      }
+    }
+  }
+
+  /** Throws unless the locked {@code row}, which precedes the execution, fits the known margins. */
+  void checkMargins(Tuple row) throws SQLException {
+    for (Part part : parts) {
+      if (!part.fitsMargin(row, part.entry.getMargin())) {
+        throw new MarginConflictException(
+            table + "." + table.getColumn(part.amount.counter().columnIndex()).name(), part.entry);
+      }
+    }
+  }
+
+  /** Follows the execution, once {@code capture} has its changes. */
+  void recordExecution(Capture capture) {
+    Capture.BranchState branch = capture.getBranch();
+    for (Part part : parts) {
+      if (branch == null) {
+        part.entry.setPendingCheck(
+            margin -> part.bounds.fitsUpperMargin(image, part.entry.getAmount(), margin));
+      } else if (!part.entry.hasMargin()) {
+        part.entry.setPendingCheck(margin -> part.fitsMargin(image, margin));
+      }
+      if (branch != null && amounts.stream().anyMatch(amount -> amount.value().signum() != 0)) {
+        branch.getEscrow().recordUse(part.demand);
+      }
+    }
+  }
+}
