@@ -206,10 +206,14 @@ final class DatabaseCommit {
 
   /**
    * Replays the transaction and returns false, or rethrows {@code failure}. Returns true if the
-   * server had aborted a transaction without a record, whose commit is then a rollback.
+   * server had aborted the transaction; as with the driver, its commit is then a rollback.
    */
   private boolean recoverFrom(SQLException failure) throws SQLException {
-    if ("25P02".equals(failure.getSQLState()) && !hasRecord()) {
+    if ("25P02".equals(failure.getSQLState())) { // An earlier error has aborted the transaction.
+      state = State.UNSENT;
+      if (branch != null && kind == Kind.WRITE) {
+        throw failure;
+      }
       holder.getSession().rollback();
       return true;
     } else if (failure instanceof DeferredWriteException) {
