@@ -283,6 +283,31 @@ public final class TransactionContext {
    */
   public void verifyBinding() {
     Scope scope = findOpenScope();
+    if (scope == null || !scope.isVerified) {
+      verifyScope(scope);
+    }
+  }
+
+  /**
+   * For participants: inspects the stack at once, where it is shorter than at each {@link
+   * #verifyBinding} of {@code action}. That must be one write, and not the application's own code.
+   */
+  public static <T extends @Nullable Object, E extends Throwable> T callWrite(
+      LocalCallable<T, E> action) throws E {
+    Scope scope = findOpenScope();
+    if (scope == null || scope.context == null) {
+      return action.call();
+    }
+    boolean wasVerified = scope.isVerified;
+    scope.isVerified = !scope.hasInnerStage();
+    try {
+      return action.call();
+    } finally {
+      scope.isVerified = wasVerified;
+    }
+  }
+
+  private void verifyScope(@Nullable Scope scope) {
     if (scope != null && equals(scope.context) && scope.isAmbiguous()) {
       markRollbackOnly("a write or call in a dependent stage of a CompletableFuture");
       throw new QuorateException(
@@ -294,7 +319,7 @@ public final class TransactionContext {
 
   /** Begins a call to a participant. The caller must close it. */
   public OutgoingCall beginCall() {
-    verifyBinding();
+    verifyScope(findOpenScope());
     return new OutgoingCall(this);
   }
 
@@ -505,6 +530,9 @@ public final class TransactionContext {
 
     /** Only {@link #owner} uses it. */
     private @Nullable Scope outerScope = findOpenScope();
+
+    /** Whether {@link #owner} is inside {@link #callWrite}, which has found no inner stage. */
+    private boolean isVerified;
 
     private volatile boolean isClosed;
 

@@ -10,11 +10,22 @@ import java.security.NoSuchAlgorithmException;
 public final class Digests {
   static final int SHA_256_BYTES = 32;
 
+  /** A copy is several times cheaper than the lookup of a provider. It is never updated. */
+  private static final MessageDigest PROTOTYPE = createDigest();
+
   private Digests() {}
 
   static byte[] computeSha256(byte[] input) {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(input);
+      return ((MessageDigest) PROTOTYPE.clone()).digest(input);
+    } catch (CloneNotSupportedException unsupported) {
+      return createDigest().digest(input);
+    }
+  }
+
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("Every Java platform provides SHA-256", e);
     }

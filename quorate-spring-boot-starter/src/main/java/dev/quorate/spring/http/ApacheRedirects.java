@@ -11,6 +11,15 @@ final class ApacheRedirects {
   private static final String CONFIG_CLASS = "org.apache.hc.client5.http.config.RequestConfig";
   private static final String CONFIG_ATTRIBUTE = "http.request-config";
 
+  /** By the class of a request's context, whose loader has it. */
+  private static final ClassValue<Class<?>> CONFIG_CLASSES =
+      new ClassValue<>() {
+        @Override
+        protected Class<?> computeValue(Class<?> contextClass) {
+          return ClassUtils.resolveClassName(CONFIG_CLASS, contextClass.getClassLoader());
+        }
+      };
+
   private ApacheRedirects() {}
 
   /**
@@ -19,8 +28,7 @@ final class ApacheRedirects {
    */
   static Object createConfig(
       @Nullable Object requestConfig, Object context, @Nullable Object clientConfig) {
-    Class<?> configClass =
-        ClassUtils.resolveClassName(CONFIG_CLASS, context.getClass().getClassLoader());
+    Class<?> configClass = CONFIG_CLASSES.get(context.getClass());
     Object config = requestConfig != null ? requestConfig : findContextConfig(context, configClass);
     if (config == null) {
       config = clientConfig;

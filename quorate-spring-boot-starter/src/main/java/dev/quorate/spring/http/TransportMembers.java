@@ -3,6 +3,9 @@ package dev.quorate.spring.http;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.MethodInvoker;
 import org.springframework.util.ReflectionUtils;
@@ -12,6 +15,18 @@ import org.springframework.util.ReflectionUtils;
  * setting for the redirects of one request. A missing member fails the call before it is sent.
  */
 final class TransportMembers {
+  /** Each method name has one signature in the calls of this package. */
+  private record MethodName(String name, int parameterCount) {}
+
+  /** A search throws internally for a primitive parameter, and so walks the stack. */
+  private static final ClassValue<Map<MethodName, Method>> METHODS =
+      new ClassValue<>() {
+        @Override
+        protected Map<MethodName, Method> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
   private TransportMembers() {}
 
   static Object getField(Object target, String fieldName) {
@@ -28,21 +43,31 @@ final class TransportMembers {
 
   /** Calls a static method if {@code target} is a class. A null result becomes {@code target}. */
   static Object invokeMethod(Object target, String methodName, Object... arguments) {
-    MethodInvoker invoker = new MethodInvoker();
-    if (target instanceof Class<?> type) {
-      invoker.setTargetClass(type);
-    } else {
-      invoker.setTargetObject(target);
-    }
-    invoker.setTargetMethod(methodName);
-    invoker.setArguments(arguments);
+    Class<?> type = target instanceof Class<?> targetClass ? targetClass : target.getClass();
+    MethodName name = new MethodName(methodName, arguments.length);
     try {
-      invoker.prepare();
-      Object result = invoker.invoke();
+      Method method = METHODS.get(type).get(name);
+      if (method == null) {
+        method = findMethod(type, methodName, arguments);
+        METHODS.get(type).put(name, method);
+      }
+      Object result = method.invoke(target instanceof Class ? null : target, arguments);
       return result == null ? target : result;
     } catch (ReflectiveOperationException failure) {
       throw new IllegalStateException(formatFailure(target, methodName), failure);
     }
+  }
+
+  private static Method findMethod(Class<?> type, String methodName, Object[] arguments)
+      throws ReflectiveOperationException {
+    MethodInvoker invoker = new MethodInvoker();
+    invoker.setTargetClass(type);
+    invoker.setTargetMethod(methodName);
+    invoker.setArguments(arguments);
+    invoker.prepare();
+    Method method = invoker.getPreparedMethod();
+    ReflectionUtils.makeAccessible(method);
+    return method;
   }
 
   private static Field openField(Object target, String fieldName) {

@@ -60,7 +60,12 @@ public final class LockKeyFormat {
     }
 
     boolean hasColumn(int columnIndex) {
-      return components.stream().anyMatch(component -> component.columnIndex == columnIndex);
+      for (var component : components) {
+        if (component.columnIndex == columnIndex) {
+          return true;
+        }
+      }
+      return false;
     }
 
     boolean hasColumnsOf(KeyShape other) {
@@ -181,11 +186,11 @@ public final class LockKeyFormat {
     LockKey oldKey = shape.createKey(before);
     LockKey newKey = shape.createKey(after);
     // Unequal values may share a key, so the values decide whether there is a change.
-    boolean isUnchanged =
-        before != null
-            && after != null
-            && Objects.equals(oldKey, newKey)
-            && shape.components.stream().allMatch(part -> part.isUnchanged(before, after));
+    boolean isUnchanged = Objects.equals(oldKey, newKey);
+    for (var part : shape.components) {
+      isUnchanged =
+          isUnchanged && before != null && after != null && part.isUnchanged(before, after);
+    }
     if (!isUnchanged && oldKey != null) {
       sink.accept(oldKey);
     }

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.dialect;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +55,12 @@ public record TableMetadata(
     if (validityCondition == null || validityCondition.getImplicitCalls().isEmpty()) {
       return List.of();
     }
-    ImplicitCall.Cause cause = new ImplicitCall.Write(name);
-    return validityCondition.getImplicitCalls().stream()
-        .filter(call -> call.cause().equals(cause))
-        .toList();
+    List<ImplicitCall> calls = new ArrayList<>(0);
+    for (ImplicitCall call : validityCondition.getImplicitCalls()) {
+      if (call.cause() instanceof ImplicitCall.Write write && write.table().equals(name)) {
+        calls.add(call);
+      }
+    }
+    return Collections.unmodifiableList(calls);
   }
 }

@@ -15,9 +15,9 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,11 +147,12 @@ public final class UndoTrial {
   private static boolean needsTrial(Session session, Schema schema, UndoRecord record)
       throws SQLException {
     List<Change.RowChange> changes = record.listChanges(Change.RowChange.class);
-    Set<List<Object>> insertedRows =
-        changes.stream()
-            .filter(change -> change.before() == null)
-            .map(UndoTrial::getRowIdentity)
-            .collect(Collectors.toSet());
+    Set<List<Object>> insertedRows = new HashSet<>();
+    for (Change.RowChange change : changes) {
+      if (change.before() == null) {
+        insertedRows.add(getRowIdentity(change));
+      }
+    }
     for (Change.RowChange change : changes) {
       Table table =
           change.before() == null
@@ -191,12 +192,15 @@ public final class UndoTrial {
 
   /** No UPDATE can assign a value to PostgreSQL's GENERATED ALWAYS identity. */
   private static boolean changesGeneratedNumber(Table table, Change.RowChange change) {
-    return change.after() != null
-        && change.layout().columns().stream()
-            .skip(change.layout().keyColumnCount())
-            .mapToInt(name -> table.findColumn(new Identifier(name, true)))
-            .anyMatch(
-                index ->
-                    index >= 0 && table.getColumn(index).hasTrait(Column.Trait.AUTO_INCREMENT));
+    List<String> names = change.layout().columns();
+    for (int position = change.layout().keyColumnCount();
+        change.after() != null && position < names.size();
+        position++) {
+      int index = table.findColumn(new Identifier(names.get(position), true));
+      if (index >= 0 && table.getColumn(index).hasTrait(Column.Trait.AUTO_INCREMENT)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import java.util.List;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -11,6 +10,7 @@ import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import java.sql.SQLException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** DDL in an open transaction, behind its {@link MigrationGuard}. */

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.proxy.StatementOptions.Property;
@@ -558,9 +559,15 @@ public sealed class LogicalStatement extends JdbcWrapper implements Statement
     try {
       CallRunner runner = createRunner(keyRequest, methodName);
       if (methodName.equals("executeBatch")) {
-        results.add(runner.runBatch(commands));
-      } else {
+        results.add(TransactionContext.callWrite(() -> runner.runBatch(commands)));
+      } else if (methodName.equals("executeQuery") || isSelect(commands.get(0).sql())) {
         runner.runCommand(commands.get(0), results);
+      } else {
+        TransactionContext.callWrite(
+            () -> {
+              runner.runCommand(commands.get(0), results);
+              return results;
+            });
       }
       warnings = results.get(results.size() - 1).warnings();
       execution = results.get(0).execution();
@@ -568,6 +575,15 @@ public sealed class LogicalStatement extends JdbcWrapper implements Statement
     } finally {
       isExecuting = false;
     }
+  }
+
+  /** A wrong answer costs only time: a write is then verified deeper in the stack. */
+  private static boolean isSelect(String sql) {
+    int index = 0;
+    while (index < sql.length() && Character.isWhitespace(sql.charAt(index))) {
+      index++;
+    }
+    return sql.regionMatches(/* ignoreCase= */ true, index, "SELECT", 0, "SELECT".length());
   }
 
   private CallRunner createRunner(KeyRequest keyRequest, String methodName) {

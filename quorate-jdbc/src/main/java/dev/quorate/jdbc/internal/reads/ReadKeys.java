@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -29,10 +30,13 @@ public final class ReadKeys {
 
   /** Returns the rows that the reads name by primary key. */
   public List<LockKey> listRows() {
-    return keys.stream()
-        .filter(ReadKey.WriteLock.class::isInstance)
-        .map(key -> ((ReadKey.WriteLock) key).key())
-        .toList();
+    List<LockKey> rows = new ArrayList<>(keys.size());
+    for (ReadKey key : keys) {
+      if (key instanceof ReadKey.WriteLock lock) {
+        rows.add(lock.key());
+      }
+    }
+    return rows;
   }
 
   /** Returns whether the reads may have returned rows other than {@link #listRows}. */

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.sql;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
@@ -9,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a statement that takes no global locks can invalidate a pending undo.

@@ -51,9 +51,8 @@ final class EarlierBranches {
 
   /** Omits the keys of a migration that must wait for these branches' transaction anyway. */
   synchronized MigrationKeys createMigrationKeys(Dialect dialect, Set<TableName> recordedTables) {
-    return new MigrationKeys(
-        dialect,
-        recordedTables.stream().filter(table -> !tables.contains(table)).toList(),
-        tables.isEmpty() && !recordedTables.isEmpty());
+    Set<TableName> newTables = new HashSet<>(recordedTables);
+    newTables.removeAll(tables);
+    return new MigrationKeys(dialect, newTables, tables.isEmpty() && !recordedTables.isEmpty());
   }
 }

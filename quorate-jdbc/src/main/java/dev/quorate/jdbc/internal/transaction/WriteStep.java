@@ -366,9 +366,11 @@ public final class WriteStep implements Step {
       }
       return current;
     } finally {
-      if ((current.size() < group.entries.size()
-              || current.stream().anyMatch(result -> result.updateCount() <= 0))
-          && addsToColumn(planned)) {
+      boolean hasMissedRow = current.size() < group.entries.size();
+      for (WriteResult result : current) {
+        hasMissedRow |= result.updateCount() <= 0;
+      }
+      if (hasMissedRow && addsToColumn(planned)) {
         read.recordFailedDebit();
       }
     }
@@ -399,8 +401,15 @@ public final class WriteStep implements Step {
 
   private static boolean addsToColumn(PlannedStatement planned) {
     return planned.statement() instanceof Modification modification
-        && modification.assignments().stream()
-            .anyMatch(assignment -> assignment.value() instanceof Operand.Delta);
+        && countDeltas(modification) > 0;
+  }
+
+  private static int countDeltas(Modification modification) {
+    int deltaCount = 0;
+    for (var assignment : modification.assignments()) {
+      deltaCount += assignment.value() instanceof Operand.Delta ? 1 : 0;
+    }
+    return deltaCount;
   }
 
   /** Returns whether it can give a column of an existing row a value from the application. */
@@ -410,8 +419,7 @@ public final class WriteStep implements Step {
           && insert.conflictAction() != ConflictAction.SKIP;
     }
     return !(planned.statement() instanceof Modification modification)
-        || modification.assignments().stream()
-            .anyMatch(assignment -> !(assignment.value() instanceof Operand.Delta));
+        || countDeltas(modification) < modification.assignments().size();
   }
 
   private static boolean isOverwrite(PlannedStatement planned) {

@@ -1,13 +1,12 @@
 package dev.quorate.jdbc.internal.undo;
 
-import org.jspecify.annotations.Nullable;
-import dev.quorate.jdbc.internal.dialect.Identifier;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one statement that could invalidate an undo, or read a value that is undone, under a {@link
@@ -135,7 +135,8 @@ public final class MigrationGuard {
       case SQLITE -> new Identifier("main", true);
       case POSTGRESQL ->
           new Identifier(
-              Queries.queryString(connection, "SELECT coalesce(current_schema(), 'pg_catalog')"), true);
+              Queries.queryString(connection, "SELECT coalesce(current_schema(), 'pg_catalog')"),
+              true);
     };
   }
 

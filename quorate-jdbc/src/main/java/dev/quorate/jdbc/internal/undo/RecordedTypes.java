@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.undo;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -12,6 +13,7 @@ import dev.quorate.jdbc.internal.undo.Change.ColumnTypes;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,37 +50,35 @@ public final class RecordedTypes {
         Table table = schema.findTable(() -> session, change.layout().table()).orElse(null);
         if (table != null && table.getMetadata().undoLimits().usesTimeZone()) {
           String zone = PostgresqlTimeZone.readTimeZone(session.getConnectionForSettings());
-          return List.of(
-              new ColumnTypes(
-                  new Layout(table.getName(), CHECK_TIME_ZONE_MARKER, 1),
-                  new Tuple(new Object[] {zone})));
+          return List.of(createMark(table, CHECK_TIME_ZONE_MARKER, zone));
         }
       }
     }
     return List.of();
   }
 
-  /** Returns the mark for {@link #findTimeZone}, if the server computes values of {@code rows}. */
-  static List<Change> listTimeZoneMarks(Dialect dialect, List<WrittenRow> rows) {
+  /**
+   * Returns the mark for {@link #findTimeZone}, if the server computes values in {@code tables}.
+   */
+  static List<Change> listTimeZoneMarks(Dialect dialect, Set<Table> tables) {
     if (dialect.getConstraintControl() != ConstraintControl.MYSQL) {
       return List.of();
     }
     String zone = Objects.requireNonNullElse(dialect.getWriteTimeZone(), "+00:00");
-    return rows.stream()
-        .map(WrittenRow::table)
-        .distinct()
-        .filter(
-            table ->
-                table.hasTriggers()
-                    || table.getMetadata().columns().stream()
-                        .anyMatch(column -> column.hasTrait(Trait.GENERATED)))
-        .limit(1)
-        .<Change>map(
-            table ->
-                new ColumnTypes(
-                    new Layout(table.getName(), TIME_ZONE_MARKER, 1),
-                    new Tuple(new Object[] {zone})))
-        .toList();
+    for (Table table : tables) {
+      boolean hasComputedValues = table.hasTriggers();
+      for (Column column : table.getMetadata().columns()) {
+        hasComputedValues |= column.hasTrait(Trait.GENERATED);
+      }
+      if (hasComputedValues) {
+        return List.of(createMark(table, TIME_ZONE_MARKER, zone));
+      }
+    }
+    return List.of();
+  }
+
+  private static Change createMark(Table table, List<String> marker, String value) {
+    return new ColumnTypes(new Layout(table.getName(), marker, 1), new Tuple(new Object[] {value}));
   }
 
   /** Returns the zone of the first branch that recorded one. */
@@ -94,17 +94,14 @@ public final class RecordedTypes {
   }
 
   /** Returns the marks from which {@link #listTablesWithSafeTriggers} restores the declarations. */
-  static List<Change> listSafeTriggerMarks(List<WrittenRow> rows) {
-    return rows.stream()
-        .map(WrittenRow::table)
-        .filter(table -> table.getPolicy().hasSafeTriggers())
-        .distinct()
-        .<Change>map(
-            table ->
-                new ColumnTypes(
-                    new Layout(table.getName(), SAFE_TRIGGERS_MARKER, 1),
-                    new Tuple(new Object[] {""})))
-        .toList();
+  static List<Change> listSafeTriggerMarks(Set<Table> tables) {
+    List<Change> marks = new ArrayList<>(0);
+    for (Table table : tables) {
+      if (table.getPolicy().hasSafeTriggers()) {
+        marks.add(createMark(table, SAFE_TRIGGERS_MARKER, ""));
+      }
+    }
+    return marks;
   }
 
   public static List<String> listTablesWithSafeTriggers(UndoRecord record) {
@@ -126,12 +123,13 @@ public final class RecordedTypes {
     }
     List<Change> changes = new ArrayList<>();
     columnsByTable.forEach(
-        (table, columns) ->
-            changes.add(
-                new ColumnTypes(
-                    new Layout(table.getName(), List.copyOf(columns), columns.size()),
-                    new Tuple(
-                        columns.stream().map(table.getMetadata().typeNames()::get).toArray()))));
+        (table, columns) -> {
+          List<String> names = List.copyOf(columns);
+          @Nullable Object[] types = new Object[names.size()];
+          Arrays.setAll(types, index -> table.getMetadata().typeNames().get(names.get(index)));
+          changes.add(
+              new ColumnTypes(new Layout(table.getName(), names, names.size()), new Tuple(types)));
+        });
     return changes;
   }
 

@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.CatalogReader;
@@ -11,10 +12,11 @@ import dev.quorate.jdbc.internal.undo.Change.VersionChange;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,17 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     return changes;
   }
 
+  /** Returns the tables of all changes. */
+  public Set<TableName> listTables() {
+    Set<TableName> tables = new HashSet<>();
+    for (List<Change> statement : statements) {
+      for (Change change : statement) {
+        tables.add(change.layout().table());
+      }
+    }
+    return tables;
+  }
+
   /** Returns one record for each counter, with its deferred credits and their version changes. */
   public List<UndoRecord> splitCreditsByCounter() {
     Map<Counter, UndoRecord> records = new LinkedHashMap<>();
@@ -125,14 +138,19 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     List<Change> additions = LargeObjects.findCreatedObjects(session, rows);
     OrphanSearch search = new OrphanSearch(session, schema, rows, assignedKeyTables, outsideReader);
     additions.addAll(search.findOrphanedValues());
-    rows.stream()
-        .map(row -> Versions.createChange(row.table(), row.change().getKey()))
-        .filter(Objects::nonNull)
-        .distinct()
-        .forEach(additions::add);
+    Set<Change> versions = new LinkedHashSet<>();
+    Set<Table> tables = new LinkedHashSet<>();
+    for (WrittenRow row : rows) {
+      tables.add(row.table());
+      VersionChange version = Versions.createChange(row.table(), row.change().getKey());
+      if (version != null) {
+        versions.add(version);
+      }
+    }
+    additions.addAll(versions);
     additions.addAll(RecordedTypes.listTypes(rows));
-    additions.addAll(RecordedTypes.listSafeTriggerMarks(rows));
-    additions.addAll(RecordedTypes.listTimeZoneMarks(session.getDialect(), rows));
+    additions.addAll(RecordedTypes.listSafeTriggerMarks(tables));
+    additions.addAll(RecordedTypes.listTimeZoneMarks(session.getDialect(), tables));
     additions.addAll(RecordedTypes.listCheckTimeZoneMarks(session, schema, this));
     if (!additions.isEmpty()) {
       statements.add(additions);

@@ -32,10 +32,17 @@ record WrittenRow(Table table, RowChange change, int statementIndex) {
   /** Returns the values of {@code columns} in an image, or null if one is omitted or NULL. */
   @Nullable Tuple findValues(@Nullable Tuple image, List<String> columns) {
     List<String> recorded = change.layout().columns();
-    if (image == null || !recorded.containsAll(columns)) {
+    int[] positions = new int[columns.size()];
+    for (int index = 0; index < positions.length; index++) {
+      positions[index] = recorded.indexOf(columns.get(index));
+      if (positions[index] < 0) {
+        return null;
+      }
+    }
+    if (image == null) {
       return null;
     }
-    Tuple values = image.selectValues(columns.stream().mapToInt(recorded::indexOf).toArray());
+    Tuple values = image.selectValues(positions);
     return values.containsNull() ? null : values;
   }
 }

@@ -3,6 +3,7 @@ package dev.quorate.spring.internal.context;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.spring.LocalSynchronization;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.springframework.transaction.support.ResourceHolder;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
@@ -29,10 +29,14 @@ public final class RequestEntities implements LocalSynchronization {
 
   /** Returns those of the calling thread. */
   public static List<RequestEntities> listBound() {
-    return TransactionSynchronizationManager.getResourceMap().values().stream()
-        .filter(ResourceHolder.class::isInstance)
-        .flatMap(holder -> Stream.ofNullable(INSTANCES.get(holder)))
-        .toList();
+    List<RequestEntities> bound = new ArrayList<>(0);
+    for (Object holder : TransactionSynchronizationManager.getResourceMap().values()) {
+      RequestEntities entities = holder instanceof ResourceHolder ? INSTANCES.get(holder) : null;
+      if (entities != null) {
+        bound.add(entities);
+      }
+    }
+    return bound;
   }
 
   static RequestEntities forHolder(Object holder) {

@@ -24,6 +24,11 @@ public final class Observations implements SmartInitializingSingleton {
     registryBean.ifUnique(bean -> registry = bean);
   }
 
+  /** Returns false if the application has no registry, or has not created it yet. */
+  boolean hasRegistry() {
+    return !registry.equals(ObservationRegistry.NOOP);
+  }
+
   /** Observes a transaction that {@code method} begins. */
   public Observation createTransactionObservation(Method method) {
     return Observation.createNotStarted("quorate.transaction", registry)

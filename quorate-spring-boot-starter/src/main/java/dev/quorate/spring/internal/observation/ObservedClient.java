@@ -51,7 +51,9 @@ public final class ObservedClient {
       implements Interceptor {
     @Override
     public @Nullable Object interceptCall(Method method, Invocation target) throws Throwable {
-      if (BLOCKING_METHOD_NAMES.contains(method.getName())) {
+      if (!observations.hasRegistry()) {
+        return target.proceed();
+      } else if (BLOCKING_METHOD_NAMES.contains(method.getName())) {
         return observeRequest(method.getName(), target);
       }
       Object result = target.proceed();

@@ -19,10 +19,21 @@ public interface ParameterConverter {
   static ParameterConverter acceptStrings(Predicate<String> isStoredUnchanged) {
     return parameter ->
         parameter instanceof String text
-                && text.codePoints().noneMatch(c -> Character.getType(c) == Character.SURROGATE)
+                && !hasUnpairedSurrogate(text)
                 && isStoredUnchanged.test(text)
             ? text
             : null;
+  }
+
+  private static boolean hasUnpairedSurrogate(String text) {
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return true;
+      }
+      index += Character.charCount(codePoint);
+    }
+    return false;
   }
 
   /** Accepts a {@link UUID}, and its canonical string. */
