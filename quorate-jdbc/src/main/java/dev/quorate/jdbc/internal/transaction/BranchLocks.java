@@ -26,7 +26,6 @@ import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
-import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import dev.quorate.jdbc.internal.undo.SchemaOwners;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
@@ -45,7 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A branch of a global transaction: the locks that it holds and the record that undoes it. */
@@ -191,17 +189,23 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   /** Returns whether no other undecided transaction can have written under {@code locks}. */
   boolean areExclusive(LockSet locks) {
-    return areExclusive(locks.getWriteKeys())
-        && locks.getReservationKeys().stream()
-            .allMatch(
-                key ->
-                    privateLocks.getReservationKeys().contains(key)
-                        || privateLocks.getWriteKeys().contains(key));
+    for (LockKey key : locks.getReservationKeys()) {
+      if (!privateLocks.getReservationKeys().contains(key)
+          && !privateLocks.getWriteKeys().contains(key)) {
+        return false;
+      }
+    }
+    return areExclusive(locks.getWriteKeys());
   }
 
   /** Returns whether the transaction holds each write lock, or has it in a new row. */
   boolean areExclusive(Collection<LockKey> writeKeys) {
-    return writeKeys.stream().allMatch(this::isExclusive);
+    for (LockKey key : writeKeys) {
+      if (!isExclusive(key)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isExclusive(LockKey writeKey) {
@@ -264,13 +268,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   /** Returns the keys that must be free when this branch commits. */
   MigrationKeys createMigrationKeys(Dialect dialect) {
-    return contextReads.getEarlierBranches().createMigrationKeys(dialect, listRecordedTables());
-  }
-
-  private Set<TableName> listRecordedTables() {
-    return undoRecord.listChanges(Change.class).stream()
-        .map(change -> change.layout().table())
-        .collect(Collectors.toSet());
+    return contextReads.getEarlierBranches().createMigrationKeys(dialect, undoRecord.listTables());
   }
 
   void writeUndoRecord(Session session, CommitPreconditions preconditions) throws SQLException {
@@ -301,7 +299,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
       contextReads
           .getEarlierBranches()
           .addBranch(branch.getBranchId(), grantNanosByKey, held.getMarks());
-      contextReads.getEarlierBranches().addTables(listRecordedTables());
+      contextReads.getEarlierBranches().addTables(undoRecord.listTables());
       contextReads.recordWrites(held);
     }
     if (overlappedAcquire == null || vote == BranchVote.FAILED) {
