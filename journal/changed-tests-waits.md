@@ -6,3 +6,5 @@
 | `AsyncHandlerTest.firstRequestToUndeclaredHandlerReportsItsCommit`, expected to fail | Replaced by `firstRequestToUndeclaredHandlerReportsUnknownOutcomeAfterItsCommit` | A plain future does not record its transaction |
 | `SharedResultTest.completionOnThreadWithoutScopeIsRefused`, `AsyncHandlerTest.handlerThatHidesItsResultTypeRunsOnlyOnce` | The refused request gets 504, not 500 | Its work may commit |
 | `SharedResultTest.expiredOutcomeFailsTheResult` | Checks the exception's class, not its text | The class selects the response |
+| `DiagnosisTest`, three tests | They read the id after the first write, or ask for it, and no longer from the logging context at the method's start | A deferred begin has no id until then. The first test now also checks the initiator's logging context before and after that write |
+| The simulator's `TransactionRun` | 30% of the transactions start with a branch of the initiator and a deferred begin, so each seed gives another run | It adds R15 to the workload |

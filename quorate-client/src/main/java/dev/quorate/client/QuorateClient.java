@@ -71,6 +71,16 @@ public interface QuorateClient extends AutoCloseable {
   CompletableFuture<GlobalTransaction> beginAsync(Duration timeout);
 
   /**
+   * Like {@link #begin}, but binds nothing, and sends the begin with the transaction's first lock
+   * request, which saves a wait. An earlier call that needs the id, such as {@link
+   * GlobalTransaction#getId}, sends it and blocks. That request or call, and then the commit, throw
+   * the exception of a refused begin. The timeout counts from now.
+   *
+   * <p>It blocks like {@link #begin} at format version 3, and for 1 s after a begin has failed.
+   */
+  GlobalTransaction beginDeferred(Duration timeout);
+
+  /**
    * Reads a transaction's logged outcome, as after an {@link OutcomeUnknownException}.
    *
    * @throws QuorateException if its home group does not answer within the request timeout

@@ -1,6 +1,7 @@
 package dev.quorate.client;
 
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.DeferredId;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,10 @@ public final class TransactionContext {
   private final long transactionId;
   private final long signature;
   private final long deadlineNanos;
+
+  /** If it is not null, it replaces the three fields above. */
+  private final @Nullable DeferredId deferredId;
+
   private final Map<Resource, ReadValidator> readValidators = new ConcurrentHashMap<>();
   private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>();
   private volatile boolean isRollbackOnly;
@@ -50,6 +56,12 @@ public final class TransactionContext {
   private volatile boolean isReadValidationDeferred;
 
   private TransactionContext(long transactionId, long signature, Duration remainingTime) {
+    this(transactionId, signature, remainingTime, null);
+  }
+
+  private TransactionContext(
+      long transactionId, long signature, Duration remainingTime, @Nullable DeferredId deferredId) {
+    this.deferredId = deferredId;
     this.transactionId = transactionId;
     this.signature = signature;
     deadlineNanos = System.nanoTime() + remainingTime.toNanos();
@@ -71,6 +83,11 @@ public final class TransactionContext {
         new TransactionContext(header.transactionId(), header.signature(), header.remainingTime());
     CallReceipts.attachToContext(context, header);
     return context;
+  }
+
+  /** For the client: creates the context of {@link QuorateClient#beginDeferred}. */
+  public static TransactionContext fromDeferredId(DeferredId deferredId) {
+    return new TransactionContext(0, 0, Duration.ZERO, deferredId);
   }
 
   /**
@@ -180,7 +197,7 @@ public final class TransactionContext {
     TransactionContext current = getCurrent();
     for (Scope scope = findOpenScope(); scope != null; scope = scope.outerScope) {
       TransactionContext context = scope.isClosed ? null : scope.context;
-      if (context != null && (current == null || current.transactionId != context.transactionId)) {
+      if (context != null && (current == null || !current.hasSameTransaction(context))) {
         suspended.add(context);
       }
     }
@@ -320,6 +337,7 @@ public final class TransactionContext {
   /** Begins a call to a participant. The caller must close it. */
   public OutgoingCall beginCall() {
     verifyScope(findOpenScope());
+    var unused = getTransactionId(); // A refused begin must leave no call open.
     return new OutgoingCall(this);
   }
 
@@ -344,8 +362,39 @@ public final class TransactionContext {
     return callAnchored(this, Scope.Kind.PLAIN, action);
   }
 
+  /**
+   * Returns the id. After {@link QuorateClient#beginDeferred}, it may have to begin the
+   * transaction.
+   *
+   * @throws QuorateException if no group accepts that begin
+   */
   public long getTransactionId() {
-    return transactionId;
+    return deferredId == null ? transactionId : deferredId.awaitHeader().transactionId();
+  }
+
+  /** Returns whether {@link #getTransactionId} returns at once. */
+  public boolean hasId() {
+    return deferredId == null || deferredId.findHeader() != null;
+  }
+
+  /** Compares the ids, without causing a begin. */
+  public boolean hasSameTransaction(TransactionContext other) {
+    return equals(other)
+        || (hasId() && other.hasId() && getTransactionId() == other.getTransactionId());
+  }
+
+  /** For framework integrations: see {@link DeferredId#runWhenBegun}. */
+  public void runWhenBegun(LongConsumer action) {
+    if (deferredId == null) {
+      action.accept(transactionId);
+    } else {
+      deferredId.runWhenBegun(action);
+    }
+  }
+
+  /** For the client and framework integrations: null unless the begin was deferred. */
+  public @Nullable DeferredId findDeferredId() {
+    return deferredId;
   }
 
   /**
@@ -353,12 +402,13 @@ public final class TransactionContext {
    * transaction can no longer commit.
    */
   public Duration getRemainingTime() {
-    return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+    long endNanos = deferredId == null ? deadlineNanos : deferredId.getDeadlineNanos();
+    return Duration.ofNanos(Math.max(0, endNanos - System.nanoTime()));
   }
 
   /** Returns the secret part of the header value. */
   public long getSignature() {
-    return signature;
+    return deferredId == null ? signature : deferredId.awaitHeader().signature();
   }
 
   /** Makes the initiator's commit roll back, once the flag has reached the initiator's context. */
@@ -461,7 +511,7 @@ public final class TransactionContext {
   /** Returns the id, as the console and the {@code quorate} command show it. */
   @Override
   public String toString() {
-    return TransactionIds.format(transactionId);
+    return hasId() ? TransactionIds.format(getTransactionId()) : "(not begun)";
   }
 
   private static <T extends @Nullable Object, E extends Throwable> T callAnchored(

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.tcc.TccParticipant;
+import dev.quorate.protocol.TransactionIds;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.observation.Observation;
 import io.micrometer.observation.ObservationHandler;
@@ -83,8 +84,10 @@ class DiagnosisTest {
       String id =
           transactions.callGlobal(
               () -> {
-                String currentId = TransactionContext.getCurrent().toString();
+                assertThat(Service.getLoggedId()).isNull();
                 insertEntry(application.getBean(DataSource.class), "observed");
+                String currentId = TransactionContext.getCurrent().toString();
+                assertThat(Service.getLoggedId()).isEqualTo(currentId);
                 assertThat(sendRequest(application, "/logged-id")).isEqualTo(currentId);
                 assertThat(CompletableFuture.supplyAsync(Service::getLoggedId, executor).get())
                     .isEqualTo(currentId);
@@ -137,12 +140,12 @@ class DiagnosisTest {
       Transactions transactions = application.getBean(Transactions.class);
       List<String> ids = new ArrayList<>();
 
-      transactions.runAndRollBack(() -> ids.add(Service.getLoggedId()));
+      transactions.runAndRollBack(() -> ids.add(fetchCurrentId()));
       assertThatThrownBy(
               () ->
                   transactions.callGlobal(
                       () -> {
-                        ids.add(Service.getLoggedId());
+                        ids.add(fetchCurrentId());
                         return sendRequest(application, "/failure");
                       }))
           .hasStackTraceContaining("rolled back");
@@ -181,7 +184,7 @@ class DiagnosisTest {
               () ->
                   transactions.runGlobal(
                       () -> {
-                        ids.add(Service.getLoggedId());
+                        ids.add(fetchCurrentId());
                         assertThatThrownBy(
                                 () ->
                                     application
@@ -253,6 +256,10 @@ class DiagnosisTest {
         directory,
         "diagnosis",
         StringUtils.concatenateStringArrays(defaults, properties));
+  }
+
+  private static String fetchCurrentId() {
+    return TransactionIds.format(TransactionContext.getCurrent().getTransactionId());
   }
 
   private static void waitForReason(String transactionId, String pattern) {

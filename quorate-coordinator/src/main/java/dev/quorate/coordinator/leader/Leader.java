@@ -38,6 +38,7 @@ public final class Leader {
   private final DeliveryReceiver deliveries;
   private final TransactionAuthority authority;
   private final SignedRequestHandlers signed;
+  private final CarriedAcquires carriedAcquires;
 
   /** Takes over {@code state}, to which every entry of earlier terms has been applied. */
   public Leader(LeaderContext.Environment environment, GroupState state, long term) {
@@ -63,6 +64,7 @@ public final class Leader {
     deliveries = new DeliveryReceiver(context);
     authority = new TransactionAuthority(context, transactionSigner);
     signed = new SignedRequestHandlers(authority, home, resource);
+    carriedAcquires = new CarriedAcquires(home, resource.locks, signed.acquireHandler);
     state.setObservers(home, resource, deliveries);
     context.channels.announceLeadership();
   }
@@ -108,8 +110,7 @@ public final class Leader {
     recordQueueDelay(batch, queueDelayMs + home.getAdmission().computeLogQueueDelayMs());
     int requestCount =
         handleEach(session, batch.getAttachesList(), resource.resources::handleAttach)
-            + handleEach(session, batch.getBeginsList(), home::handleBegin)
-            + handleEach(session, batch.getAcquiresList(), signed.acquireHandler)
+            + carriedAcquires.handleRequests(session, batch)
             + handleEach(session, batch.getVotesList(), signed.voteHandler)
             + handleEach(session, batch.getDecidesList(), signed.decideHandler)
             + handleEach(session, batch.getOutcomeQueriesList(), home::handleOutcomeQuery)

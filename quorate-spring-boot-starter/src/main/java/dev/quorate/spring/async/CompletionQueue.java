@@ -87,6 +87,7 @@ final class CompletionQueue {
       return setValue.getAsBoolean();
     }
     for (TransactionContext context : contexts) {
+      var unusedId = context.getTransactionId(); // Sends a deferred begin, which may be refused.
       HeaderVerification.verifyHeader(context);
       if (TransactionOutcome.findForContext(context) == null) {
         contexts.forEach(
@@ -121,7 +122,10 @@ final class CompletionQueue {
   /** An error confirms nothing, so it needs no scope, and takes effect after any outcome. */
   boolean submitError(BooleanSupplier setError) {
     List<TransactionContext> contexts = listDependencies();
-    contexts.removeIf(context -> TransactionOutcome.findForContext(context) == null);
+    contexts.removeIf(
+        context ->
+            TransactionOutcome.findForContext(context) == null
+                || !TransactionOutcome.isObservable(context));
     if (contexts.isEmpty()) {
       return setError.getAsBoolean();
     }
@@ -239,7 +243,7 @@ final class CompletionQueue {
   }
 
   private boolean isOwnerTransaction(TransactionContext context) {
-    return ownerCall != null && ownerCall.getTransactionId() == context.getTransactionId();
+    return ownerCall != null && ownerCall.hasSameTransaction(context);
   }
 
   private boolean isOwnerDispatch() {

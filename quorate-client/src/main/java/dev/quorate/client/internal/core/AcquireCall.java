@@ -1,6 +1,7 @@
 package dev.quorate.client.internal.core;
 
 import static dev.quorate.client.internal.core.LockConversions.NO_WAIT;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.client.AcquireResult;
@@ -20,6 +21,15 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
   private final AcquireRequest.Builder request;
   private final int waitMs;
   private final Function<AcquireResult, T> resultConverter;
+
+  /** The session that has admitted the call. */
+  private @Nullable GroupSession session;
+
+  /** Whether the last request named its transaction by the token of a {@link DeferredBegin}. */
+  private boolean isSentWithToken;
+
+  /** The reply to such a request, while that of the begin is outstanding. */
+  private @Nullable Reply earlyReply;
 
   /** {@code request} has the keys, marks and reads; the call sets the other fields. */
   AcquireCall(
@@ -61,6 +71,57 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
     }
   }
 
+  /** Follows the admission of the branch. */
+  void submitToSession(GroupSession admittingSession, long nowNanos) {
+    session = admittingSession;
+    DeferredBegin begin = branch.findPendingBegin();
+    if (begin == null) {
+      admittingSession.submit(this, nowNanos);
+    } else {
+      begin.submitAcquire(this, admittingSession, nowNanos);
+    }
+  }
+
+  /** Sends the call with its transaction's id, or fails it with {@code beginFailure}. */
+  void submitAfterBegin(@Nullable QuorateException beginFailure) {
+    if (getResult().isDone()) {
+      return;
+    } else if (beginFailure != null) {
+      branch.releaseAdmission(branch.getTimeNanos());
+      handleFailure(beginFailure);
+    } else if (branch.isEnded()) {
+      handleFailure(new QuorateException(ErrorCode.CLOSED, "The acquire outlived " + branch));
+    } else {
+      requireNonNull(session).submit(this, branch.getTimeNanos());
+    }
+  }
+
+  @Override
+  void handleReply(Reply reply) {
+    if (isSentWithToken && branch.findPendingBegin() != null) {
+      earlyReply = reply;
+    } else if (isSentWithToken && reply.getStatus() == Status.INVALID_REQUEST) {
+      submitAfterBegin(null);
+    } else {
+      super.handleReply(reply);
+    }
+  }
+
+  /** Follows the reply to the begin that has carried this call. */
+  void handleEarlyReply() {
+    Reply reply = earlyReply;
+    earlyReply = null;
+    if (reply != null) {
+      handleReply(reply);
+    }
+  }
+
+  /** Precedes a repetition of this call in another transaction. */
+  void discardEarlyReply() {
+    earlyReply = null;
+    setFirstArrivalIndex(0);
+  }
+
   @Override
   ResourceRoute getResource() {
     return branch.getResource();
@@ -68,18 +129,21 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
 
   @Override
   long getTransactionId() {
-    return branch.getTransactionId();
+    return branch.findPendingBegin() == null ? branch.getTransactionId() : 0;
   }
 
   @Override
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
     branch.handleAcquireSent();
+    DeferredBegin begin = branch.findPendingBegin();
+    isSentWithToken = begin != null;
     request
         .setRequestId(requestId)
         .setFirstArrivalIndex(getFirstArrivalIndex())
         .setResourceId(getResource().id())
-        .setTransactionId(branch.getTransactionId())
-        .setTransactionSignature(branch.getSignature())
+        .setTransactionToken(begin == null ? 0 : begin.getToken())
+        .setTransactionId(getTransactionId())
+        .setTransactionSignature(begin == null ? branch.getSignature() : 0)
         .setBranchId(branch.getBranchId())
         .setWaitMs(LockConversions.computeRemainingWaitMs(waitMs, nowNanos - getStartNanos()));
     frame.addRequest(RequestBatch.ACQUIRES_FIELD_NUMBER, request.build());

@@ -2,6 +2,7 @@ package dev.quorate.client.internal.core;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.BeginRequest;
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A begin. Any group can serve it; a repetition may leave an empty transaction that times out. */
-final class BeginCall extends FutureCall<GlobalTransaction> {
+class BeginCall extends FutureCall<GlobalTransaction> {
   private static final int ANY_GROUP = -1;
 
   private final Dispatcher dispatcher;
@@ -81,6 +82,7 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
         BeginRequest.newBuilder()
             .setRequestId(requestId)
             .setInitiatorToken(dispatcher.getInitiatorToken())
+            .setTransactionToken(getTransactionToken())
             .setTimeoutMs(sentTimeoutMs)
             .setBacklogCount(throttle.getBacklogCount())
             .build());
@@ -96,11 +98,19 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
     dispatcher.getBeginThrottle().recordSuccess(nowNanos);
     long id = reply.getTransactionId();
     // The leader started sentTimeoutMs at some time before its reply, so that is an upper bound.
-    return new TransactionHandle(
-        dispatcher,
+    return createTransaction(
         new TransactionHeader(
             id, reply.getTransactionSignature(), Duration.ofMillis(sentTimeoutMs)),
         nowNanos + TimeUnit.MILLISECONDS.toNanos(computeRemainingMs(nowNanos)));
+  }
+
+  /** See {@link DeferredBegin}. */
+  long getTransactionToken() {
+    return 0;
+  }
+
+  GlobalTransaction createTransaction(TransactionHeader header, long deadlineNanos) {
+    return new TransactionHandle(dispatcher, TransactionContext.fromHeader(header), deadlineNanos);
   }
 
   private int computeRemainingMs(long nowNanos) {

@@ -29,6 +29,7 @@ final class BeginThrottle {
   private int successCount;
   private int previousSuccessCount;
   private long overloadEndMs = Long.MIN_VALUE;
+  private long failureEndMs = Long.MIN_VALUE;
   private String refusalMessage = "";
   private boolean isRateAccepted;
   private boolean isOutageEnding;
@@ -71,6 +72,11 @@ final class BeginThrottle {
     }
   }
 
+  /** Returns whether a begin has failed recently, so that the next should precede its work. */
+  synchronized boolean hasRecentFailure(long nowNanos) {
+    return NANOSECONDS.toMillis(nowNanos) < failureEndMs;
+  }
+
   synchronized int getBacklogCount() {
     return (int) backlogCount;
   }
@@ -85,6 +91,7 @@ final class BeginThrottle {
 
   synchronized void recordFailure(QuorateException failure, long nowNanos) {
     inFlightCount--;
+    failureEndMs = NANOSECONDS.toMillis(nowNanos) + AdmissionWindow.HISTORY_MS;
     if (failure.getCode() == ErrorCode.OVERLOADED) {
       overloadEndMs = NANOSECONDS.toMillis(nowNanos) + AdmissionWindow.HISTORY_MS;
       refusalMessage = String.valueOf(failure.getMessage());

@@ -56,11 +56,21 @@ final class BranchHandle implements Branch {
   private long admissionNanos = -1;
 
   BranchHandle(Dispatcher dispatcher, ResourceHandle resource, TransactionContext context) {
+    this(
+        dispatcher,
+        resource,
+        context,
+        CallReceipts.forContext(context)
+            .createBranchId(dispatcher.getEnvironment().nextRandomLong()));
+  }
+
+  private BranchHandle(
+      Dispatcher dispatcher, ResourceHandle resource, TransactionContext context, long branchId) {
     this.dispatcher = dispatcher;
     this.resource = resource;
     this.context = context;
     receipts = CallReceipts.forContext(context);
-    branchId = receipts.createBranchId(dispatcher.getEnvironment().nextRandomLong());
+    this.branchId = branchId;
   }
 
   ResourceRoute getResource() {
@@ -70,6 +80,27 @@ final class BranchHandle implements Branch {
   @Override
   public long getTransactionId() {
     return context.getTransactionId();
+  }
+
+  /** Returns null if the transaction has an id. */
+  @Nullable DeferredBegin findPendingBegin() {
+    return DeferredBegin.findPending(context);
+  }
+
+  long getTimeNanos() {
+    return dispatcher.getEnvironment().getTimeNanos();
+  }
+
+  boolean isEnded() {
+    return isEnded;
+  }
+
+  /** Ends the copy of this branch that an abandoned begin may have registered in {@code other}. */
+  void failInTransaction(TransactionContext other) {
+    BranchHandle copy = new BranchHandle(dispatcher, resource, other, branchId);
+    copy.isAcquireSent = true;
+    other.markRollbackOnly("a begin that its client has abandoned");
+    copy.vote(BranchVote.FAILED);
   }
 
   long getSignature() {
@@ -137,6 +168,10 @@ final class BranchHandle implements Branch {
 
   @Override
   public CompletableFuture<CheckResult> checkAsync(Collection<LockKey> keys, List<ReadSet> reads) {
+    DeferredBegin begin = findPendingBegin();
+    if (begin != null) {
+      return begin.startAsync().thenCompose(header -> checkAsync(keys, reads));
+    }
     return new CheckLocksCall<>(
             dispatcher, getResource(), keys, reads, NO_WAIT, (result, hasConflict) -> result)
         .submit(this);
@@ -305,7 +340,8 @@ final class BranchHandle implements Branch {
     if (resource.isClosed()) {
       return new QuorateException(ErrorCode.CLOSED, getResource().name() + " is closed");
     }
-    if (TransactionIds.getGroupId(getTransactionId()) >= dispatcher.getGroupCount()) {
+    if (findPendingBegin() == null
+        && TransactionIds.getGroupId(getTransactionId()) >= dispatcher.getGroupCount()) {
       return new QuorateException(
           ErrorCode.INVALID_REQUEST, "This cluster did not issue the transaction id " + context);
     }
@@ -328,6 +364,9 @@ final class BranchHandle implements Branch {
   private CompletableFuture<Void> requestRollback() {
     isRollbackRequested = true;
     context.markRollbackOnly();
+    if (findPendingBegin() != null) {
+      return CompletableFuture.allOf(); // No other context exists, so the initiator sees the flag.
+    }
     return DecideCall.createBackgroundRollback(
             dispatcher, context, RollbackCause.BRANCH_FAILED, context.getRemainingTime().toMillis())
         .setFailure(getResource().id(), context.getRollbackReason())

@@ -79,7 +79,7 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
   @Override
   public void startRequest(AcquireCall<?> call, long waitMs) {
     if (call.getBranch().tryAdmit(nowNanos)) {
-      session.submit(call, nowNanos);
+      call.submitToSession(session, nowNanos);
     } else {
       call.handleFailure(
           new QuorateException(ErrorCode.CLOSED, "The acquire outlived " + call.getBranch()));

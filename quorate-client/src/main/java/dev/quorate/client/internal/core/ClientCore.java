@@ -11,6 +11,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.FutureWaits;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
@@ -87,6 +88,22 @@ public final class ClientCore implements QuorateClient {
   @Override
   public CompletableFuture<GlobalTransaction> beginAsync(Duration timeout) {
     return createBeginCall(timeout).submitUnlessThrottled();
+  }
+
+  @Override
+  public GlobalTransaction beginDeferred(Duration timeout) {
+    if (getFormatVersion() < FormatVersions.V4
+        || dispatcher
+            .getBeginThrottle()
+            .hasRecentFailure(dispatcher.getEnvironment().getTimeNanos())) {
+      return dispatcher.awaitResult(createBeginCall(timeout)::submitUnlessThrottled);
+    }
+    return createDeferredTransaction(timeout);
+  }
+
+  /** Like {@link #beginDeferred}, but never blocks. */
+  public GlobalTransaction createDeferredTransaction(Duration timeout) {
+    return new DeferredTransaction(new DeferredBegin(dispatcher, convertTimeout(timeout)));
   }
 
   @Override
@@ -184,12 +201,16 @@ public final class ClientCore implements QuorateClient {
   }
 
   private BeginCall createBeginCall(Duration timeout) {
+    return new BeginCall(dispatcher, convertTimeout(timeout));
+  }
+
+  private static int convertTimeout(Duration timeout) {
     if (timeout.compareTo(Duration.ofMillis(Limits.MAX_TIMEOUT_MS)) > 0) {
       throw new QuorateException(
           ErrorCode.LIMIT_EXCEEDED,
           "timeout must be 1 to " + Limits.MAX_TIMEOUT_MS + " ms, but is " + timeout);
     }
-    return new BeginCall(dispatcher, ClientConfig.convertTimeoutToMs("timeout", timeout));
+    return ClientConfig.convertTimeoutToMs("timeout", timeout);
   }
 
   private void awaitTermination() {

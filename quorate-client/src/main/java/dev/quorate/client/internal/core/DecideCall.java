@@ -47,7 +47,7 @@ final class DecideCall extends FutureCall<Void> {
     super(TransactionIds.getGroupId(context.getTransactionId()), timeoutNanos);
     this.transactionId = context.getTransactionId();
     this.signature = context.getSignature();
-    this.initiatorToken = dispatcher.getInitiatorToken();
+    this.initiatorToken = DeferredBegin.getCommitToken(dispatcher, context);
     this.rollbackCause = rollbackCause;
     this.expectedOutcome = expectedOutcome;
   }

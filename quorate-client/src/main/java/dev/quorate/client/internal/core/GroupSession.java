@@ -183,6 +183,15 @@ final class GroupSession implements LeaderTracker.Listener {
     return sentCalls.hasCall(predicate) || unsentCalls.stream().anyMatch(predicate);
   }
 
+  /** Removes {@code call} if it is unanswered. A later reply to it is ignored. */
+  void removeCall(Call call) {
+    if (call.equals(sentCalls.findCall(call.getRequestId()))) {
+      sentCalls.removeCall(call.getRequestId());
+    } else {
+      unsentCalls.remove(call);
+    }
+  }
+
   /** Removes and returns the matching calls, oldest first. Later replies to them are ignored. */
   List<Call> removeCalls(Predicate<Call> predicate) {
     List<Call> removedCalls = sentCalls.removeCalls(predicate);

@@ -10,7 +10,6 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.PendingAcquires;
-import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
@@ -38,9 +37,9 @@ final class TransactionHandle implements GlobalTransaction {
   /** Whether a call has ended for its caller without the outcome, which it may query later. */
   private volatile boolean wasOutcomeUnknown;
 
-  TransactionHandle(Dispatcher dispatcher, TransactionHeader header, long deadlineNanos) {
+  TransactionHandle(Dispatcher dispatcher, TransactionContext context, long deadlineNanos) {
     this.dispatcher = dispatcher;
-    context = TransactionContext.fromHeader(header);
+    this.context = context;
     context.setReadValidationDeferred(true);
     pendingAcquires = PendingAcquires.attachToInitiator(context);
     receipts = CallReceipts.forContext(context);

@@ -26,7 +26,17 @@ final class VoteCall extends Call {
 
   @Override
   void routeToGroup(Dispatcher unused, long nowNanos) {
-    super.routeToGroup(dispatcher, nowNanos);
+    DeferredBegin begin = branch.findPendingBegin();
+    if (begin == null) {
+      super.routeToGroup(dispatcher, nowNanos);
+    } else {
+      begin.runAfterBegin(
+          failure -> {
+            if (failure == null) {
+              dispatcher.submit(this);
+            }
+          });
+    }
     branch.releaseAdmission(nowNanos);
   }
 

@@ -12,13 +12,15 @@ import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 
 /** Connects one home leader to the {@link LoopAdmission} of its event loop. */
 public final class BeginAdmission {
   private static final long RENEWAL_AGE_MS = AdmissionWindow.HISTORY_MS / 4;
 
-  record PendingBegin(Request request, BeginRequest message) {}
+  /** See {@link HomeLeader#handleBegin} for {@code idListener}. */
+  record PendingBegin(Request request, BeginRequest message, LongConsumer idListener) {}
 
   private final LeaderContext context;
   private final ObjLongConsumer<PendingBegin> beginHandler;
@@ -43,13 +45,14 @@ public final class BeginAdmission {
     clockOffsetMs = loop.getTimeMs() - context.runtime.getTimeMs();
   }
 
-  void addBegin(Request request, BeginRequest message) {
+  void addBegin(PendingBegin begin) {
+    BeginRequest message = begin.message();
     long nowMs = context.nowMs + clockOffsetMs;
     if (message.getBacklogCount() > 0) {
-      loop.recordBacklog(request.session(), message.getBacklogCount(), nowMs);
+      loop.recordBacklog(begin.request().session(), message.getBacklogCount(), nowMs);
     }
     waitingCount++;
-    loop.addBegin(new Waiter(new PendingBegin(request, message)), message.getTimeoutMs(), nowMs);
+    loop.addBegin(new Waiter(begin), message.getTimeoutMs(), nowMs);
   }
 
   int getWaitingCount() {
@@ -155,6 +158,8 @@ public final class BeginAdmission {
       // window, so that a brief shortage does not refuse all waiting begins at once.
       if (context.memory.checkBegin(begin.request(), /* waitingCount= */ 0)) {
         beginHandler.accept(begin, waitMs);
+      } else {
+        begin.idListener().accept(HomeLeader.NO_TRANSACTION_ID);
       }
       return true;
     }
@@ -168,6 +173,7 @@ public final class BeginAdmission {
             .refuse(
                 Status.OVERLOADED,
                 "The admission window of " + windowLimit + " transactions is full");
+        begin.idListener().accept(HomeLeader.NO_TRANSACTION_ID);
       }
     }
 

@@ -21,13 +21,18 @@ import dev.quorate.protocol.wire.OutcomeRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** The leader in its home role: it serves initiators and enforces deadlines. */
 public final class HomeLeader implements HomeObserver {
+
+  public static final long NO_TRANSACTION_ID = 0;
 
   private static final long FIRST_DEADLINE_CHECK_MS = 500;
 
@@ -41,6 +46,13 @@ public final class HomeLeader implements HomeObserver {
       new Long2ObjectOpenHashMap<>(256);
   private final DeadlineQueue deadlines = new DeadlineQueue();
   private final SliceBudget expiryBudget = new SliceBudget();
+
+  /** The undecided transactions that a repeated begin can name. An unapplied one has no id. */
+  private final Long2LongMap transactionIdsByToken = new Long2LongOpenHashMap();
+
+  /** The start of a term skips sequence numbers, and is applied before its first begin. */
+  private boolean isNextSequenceKnown;
+
   private int unappliedBeginCount;
   private long nextRetentionCheckMs;
 
@@ -60,6 +72,7 @@ public final class HomeLeader implements HomeObserver {
       if (!transaction.isDecided()) {
         deadlines.add(transaction.getId(), transaction.getDeadlineMs());
         admission.recordInheritedTransaction(transaction);
+        transactionIdsByToken.put(transaction.getInitiatorToken(), transaction.getId());
       }
       if (transaction.getPhase() == Transaction.Phase.COMMITTING) {
         onCommitSaved(transaction);
@@ -67,8 +80,45 @@ public final class HomeLeader implements HomeObserver {
     }
   }
 
-  public void handleBegin(ClientSession session, BeginRequest begin) {
-    Request request = new Request(session, begin.getRequestId());
+  /**
+   * Calls {@code idListener} once: with the id that the begin will get, directly after it is added
+   * to the next entry, or else with {@link #NO_TRANSACTION_ID}. If that entry is lost, so is every
+   * later one that has the id.
+   */
+  public void handleBegin(ClientSession session, BeginRequest begin, LongConsumer idListener) {
+    var pending =
+        new BeginAdmission.PendingBegin(
+            new Request(session, begin.getRequestId()), begin, idListener);
+    if (tryAnswerRepetition(pending)) {
+      return;
+    } else if (checkBegin(pending.request(), begin)) {
+      admission.addBegin(pending);
+    } else {
+      idListener.accept(NO_TRANSACTION_ID);
+    }
+  }
+
+  /** Returns false unless an earlier copy of {@code begin} is appended and undecided (R15). */
+  private boolean tryAnswerRepetition(BeginAdmission.PendingBegin begin) {
+    long token = begin.message().getTransactionToken();
+    if (token == 0 || !transactionIdsByToken.containsKey(token)) {
+      return false;
+    }
+    begin.idListener().accept(NO_TRANSACTION_ID);
+    context.proposals.runAfterApply(
+        () -> {
+          long transactionId = transactionIdsByToken.get(token);
+          if (transactionId == NO_TRANSACTION_ID) {
+            handleBegin(begin.request().session(), begin.message(), _ -> {});
+          } else {
+            replyWithId(begin.request(), transactionId);
+          }
+        });
+    return true;
+  }
+
+  /** Refuses {@code request} and returns false if the group has reached a limit. */
+  private boolean checkBegin(Request request, BeginRequest begin) {
     int openCount = table.getUndecidedCount() + admission.getWaitingCount() + unappliedBeginCount;
     if (begin.getTimeoutMs() < 1 || begin.getTimeoutMs() > Limits.MAX_TIMEOUT_MS) {
       request.refuse(
@@ -86,9 +136,10 @@ public final class HomeLeader implements HomeObserver {
       context.counters.increment(Counter.OVERLOAD_REFUSALS);
       request.refuse(
           Status.OVERLOADED, "The group has reached its limit on entries that await a quorum");
-    } else if (context.memory.checkBegin(request, admission.getWaitingCount())) {
-      admission.addBegin(request, begin);
+    } else {
+      return context.memory.checkBegin(request, admission.getWaitingCount());
     }
+    return false;
   }
 
   public boolean isAnyCommitWaiting() {
@@ -187,6 +238,7 @@ public final class HomeLeader implements HomeObserver {
     countDecision(transaction);
     context.diagnostics.recordDecision(transaction, table.getTimeMs());
     admission.recordDecision(transaction);
+    transactionIdsByToken.remove(transaction.getInitiatorToken(), transaction.getId());
     if (commitsAwaitingVotes.remove(transaction.getId()) instanceof List<Request> requests) {
       requests.forEach(request -> replyWithOutcome(request, transaction.getId()));
     }
@@ -217,21 +269,50 @@ public final class HomeLeader implements HomeObserver {
 
   /** The timeout counts from the request, so {@code waitMs} does not extend it. */
   private void proposeBegin(BeginAdmission.PendingBegin begin, long waitMs) {
+    if (tryAnswerRepetition(begin)) {
+      return;
+    }
+    long token = begin.message().getTransactionToken();
+    long nextId =
+        isNextSequenceKnown
+            ? TransactionIds.create(context.groupId, table.getNextSequence() + unappliedBeginCount)
+            : NO_TRANSACTION_ID;
+    if (token != 0) {
+      transactionIdsByToken.put(token, NO_TRANSACTION_ID);
+      context
+          .updateTime(); // Another group may have admitted it, and its acquire's wait starts now.
+    }
     unappliedBeginCount++;
     context.proposals.addBegin(
         (int) Math.max(1, begin.message().getTimeoutMs() - waitMs),
-        begin.message().getInitiatorToken(),
-        transaction -> finishBegin(begin.request(), transaction));
+        token != 0 ? token : begin.message().getInitiatorToken(),
+        transaction -> finishBegin(begin, nextId, transaction));
+    begin.idListener().accept(nextId);
   }
 
-  private void finishBegin(Request request, Transaction transaction) {
+  private void replyWithId(Request request, long transactionId) {
+    request.reply(
+        Reply.newBuilder()
+            .setTransactionId(transactionId)
+            .setTransactionSignature(signer.computeSignature(transactionId)));
+  }
+
+  private void finishBegin(
+      BeginAdmission.PendingBegin begin, long expectedId, Transaction transaction) {
+    if (expectedId != NO_TRANSACTION_ID && expectedId != transaction.getId()) {
+      throw new IllegalStateException(
+          "A begin has got the id %s instead of %s"
+              .formatted(
+                  TransactionIds.format(transaction.getId()), TransactionIds.format(expectedId)));
+    }
+    isNextSequenceKnown = true;
+    if (begin.message().getTransactionToken() != 0) {
+      transactionIdsByToken.put(transaction.getInitiatorToken(), transaction.getId());
+    }
     unappliedBeginCount--;
     admission.recordLoggedBegin(transaction);
     context.counters.increment(Counter.TRANSACTIONS_BEGUN);
-    request.reply(
-        Reply.newBuilder()
-            .setTransactionId(transaction.getId())
-            .setTransactionSignature(signer.computeSignature(transaction.getId())));
+    replyWithId(begin.request(), transaction.getId());
     // Most transactions end before this first check, so long timeouts cost no memory for them.
     deadlines.add(
         transaction.getId(),

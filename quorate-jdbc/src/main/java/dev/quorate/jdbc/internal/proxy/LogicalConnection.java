@@ -437,7 +437,7 @@ public final class LogicalConnection {
 
   private static boolean isCurrent(TransactionContext context) {
     TransactionContext current = TransactionContext.getCurrent();
-    return current != null && current.getTransactionId() == context.getTransactionId();
+    return current != null && current.hasSameTransaction(context);
   }
 
   void commit() throws SQLException {

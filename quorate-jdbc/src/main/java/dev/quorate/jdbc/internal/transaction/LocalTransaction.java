@@ -495,7 +495,7 @@ public final class LocalTransaction {
     CommitConditions joined = getConditions(context);
     boolean isSameContext =
         branch != null
-            ? context != null && context.getTransactionId() == branch.getTransactionId()
+            ? context != null && context.hasSameTransaction(branch.getContext())
             : context == null;
     if (!isSameContext) {
       if (context != null) {

@@ -7,6 +7,7 @@ import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.HeaderVerification;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,6 +55,19 @@ public final class TransactionOutcome {
   /** Returns null if the application itself has begun or joined {@code context}. */
   public static @Nullable TransactionOutcome findForContext(TransactionContext context) {
     return context.getAttachment(Attachment.class, () -> new Attachment(null)).outcome();
+  }
+
+  /**
+   * Returns whether the transaction has an outcome that {@code context} may follow. It sends a
+   * deferred begin, and verifies a header.
+   */
+  public static boolean isObservable(TransactionContext context) {
+    try {
+      var unused = context.getTransactionId();
+    } catch (QuorateException refusal) {
+      return false;
+    }
+    return HeaderVerification.findRefusal(context) == null;
   }
 
   /** Returns whether the context belongs to an incoming call. */

@@ -14,8 +14,17 @@ public final class TransactionScope implements AutoCloseable {
 
   private TransactionScope(TransactionContext.Scope binding) {
     this.binding = binding;
-    TransactionContext context = TransactionContext.getCurrent();
-    setLoggedId(context == null ? null : context.toString());
+    setLoggedId(formatId(TransactionContext.getCurrent()));
+  }
+
+  /** Follows a request that may have given the calling thread's transaction its id. */
+  public static void refreshLoggedId() {
+    if (MDC.get(LOGGING_KEY) == null) {
+      String id = formatId(TransactionContext.getCurrent());
+      if (id != null) {
+        setLoggedId(id);
+      }
+    }
   }
 
   public static TransactionScope bindContext(TransactionContext context) {
@@ -26,11 +35,11 @@ public final class TransactionScope implements AutoCloseable {
   public static <T extends @Nullable Object, E extends Throwable> T callBound(
       TransactionContext context, TransactionContext.LocalCallable<T, E> action) throws E {
     String outerId = MDC.get(LOGGING_KEY);
-    setLoggedId(context.toString());
+    setLoggedId(formatId(context));
     try {
       return context.callBound(action);
     } finally {
-      setLoggedId(outerId);
+      restoreLoggedId(outerId);
     }
   }
 
@@ -47,7 +56,15 @@ public final class TransactionScope implements AutoCloseable {
   @Override
   public void close() {
     binding.close();
-    setLoggedId(outerId);
+    restoreLoggedId(outerId);
+  }
+
+  private static void restoreLoggedId(@Nullable String outerId) {
+    setLoggedId(outerId != null ? outerId : formatId(TransactionContext.getCurrent()));
+  }
+
+  private static @Nullable String formatId(@Nullable TransactionContext context) {
+    return context != null && context.hasId() ? context.toString() : null;
   }
 
   private static void setLoggedId(@Nullable String id) {

@@ -40,6 +40,6 @@ public final class SeparateEvents implements LocalSynchronization {
   }
 
   boolean tryAddEvent(SeparateEvent event) {
-    return event.context().getTransactionId() == context.getTransactionId() && events.add(event);
+    return event.context().hasSameTransaction(context) && events.add(event);
   }
 }

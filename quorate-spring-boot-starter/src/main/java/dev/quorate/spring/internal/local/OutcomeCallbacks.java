@@ -9,9 +9,9 @@ import static org.springframework.transaction.support.TransactionSynchronization
 import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
-import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.spring.internal.context.CallbackTasks;
+import dev.quorate.spring.internal.context.TransactionOutcome;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.events.CallbackPolicy;
 import java.util.ArrayList;
@@ -93,11 +93,11 @@ public final class OutcomeCallbacks implements SmartLifecycle, AutoCloseable {
   }
 
   void addCallback(TransactionContext context, IntConsumer callback) {
-    if (HeaderVerification.findRefusal(context) != null) {
-      // The call has no branch, and its id may be that of another caller's transaction.
+    if (!TransactionOutcome.isObservable(context)) {
+      // The context has no branch, and a forged header may name another caller's transaction.
       Registration refused = new Registration();
       refused.callbacks.add(callback);
-      executor.execute(() -> runCallbacks(context.getTransactionId(), refused, STATUS_ROLLED_BACK));
+      executor.execute(() -> runCallbacks(context.toString(), refused, STATUS_ROLLED_BACK));
       return;
     }
     registrations.compute(
@@ -188,19 +188,18 @@ public final class OutcomeCallbacks implements SmartLifecycle, AutoCloseable {
   private void runCallbacks(long transactionId, int status) {
     Registration registration = registrations.remove(transactionId);
     if (registration != null && !registration.callbacks.isEmpty()) {
-      runCallbacks(transactionId, registration, status);
+      runCallbacks(TransactionIds.format(transactionId), registration, status);
     }
   }
 
   /** A failure is only logged: an initiator's caller would take an exception for a rollback. */
-  private void runCallbacks(long transactionId, Registration registration, int status) {
+  private void runCallbacks(String formattedId, Registration registration, int status) {
     List<CompletableFuture<?>> tasks = new ArrayList<>();
     for (IntConsumer callback : registration.callbacks) {
       try (TransactionScope ignored = TransactionScope.suspendContext()) {
         CallbackTasks.runCallback(() -> callback.accept(status), tasks);
       } catch (Exception | Error failure) {
-        LOGGER.error(
-            "A callback of transaction {} failed", TransactionIds.format(transactionId), failure);
+        LOGGER.error("A callback of transaction {} failed", formattedId, failure);
       }
     }
     var unused =

@@ -9,7 +9,6 @@ import jakarta.persistence.EntityManagerFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +28,8 @@ public final class PersistenceContexts {
   private static final boolean IS_HIBERNATE_PRESENT =
       ClassUtils.isPresent("org.hibernate.Session", PersistenceContexts.class.getClassLoader());
 
-  /** Maps the holder of each replacement to the id of the transaction that it is separated from. */
-  private static final Map<Object, Long> SUSPENDED_IDS =
+  /** Maps the holder of each replacement to the transaction that it is separated from. */
+  private static final Map<Object, TransactionContext> SUSPENDED_CONTEXTS =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private PersistenceContexts() {}
@@ -110,7 +109,7 @@ public final class PersistenceContexts {
       // A new local transaction does not reuse a synchronized entity manager.
       if (isPersistenceContext(resource)
           && !((EntityManagerHolder) resource).isSynchronizedWithTransaction()
-          && !Objects.equals(SUSPENDED_IDS.get(resource), owner.getTransactionId())
+          && !isSeparatedFrom(resource, owner)
           && createDirtyChecks(resource).values().stream()
               .anyMatch(BooleanSupplier::getAsBoolean)) {
         throw new IllegalTransactionStateException(
@@ -118,6 +117,11 @@ public final class PersistenceContexts {
                 .formatted(owner));
       }
     }
+  }
+
+  private static boolean isSeparatedFrom(Object holder, TransactionContext context) {
+    TransactionContext suspended = SUSPENDED_CONTEXTS.get(holder);
+    return suspended != null && suspended.hasSameTransaction(context);
   }
 
   /** Binds a new entity manager instead of {@code resource}. The result unbinds and closes it. */
@@ -129,10 +133,11 @@ public final class PersistenceContexts {
     }
     EntityManager replacement = factory.createEntityManager();
     EntityManagerHolder holder = new EntityManagerHolder(replacement);
-    SUSPENDED_IDS.put(holder, suspended.getTransactionId());
+    SUSPENDED_CONTEXTS.put(holder, suspended);
     TransactionSynchronizationManager.bindResource(key, holder);
     return () -> {
       TransactionSynchronizationManager.unbindResourceIfPossible(key);
+      SUSPENDED_CONTEXTS.remove(holder);
       EntityManagerFactoryUtils.closeEntityManager(replacement);
     };
   }

@@ -7,6 +7,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.spring.internal.context.InterfaceProxies.Interceptor;
 import dev.quorate.spring.internal.context.Invocation;
+import dev.quorate.spring.internal.context.TransactionScope;
 import io.micrometer.observation.Observation;
 import java.lang.reflect.Method;
 import java.util.List;
@@ -70,6 +71,7 @@ public final class ObservedClient {
         throw failure;
       } finally {
         observation.stop();
+        TransactionScope.refreshLoggedId();
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.quorate.spring.internal.remote;
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.spring.internal.context.TransactionScope;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
@@ -52,6 +53,7 @@ public final class RemoteCall implements AutoCloseable {
     this.transportPatterns = transportPatterns;
     this.context = context;
     call = context.beginCall();
+    TransactionScope.refreshLoggedId();
     work = PendingWork.beginWork(context);
     headerValue = call.getHeaderValue();
   }

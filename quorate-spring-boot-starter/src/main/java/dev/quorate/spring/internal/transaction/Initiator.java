@@ -9,7 +9,10 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.internal.participant.DeferredId;
 import dev.quorate.spring.internal.context.DecisionListeners;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionOutcome;
@@ -83,28 +86,35 @@ public final class Initiator {
             requireNonNull(
                 observations
                     .createRequestObservation("begin", KeyValue.NONE_VALUE)
-                    .observe(() -> client.begin(timeout))));
-    observation.highCardinalityKeyValue(
-        Observations.TRANSACTION_ID_KEY, attempt.transaction.getContext().toString());
-    hosts.attachToContext(attempt.transaction.getContext());
+                    .observe(() -> client.beginDeferred(timeout))));
+    TransactionContext context = attempt.transaction.getContext();
+    hosts.attachToContext(context);
     call.setUserAttribute(ATTEMPT_ATTRIBUTE, attempt);
-    callbacks.registerInitiator(attempt.transaction.getId());
-    DecisionListeners responses =
-        DecisionListeners.attachToInitiator(attempt.transaction.getContext());
-    TransactionOutcome outcome =
-        TransactionOutcome.attachToInitiator(client, attempt.transaction.getContext());
+    context.runWhenBegun(callbacks::registerInitiator);
+    DecisionListeners responses = DecisionListeners.attachToInitiator(context);
+    TransactionOutcome outcome = TransactionOutcome.attachToInitiator(client, context);
     try {
       attempt.runMethod(call);
       return attempt;
     } finally {
       responses.notifyListeners(attempt.getKnownOutcome());
       outcome.reportOutcome(attempt.getKnownOutcome());
-      observation.lowCardinalityKeyValue(Observations.OUTCOME_KEY, attempt.getOutcomeName());
+      if (context.hasId()) {
+        observation.highCardinalityKeyValue(Observations.TRANSACTION_ID_KEY, context.toString());
+      }
+      if (attempt.findBeginRefusal() == null) {
+        observation.lowCardinalityKeyValue(Observations.OUTCOME_KEY, attempt.getOutcomeName());
+      }
       if (attempt.status != STATUS_COMMITTED) {
         PersistenceContexts.clearEntityManagers();
         attempt.failureActions.forEach(Runnable::run);
       }
-      callbacks.completeTransaction(attempt.transaction.getId(), attempt.status);
+      if (context.hasId()) {
+        callbacks.completeTransaction(context.getTransactionId(), attempt.status);
+      } else {
+        // Its begin may be in flight. It has no callback yet.
+        context.runWhenBegun(id -> callbacks.completeTransaction(id, STATUS_ROLLED_BACK));
+      }
     }
   }
 
@@ -131,8 +141,21 @@ public final class Initiator {
             transaction.getContext(),
             getOutcomeName(),
             failure.getClass().getName());
-        throw failure;
+        throw explainFailure(failure);
       }
+    }
+
+    @Nullable QuorateException findBeginRefusal() {
+      DeferredId id = transaction.getContext().findDeferredId();
+      return id == null ? null : id.findRefusal();
+    }
+
+    /** A refused begin surfaces in a statement or a call, whose exception hides its code. */
+    private Throwable explainFailure(Throwable failure) {
+      QuorateException refusal = findBeginRefusal();
+      return refusal == null || refusal.equals(failure) || failure instanceof Error
+          ? failure
+          : new QuorateException(refusal.getCode(), String.valueOf(refusal.getMessage()), failure);
     }
 
     Outcome getKnownOutcome() {
@@ -193,6 +216,7 @@ public final class Initiator {
     }
 
     private void commit() {
+      var unused = transaction.getId(); // A refused begin leaves no doubt about the outcome.
       status = STATUS_UNKNOWN;
       try {
         observations

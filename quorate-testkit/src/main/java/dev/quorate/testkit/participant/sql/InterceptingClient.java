@@ -17,6 +17,11 @@ import java.util.function.UnaryOperator;
 record InterceptingClient(QuorateClient delegate, UnaryOperator<PhaseTwoHandler> decorator)
     implements QuorateClient {
   @Override
+  public GlobalTransaction beginDeferred(Duration timeout) {
+    return delegate.beginDeferred(timeout);
+  }
+
+  @Override
   public void verifyContext(TransactionContext context) {
     delegate.verifyContext(context);
   }

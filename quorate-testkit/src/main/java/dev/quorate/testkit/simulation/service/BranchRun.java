@@ -269,7 +269,9 @@ final class BranchRun {
   private void endBranch(BranchVote vote) {
     isReadOnly = vote == BranchVote.READ_ONLY;
     branch.vote(vote);
-    session.votedBranches().add(branch);
+    if (context.hasId()) {
+      session.votedBranches().add(branch);
+    }
     responder.accept(new Response(vote != BranchVote.FAILED, context.isRollbackOnly()));
   }
 

@@ -126,6 +126,25 @@ public final class Services {
     return branch;
   }
 
+  /** Starts a branch of the initiator, in its own instance. */
+  void startOwnBranch(
+      ServiceInstance.Session session,
+      TransactionContext context,
+      Consumer<BranchRun.Response> responder) {
+    BranchRun branch =
+        new BranchRun(
+            session,
+            scheduler,
+            history,
+            context,
+            drawChanges(session.database()),
+            /* isRequired= */ true,
+            responder);
+    session
+        .process()
+        .execute(scheduler.drawChance(readerShare) ? branch::startWithRead : branch::start);
+  }
+
   /**
    * Starts branches in one database that acquire again, or commit, long after their first grant.
    */

@@ -6,6 +6,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.internal.core.ClientCore;
 import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
@@ -28,6 +29,7 @@ final class TransactionRun {
   private final int timeoutMs;
   private final int branchCount;
   private int startedBranchCount;
+  private boolean hasOwnResponse;
 
   private TransactionRun(
       Services services,
@@ -45,6 +47,10 @@ final class TransactionRun {
 
   static void start(Services services, ServiceInstance.Session session) {
     int timeoutMs = services.getScheduler().drawElement(TIMEOUTS_MS);
+    if (services.getScheduler().drawChance(0.3)) {
+      startWithOwnBranch(services, session, timeoutMs);
+      return;
+    }
     session
         .process()
         .runOnCompletion(
@@ -57,6 +63,38 @@ final class TransactionRun {
                 new TransactionRun(services, session, transaction, timeoutMs).scheduleNextStep();
               }
             });
+  }
+
+  /** The begin travels with that branch's first acquire, if the format version permits (R15). */
+  private static void startWithOwnBranch(
+      Services services, ServiceInstance.Session session, int timeoutMs) {
+    GlobalTransaction transaction =
+        ((ClientCore) session.client()).createDeferredTransaction(Duration.ofMillis(timeoutMs));
+    transaction
+        .getContext()
+        .runWhenBegun(
+            id -> services.getHistory().recordObservation(new Observation.Began(id, timeoutMs)));
+    TransactionRun run = new TransactionRun(services, session, transaction, timeoutMs);
+    run.startedBranchCount++;
+    services.startOwnBranch(session, transaction.getContext(), run::handleOwnResponse);
+    if (run.scheduler.drawChance(0.03)) {
+      session.process().schedule(run.scheduler.drawDelayNanos(0.01, 10), run::abandonOwnBranch);
+    }
+  }
+
+  private void handleOwnResponse(BranchRun.Response response) {
+    if (!hasOwnResponse) {
+      hasOwnResponse = true;
+      if (response.isSucceeded()) {
+        scheduleNextStep();
+      } else {
+        transaction.close();
+      }
+    }
+  }
+
+  private void abandonOwnBranch() {
+    handleOwnResponse(new BranchRun.Response(false, true));
   }
 
   private void scheduleNextStep() {
