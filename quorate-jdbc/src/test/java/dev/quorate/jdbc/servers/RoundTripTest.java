@@ -24,9 +24,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RoundTripTest {
   private static final int WARMUP_COUNT = 8;
 
-  /** Each borrow reads the namespace. A branch that starts with a write borrows twice. */
-  private static final int BORROW_COUNT = 2;
-
   /** If the driver can reconnect, the commit cannot carry the read of the checkpoint. */
   private static final int CHECKPOINT_COUNT = 1;
 
@@ -49,26 +46,23 @@ class RoundTripTest {
     try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
         WrappedDatabase wrapped =
             wrapDatabase(engine, counter, pool -> pool.setAutoCommit(isPoolAutoCommit))) {
-      // Connector/J also sends the rollback with which the pool ends the first borrow.
-      int rollbackCount = engine.usesConnectorJ() && !isPoolAutoCommit ? 1 : 0;
       // Connector/J commits again after a merged commit, unless SQL has begun the transaction.
       int expectedCount =
-          BORROW_COUNT
-              + rollbackCount
-              + switch (engine) {
-                case MARIADB -> isPoolAutoCommit ? 4 : 3;
-                case MYSQL -> isPoolAutoCommit ? 4 : 5;
-                case POSTGRESQL -> 2;
-                default -> 4;
-              };
+          switch (engine) {
+            case MARIADB -> isPoolAutoCommit ? 4 : 3;
+            case MYSQL -> isPoolAutoCommit ? 4 : 5;
+            case POSTGRESQL -> 2;
+            default -> 4;
+          };
       assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
           .isEqualTo(expectedCount);
       boolean defersWrite = engine.getDialectName().equals("mariadb");
       assertThat(countRoundTrips(wrapped, counter, true, UPDATE::execute))
           .isEqualTo(expectedCount - (defersWrite ? 1 : 0));
       ConnectionAction read = connection -> Queries.executeSql(connection, READ);
+      int namespaceCount = countNamespaceReads(engine);
       assertThat(countRoundTrips(wrapped, counter, true, read))
-          .isEqualTo(!engine.isMysqlFamily() ? 3 : isPoolAutoCommit ? 5 : 4);
+          .isEqualTo(!engine.isMysqlFamily() ? 2 : (isPoolAutoCommit ? 4 : 3) + namespaceCount);
       // The read locks its table first, and the driver begins the transaction.
       ConnectionAction readAndUpdate =
           connection -> {
@@ -78,9 +72,10 @@ class RoundTripTest {
       assertThat(countRoundTrips(wrapped, counter, false, readAndUpdate))
           .isEqualTo(
               switch (engine) {
-                case POSTGRESQL -> 4;
+                case POSTGRESQL -> 3;
                 default ->
-                    6
+                    5
+                        + namespaceCount
                         + (isPoolAutoCommit ? 1 : 0)
                         + (engine.usesConnectorJ() ? 1 : 0)
                         + (engine.isMysql() ? 1 : 0);
@@ -92,8 +87,7 @@ class RoundTripTest {
   @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
   void localQueryTakesOneRoundTripAndOneCheck(Engine engine) throws Exception {
     try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
-        WrappedDatabase wrapped = wrapDatabase(engine, counter, pool -> {});
-        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+        WrappedDatabase wrapped = wrapDatabase(engine, counter, pool -> {})) {
       Thread reader = Thread.currentThread();
       AtomicInteger checkCount = new AtomicInteger();
       wrapped
@@ -109,11 +103,15 @@ class RoundTripTest {
         List<Integer> roundTripCounts = new ArrayList<>();
         List<Integer> checkCounts = new ArrayList<>();
         for (int index = 0; index < WARMUP_COUNT; index++) {
-          Queries.queryString(connection, query);
+          try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+            Queries.queryString(connection, query);
+          }
           roundTripCounts.add(counter.takeCount());
           checkCounts.add(checkCount.getAndSet(0));
         }
-        assertThat(Collections.min(roundTripCounts)).as(query).isOne();
+        assertThat(Collections.min(roundTripCounts))
+            .as(query)
+            .isEqualTo(1 + countNamespaceReads(engine));
         assertThat(Collections.min(checkCounts)).as(query).isOne();
       }
     }
@@ -176,8 +174,7 @@ class RoundTripTest {
             batch.runAction(connection);
           };
 
-      assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
-          .isEqualTo(BORROW_COUNT + 2);
+      assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute)).isEqualTo(2);
       // A further batch also took two in release 0.3, which did not check publications.
       assertThat(countRoundTrips(wrapped, counter, false, twoBatches))
           .isEqualTo(countRoundTrips(wrapped, counter, false, batch) + 2);
@@ -203,12 +200,17 @@ class RoundTripTest {
           WrappedDatabase wrapped = wrapDatabase(engine, counter, setting)) {
         assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
             .isEqualTo(
-                BORROW_COUNT
+                1 // No statement can verify the namespace of a session that may be replaced.
                     + CHECKPOINT_COUNT
                     + 9 // The marker takes two, and the commit and the pool's mode one each.
                     + (engine.isMysql() ? 1 : 0));
       }
     }
+  }
+
+  /** A query cannot carry the check on MySQL, and only Connector/J can make that unnecessary. */
+  private static int countNamespaceReads(Engine engine) {
+    return engine == Engine.MYSQL_WITH_MARIADB_DRIVER ? 1 : 0;
   }
 
   private static WrappedDatabase wrapDatabase(

@@ -39,6 +39,11 @@ public interface Dialect {
     return readNamespace(connection);
   }
 
+  /** Returns null if the database has only one namespace. */
+  default @Nullable NamespaceChecks getNamespaceChecks() {
+    return null;
+  }
+
   /** Returns whether a rollback reverts a SET. */
   default boolean hasTransactionalSettings() {
     return false;

@@ -341,7 +341,9 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     if (!acceptsScript) {
       session.getConnection(); // Sends the leading statements, which the driver would misread.
     }
-    LeadingStatements leading = session.takeLeadingStatements(request.sql);
+    LeadingStatements leading =
+        session.takeLeadingStatements(
+            text, request.options.limitsRows() || request.options.getQueryTimeoutSeconds() > 0);
     boolean sendsCondition = trailingCondition != null && acceptsScript && !mayHaveFurtherResults;
     if (sendsCondition) {
       text += "\n; SELECT " + trailingCondition; // The line break ends a comment.

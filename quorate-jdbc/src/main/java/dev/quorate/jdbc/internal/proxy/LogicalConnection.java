@@ -5,6 +5,7 @@ import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.RowKey;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.outbox.EventRow;
+import dev.quorate.jdbc.internal.session.ReplanException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
@@ -185,6 +186,8 @@ public final class LogicalConnection {
             && !isCurrent(enclosingContext);
     try {
       getTransaction().runStep(step, precedesCommit);
+    } catch (ReplanException failure) {
+      throw failure; // The next attempt continues the transaction.
     } catch (SQLException | RuntimeException failure) {
       endAutoCommitAfterFailure(failure);
       throw failure;
@@ -296,8 +299,18 @@ public final class LogicalConnection {
     return execution;
   }
 
+  /** Aborts the transaction of a statement that is given up, and returns {@code failure}. */
+  SQLException abortTransaction(SQLException failure) {
+    getTransaction().abort(failure);
+    endAutoCommitAfterFailure(failure);
+    return failure;
+  }
+
   /** Accounts for a statement that failed before it could run, and returns {@code refusal}. */
   SQLException recordRefusal(SQLException refusal) {
+    if (refusal instanceof ReplanException) {
+      return refusal;
+    }
     try {
       participant.sessions().recordFailure(refusal);
       getTransaction().recordRefusedWrite();

@@ -82,17 +82,20 @@ final class StatementAdmission {
               holder.getNamespace(), sql, planned.calls(), planned.findWrittenTable()),
           null);
     } catch (SQLException refusal) {
+      if (holder.hasOpenPrediction() && isRefusal(refusal)) {
+        resolveNamespace(connection, sql); // Another namespace may permit the statement.
+      }
       throw connection.recordRefusal(preferParseError(holder, sql, refusal));
     }
   }
 
   /** A query that gets no connection does not fail its global transaction. */
-  private static void resolveNamespace(LogicalConnection connection, String sql)
-      throws SQLException {
+  static void resolveNamespace(LogicalConnection connection, String sql) throws SQLException {
     boolean startsBranch =
         TransactionContext.getCurrent() != null
             && connection.getParticipant().planner().mayLockRows(sql);
     try {
+      connection.getHolder().confirmPrediction(startsBranch);
       connection.getHolder().resolveNamespace(startsBranch);
     } catch (SQLException failure) {
       throw startsBranch ? connection.recordRefusal(failure) : failure;
@@ -144,11 +147,15 @@ final class StatementAdmission {
     }
   }
 
+  private static boolean isRefusal(SQLException failure) {
+    return failure instanceof SQLFeatureNotSupportedException
+        || failure instanceof SQLSyntaxErrorException;
+  }
+
   /** Frameworks recognize a mistyped statement by the database's own error codes. */
   private static SQLException preferParseError(
       SessionHolder holder, String sql, SQLException refusal) {
-    if (!(refusal instanceof SQLFeatureNotSupportedException
-            || refusal instanceof SQLSyntaxErrorException)
+    if (!isRefusal(refusal)
         || String.valueOf(refusal.getMessage()).contains("a call of the function")
         || !PARSABLE_STATEMENT.matcher(sql).matches()) {
       return refusal;

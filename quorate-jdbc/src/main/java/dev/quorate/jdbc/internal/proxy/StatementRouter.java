@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.proxy;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.Debit;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
+import dev.quorate.jdbc.internal.capture.LockingReadPlan;
 import dev.quorate.jdbc.internal.capture.Plan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.capture.WriteResult;
@@ -66,19 +67,31 @@ record StatementRouter(
   }
 
   Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
+    SessionHolder holder = connection.getHolder();
     for (int attemptCount = 1; ; attemptCount++) {
+      if (attemptCount == 1 && (isPrepared || commands.size() == 1)) {
+        holder.beginPrediction();
+      }
       try {
-        return routeCommands(commands, isBatch);
+        Execution execution = routeCommands(commands, isBatch);
+        if (attemptCount > 1 && connection.isAutoCommit()) {
+          // The new plan may not have needed the transaction that the former one has begun.
+          connection.applyControl(TransactionControl.Kind.COMMIT);
+        }
+        return execution;
       } catch (ReplanException failure) {
         if (failure.getCause() instanceof NewCodeException) {
           connection.getParticipant().catalog().invalidateSchema();
         }
         if (attemptCount == MAX_PLAN_COUNT) {
-          if (!connection.isAutoCommit()) {
-            connection.getTransaction().abort(failure);
-          }
-          throw failure;
+          throw connection.abortTransaction(failure);
         }
+      } catch (SQLException failure) {
+        throw attemptCount > 1 && connection.isAutoCommit()
+            ? connection.abortTransaction(failure)
+            : failure;
+      } finally {
+        holder.endPrediction();
       }
     }
   }
@@ -98,6 +111,9 @@ record StatementRouter(
     for (Command command : isPrepared ? commands.subList(0, 1) : commands) {
       Admission admission = StatementAdmission.admitStatement(connection, command.sql());
       TransactionControl control = admission.control();
+      if (!canVerifyNamespace(admission)) {
+        StatementAdmission.resolveNamespace(connection, command.sql());
+      }
       if (control != null && commands.size() == 1) {
         return executeControl(control, command);
       }
@@ -184,6 +200,21 @@ record StatementRouter(
               || execution.returnedRows != null);
     }
     return execution;
+  }
+
+  /** Returns whether a statement can verify a predicted namespace, and be planned again. */
+  private boolean canVerifyNamespace(Admission admission) {
+    PlannedStatement planned = admission.planned();
+    return !connection.getHolder().hasOpenPrediction()
+        || (admission.control() == null
+            && planned.calls().sessionEffects().isIndependentOfSession()
+            && connection.getTransaction().getLog().isEmpty()
+            && (planned.plan() instanceof Plan.Write
+                || planned.plan() instanceof LockingReadPlan
+                || (planned.statement() instanceof Direct query
+                    && query.kind() == Direct.Kind.READ
+                    && !query.construct().equals("CALL")
+                    && !planned.calls().relations().isEmpty())));
   }
 
   void recordSessionEffects(PlannedStatement planned, SessionEffects effects) throws SQLException {
@@ -300,6 +331,10 @@ record StatementRouter(
       WriteStep step, List<Command> commands, List<UsedNames> usedNames) throws SQLException {
     try {
       Debit debit = commands.size() == 1 ? findDebit(commands.get(0)) : null;
+      if (debit != null) {
+        // Another transaction's connection may run it.
+        connection.getHolder().confirmPrediction(/* releasesSession= */ true);
+      }
       if (debit == null
           || !HotDebit.tryPostponeDebit(
               connection.getParticipant(),

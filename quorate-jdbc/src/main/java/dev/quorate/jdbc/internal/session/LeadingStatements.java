@@ -26,16 +26,24 @@ public final class LeadingStatements {
     }
   }
 
-  static final LeadingStatements NONE = new LeadingStatements(List.of());
+  /** Where a driver sends no scripts, {@code sql} replaces the next statement. */
+  record InlineCheck(String sql, ExpectedNamespace namespace) {}
+
+  static final LeadingStatements NONE = new LeadingStatements(List.of(), null);
 
   private final List<Entry> entries;
+  private final @Nullable InlineCheck inlineCheck;
 
-  LeadingStatements(List<Entry> entries) {
+  LeadingStatements(List<Entry> entries, @Nullable InlineCheck inlineCheck) {
     this.entries = entries;
+    this.inlineCheck = inlineCheck;
   }
 
+  /** {@code sql} is the statement for which they were taken. */
   public SqlBuilder prependTo(SqlBuilder sql) {
-    if (entries.isEmpty()) {
+    if (inlineCheck != null) {
+      return new SqlBuilder(inlineCheck.sql).addBindings(sql);
+    } else if (entries.isEmpty()) {
       return sql;
     }
     SqlBuilder script = new SqlBuilder("");
@@ -47,6 +55,9 @@ public final class LeadingStatements {
    * Advances the executed {@code statement} to its own result, and returns whether that has rows.
    */
   public boolean readResults(Statement statement, boolean hasFirstRows) throws SQLException {
+    if (inlineCheck != null) {
+      inlineCheck.namespace.recordSuccess();
+    }
     boolean hasRows = hasFirstRows;
     for (Entry entry : entries) {
       if (entry.consumer != null) {
@@ -58,6 +69,10 @@ public final class LeadingStatements {
   }
 
   public SQLException translateFailure(SQLException failure) {
+    if (inlineCheck != null) {
+      inlineCheck.namespace.allowRepetition();
+      return inlineCheck.namespace.translateFailure(failure);
+    }
     SQLException translated = failure;
     for (Entry entry : entries) {
       translated = entry.translator.apply(translated);
@@ -66,6 +81,6 @@ public final class LeadingStatements {
   }
 
   boolean isEmpty() {
-    return entries.isEmpty();
+    return entries.isEmpty() && inlineCheck == null;
   }
 }

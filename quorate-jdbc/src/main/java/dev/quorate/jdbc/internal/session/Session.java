@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +63,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private final DefinitionLocks definitionLocks;
   private final Map<String, Dialect.SessionReset> resets = new LinkedHashMap<>();
   private final boolean isPoolAutoCommit;
+  private final ReturnedNamespace returnedNamespace;
+  private @Nullable String retainedNamespace;
   private @Nullable ConnectionLease lease;
   private boolean commitsByAutoCommit;
   private boolean needsExplicitCommit;
@@ -87,10 +90,12 @@ public final class Session implements SqlExecutor, AutoCloseable {
       ConnectionLease lease,
       Dialect dialect,
       @Nullable StatementCache statementCache,
+      ReturnedNamespace returnedNamespace,
       Duration phaseTwoIdleTimeout)
       throws SQLException {
     this.connection = connection;
     this.lease = lease;
+    this.returnedNamespace = returnedNamespace;
     this.dialect = dialect;
     this.singleWriter = dialect.getSingleWriter().orElse(null);
     this.phaseTwoIdleTimeout = phaseTwoIdleTimeout;
@@ -136,10 +141,35 @@ public final class Session implements SqlExecutor, AutoCloseable {
     sender.addLeadingStatement(entry);
   }
 
-  /** Returns statements without parameters that the caller must send ahead of {@code sql}. */
-  public LeadingStatements takeLeadingStatements(String sql) throws SQLException {
+  /**
+   * Returns statements without parameters that the caller must send ahead of {@code sql}. With
+   * {@code hasDriverPrefix}, the driver may prefix it with a timeout or a limit of rows.
+   */
+  public LeadingStatements takeLeadingStatements(String sql, boolean hasDriverPrefix)
+      throws SQLException {
     separateSavepointCommand(sql);
-    return sender.takeLeadingStatements(/* bindsParameters= */ false);
+    return sender.takeLeadingStatements(hasDriverPrefix ? null : sql, /* bindsParameters= */ false);
+  }
+
+  /** Returns the namespace if it is known to be that of the connection's last return. */
+  public @Nullable String findReturnedNamespace() {
+    return returnedNamespace.findNamespace();
+  }
+
+  /** Precedes {@link #close} if the session certainly has {@code namespace} and valid settings. */
+  public void retainNamespace(String namespace) {
+    retainedNamespace = namespace;
+  }
+
+  /** See {@link ExpectedNamespace}. */
+  public void expectNamespace(String namespace, Consumer<Boolean> listener) {
+    sender.setExpectedNamespace(
+        new ExpectedNamespace(
+            dialect, requireNonNull(dialect.getNamespaceChecks()), namespace, listener));
+  }
+
+  public void cancelExpectedNamespace() {
+    sender.setExpectedNamespace(null);
   }
 
   /** Makes {@code guard} check each further statement that may contain the application's SQL. */
@@ -559,6 +589,10 @@ public final class Session implements SqlExecutor, AutoCloseable {
       try {
         rollback();
         restoreProperties();
+        if (retainedNamespace != null) {
+          returnedNamespace.recordReturn(retainedNamespace);
+          retainedNamespace = null;
+        }
       } finally {
         if (lease != null) {
           lease.releaseLease(connection);
@@ -594,7 +628,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     hasBegunWithSql = false;
     hasApplicationSnapshot = false;
     hasEarlySnapshot = false;
-    sender.discardLeadingStatements();
+    sender.endTransaction();
     try {
       idleTimeout.endTransaction();
       if (isReadOnlyFlagSuspended) {

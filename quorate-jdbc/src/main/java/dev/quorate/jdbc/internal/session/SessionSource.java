@@ -37,7 +37,10 @@ public final class SessionSource {
     }
   }
 
-  private record KnownConnection(ConnectionLease lease, @Nullable StatementCache statementCache) {}
+  private record KnownConnection(
+      ConnectionLease lease,
+      @Nullable StatementCache statementCache,
+      ReturnedNamespace namespace) {}
 
   private final DataSource pool;
   private final Dialect dialect;
@@ -46,6 +49,7 @@ public final class SessionSource {
   /** The driver connections whose session is initialized. */
   private final Map<Connection, KnownConnection> knownConnections = new ConcurrentHashMap<>();
 
+  private final NamespacePredictor namespacePredictor = new NamespacePredictor();
   private final Lock probeLock = new ReentrantLock();
 
   /**
@@ -66,6 +70,10 @@ public final class SessionSource {
 
   public Duration getIdleTransactionTimeout() {
     return idleTransactionTimeout;
+  }
+
+  public NamespacePredictor getNamespacePredictor() {
+    return namespacePredictor;
   }
 
   public DataSource getPool() {
@@ -93,7 +101,12 @@ public final class SessionSource {
     known.lease.acquireLease(connection);
     try {
       return new Session(
-          connection, known.lease, dialect, known.statementCache, idleTransactionTimeout);
+          connection,
+          known.lease,
+          dialect,
+          known.statementCache,
+          known.namespace,
+          idleTransactionTimeout);
     } catch (SQLException failure) {
       known.lease.releaseLease(connection);
       throw abortBorrow(connection, failure);
@@ -269,7 +282,8 @@ public final class SessionSource {
     known =
         new KnownConnection(
             ConnectionLease.findLease(connection),
-            dialect.needsStatementCache() ? StatementCache.forConnection(driverConnection) : null);
+            dialect.needsStatementCache() ? StatementCache.forConnection(driverConnection) : null,
+            new ReturnedNamespace(driverConnection, dialect.getNamespaceChecks()));
     knownConnections.put(driverConnection, known);
     return known;
   }

@@ -31,6 +31,7 @@ final class StatementSender {
   private int queryTimeoutSeconds;
   private String currentScript = "";
   private @Nullable CodeGuard codeGuard;
+  private @Nullable ExpectedNamespace expectedNamespace;
   private volatile @Nullable Statement activeStatement;
 
   StatementSender(
@@ -115,23 +116,48 @@ final class StatementSender {
     return !leadingStatements.isEmpty();
   }
 
-  /** Returns those that the caller must send; unless it {@code bindsParameters}, they have none. */
-  LeadingStatements takeLeadingStatements(boolean bindsParameters) throws SQLException {
+  void setExpectedNamespace(@Nullable ExpectedNamespace namespace) {
+    expectedNamespace = namespace;
+  }
+
+  /**
+   * Returns those that the caller must send; unless it {@code bindsParameters}, they have none.
+   *
+   * @param sql the next statement, or null if it must not be changed
+   */
+  LeadingStatements takeLeadingStatements(@Nullable String sql, boolean bindsParameters)
+      throws SQLException {
     addIdleTimeout();
     if (!bindsParameters
         && leadingStatements.stream().anyMatch(entry -> entry.sql().getParameterCount() > 0)) {
       sendLeadingStatements();
     }
+    ExpectedNamespace namespace = expectedNamespace;
+    if (namespace != null && !namespace.isVerified()) {
+      LeadingStatements.Entry check = namespace.createLeadingEntry();
+      String checkedSql = check != null || sql == null ? null : namespace.addCheck(sql);
+      if (check != null) {
+        leadingStatements.add(0, check);
+      } else if (checkedSql != null) {
+        return new LeadingStatements(
+            List.of(), new LeadingStatements.InlineCheck(checkedSql, namespace));
+      } else {
+        namespace.readNamespace(connection);
+      }
+    }
     if (leadingStatements.isEmpty()) {
       return LeadingStatements.NONE;
     }
-    LeadingStatements taken = new LeadingStatements(List.copyOf(leadingStatements));
+    LeadingStatements taken = new LeadingStatements(List.copyOf(leadingStatements), null);
     leadingStatements.clear();
     return taken;
   }
 
-  void discardLeadingStatements() {
+  void endTransaction() {
     leadingStatements.clear();
+    if (expectedNamespace != null) {
+      expectedNamespace.allowRepetition();
+    }
   }
 
   /** Precedes a statement that this class does not send. */
@@ -139,12 +165,18 @@ final class StatementSender {
     addIdleTimeout();
     if (!leadingStatements.isEmpty()) {
       executeStatement(new SqlBuilder("SELECT 1"), Kind.QUERY, (statement, updateCount) -> true);
+    } else if (expectedNamespace != null
+        && !expectedNamespace.isVerified()
+        && !expectedNamespace.wasSent()) {
+      expectedNamespace.readNamespace(connection);
     }
   }
 
   <T extends @Nullable Object> T executeStatement(
       SqlBuilder sql, Kind kind, Session.StatementReader<T> reader) throws SQLException {
-    LeadingStatements leading = takeLeadingStatements(/* bindsParameters= */ true);
+    LeadingStatements leading =
+        takeLeadingStatements(
+            hasQueryTimeout() ? null : sql.getText(), /* bindsParameters= */ true);
     SqlBuilder script = leading.prependTo(sql);
     String text = script.getText();
     currentScript = text;
@@ -225,12 +257,16 @@ final class StatementSender {
 
   /** Runs {@code sql} without preparing it, and returns whether its last result has a row. */
   boolean executeText(String sql) throws SQLException {
-    sendLeadingStatements();
+    LeadingStatements leading =
+        takeLeadingStatements(hasQueryTimeout() ? null : sql, /* bindsParameters= */ false);
     try (Statement statement = connection.createStatement()) {
       statement.setQueryTimeout(queryTimeoutSeconds);
       activeStatement = statement;
-      statement.execute(sql);
+      leading.readResults(
+          statement, statement.execute(leading.prependTo(new SqlBuilder(sql)).getText()));
       return hasLastRow(statement);
+    } catch (SQLException failure) {
+      throw leading.translateFailure(failure);
     } finally {
       activeStatement = null;
     }

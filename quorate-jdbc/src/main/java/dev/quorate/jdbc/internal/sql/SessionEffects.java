@@ -49,6 +49,12 @@ public record SessionEffects(
     return new SessionEffects(Set.of(kinds), Set.of(), Set.of(), Set.of());
   }
 
+  /** Returns whether it neither reads nor changes the session, apart from generating a key. */
+  public boolean isIndependentOfSession() {
+    return readSequences.isEmpty()
+        && kinds.stream().allMatch(kind -> kind == Kind.GENERATES_KEY || kind == Kind.LOCKS_ROWS);
+  }
+
   /** Returns the effects of the stored code {@code body} on its caller's session. */
   public static SessionEffects findBodyEffects(String body, SqlSyntax syntax) throws SQLException {
     return findEffects(Lexer.tokenize(body, syntax), syntax, true);

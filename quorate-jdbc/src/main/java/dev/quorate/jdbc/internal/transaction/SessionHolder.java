@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Diagnostics;
+import dev.quorate.jdbc.internal.session.ReplanException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
@@ -78,8 +79,14 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   /** The namespace of the first physical connection, which the pool may choose by tenant. */
   private @Nullable String initialNamespace;
 
+  /** Whether the current statement assumes the pool's default namespace, if that is unknown. */
+  private boolean isPredicting;
+
   /** The namespace in which the current physical connection was borrowed. */
   private String borrowedNamespace = "";
+
+  /** Whether the current physical connection is known to have had that namespace. */
+  private boolean isNamespaceVerified;
 
   /** Whether the open transaction has an insert that a replay repeats with an explicit key. */
   private boolean hasReturnedKey;
@@ -123,6 +130,8 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       if (context != null) {
         PoolQueue.checkDeadline(context);
       }
+    } else if (needsNamespace() && !current.isInTransaction()) {
+      inspectSession(current); // The statement that was to verify the prediction has failed.
     }
     lastKey.eraseIfLost(current);
     return current;
@@ -130,20 +139,18 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   /** Gives {@code borrowed} the state of the logical connection, or returns it to the pool. */
   private void initializeSession(Session borrowed) throws SQLException {
-    Dialect dialect = borrowed.getDialect();
     borrowedNamespace = namespace;
     try {
-      // MySQL's query begins no transaction, whereas a change of its mode takes a round trip.
-      Connection connection =
-          dialect.locksBeyondSnapshot()
-              ? borrowed.getConnectionForSettings()
-              : borrowed.getConnection();
-      borrowedNamespace = dialect.inspectBorrowedConnection(connection);
-      if (initialNamespace == null) {
-        initialNamespace = borrowedNamespace;
-        namespace = borrowedNamespace;
-      } else if (!namespace.equals(borrowedNamespace)) {
-        dialect.restoreNamespace(connection, namespace);
+      String returnedNamespace = borrowed.findReturnedNamespace();
+      if (initialNamespace == null && isPredicting) {
+        if (namespace.equals(returnedNamespace)) {
+          recordPrediction(true);
+        } else {
+          borrowed.expectNamespace(namespace, this::recordPrediction);
+        }
+      } else {
+        adoptNamespace(
+            borrowed, returnedNamespace != null ? returnedNamespace : readNamespace(borrowed));
       }
       for (Map.Entry<String, Setting> entry : settings.entrySet()) {
         applySetting(borrowed, entry.getKey(), entry.getValue());
@@ -152,6 +159,88 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       participant.sessions().recordFailure(failure);
       discardSession(failure);
       throw failure;
+    }
+  }
+
+  private void inspectSession(Session current) throws SQLException {
+    current.getDiagnostics().recordInternalQuery();
+    adoptNamespace(current, readNamespace(current));
+  }
+
+  private static String readNamespace(Session current) throws SQLException {
+    return current.getDialect().inspectBorrowedConnection(getNamespaceConnection(current));
+  }
+
+  /** MySQL's query begins no transaction, whereas a change of its mode takes a round trip. */
+  private static Connection getNamespaceConnection(Session current) throws SQLException {
+    return current.getDialect().locksBeyondSnapshot()
+        ? current.getConnectionForSettings()
+        : current.getConnection();
+  }
+
+  /**
+   * Takes over the {@code found} namespace of the first physical connection, and keeps it later.
+   */
+  private void adoptNamespace(Session current, String found) throws SQLException {
+    borrowedNamespace = found;
+    isNamespaceVerified = true;
+    participant
+        .sessions()
+        .getNamespacePredictor()
+        .recordBorrow(found.equals(participant.poolDefaults().namespace()));
+    if (initialNamespace == null) {
+      initialNamespace = found;
+      namespace = found;
+    } else if (!namespace.equals(found)) {
+      current.getDialect().restoreNamespace(getNamespaceConnection(current), namespace);
+    }
+  }
+
+  private void recordPrediction(boolean isCorrect) {
+    if (isCorrect) {
+      isNamespaceVerified = true;
+      initialNamespace = namespace;
+    } else {
+      participant.sessions().getNamespacePredictor().recordBorrow(false);
+    }
+  }
+
+  /**
+   * Lets the next statement be planned for the pool's default namespace, which its first round trip
+   * verifies. A {@link ReplanException} tells that it was another.
+   */
+  public void beginPrediction() {
+    isPredicting =
+        needsNamespace() && participant.sessions().getNamespacePredictor().isPredictable();
+    Session current = session;
+    if (isPredicting && current != null) {
+      current.expectNamespace(namespace, this::recordPrediction);
+    }
+  }
+
+  /** Follows that statement. */
+  public void endPrediction() {
+    Session current = session;
+    if (isPredicting && current != null) {
+      current.cancelExpectedNamespace();
+    }
+    isPredicting = false;
+  }
+
+  /** Returns whether the current statement relies on a namespace that is not verified yet. */
+  public boolean hasOpenPrediction() {
+    return isPredicting && initialNamespace == null;
+  }
+
+  /** Precedes a use of the predicted namespace that no round trip would verify in time. */
+  public void confirmPrediction(boolean releasesSession) throws SQLException {
+    if (hasOpenPrediction()) {
+      String predicted = namespace;
+      endPrediction();
+      resolveNamespace(releasesSession);
+      if (!namespace.equals(predicted)) {
+        throw new ReplanException("The pool's connection has another default schema or role", null);
+      }
     }
   }
 
@@ -168,15 +257,22 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       PoolQueue.checkDeadline(context);
       participant.sessions().checkAvailable();
     }
-    getSession();
-    if (releasesSession) {
+    Session current = getSession();
+    if (current.isInTransaction()) {
+      if (needsNamespace()) {
+        inspectSession(current);
+      }
+    } else if (releasesSession && !isPinned()) {
       releaseSession();
     }
   }
 
-  /** Returns whether {@link #getNamespace} is still a guess. SQLite has only one. */
+  /**
+   * Returns whether {@link #getNamespace} is a guess that nothing verifies. SQLite has only one.
+   */
   public boolean needsNamespace() {
     return initialNamespace == null
+        && !isPredicting
         && participant.sessions().getDialect().getSingleWriter().isEmpty();
   }
 
@@ -357,6 +453,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     isSessionModified = true;
     Session current = session;
     if (current != null) {
+      initialNamespace = Objects.requireNonNullElse(initialNamespace, namespace);
       current.requireExplicitCommit();
     }
     refreshNamespace();
@@ -528,6 +625,8 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       }
       if (!namespace.equals(borrowedNamespace)) {
         current.getDialect().restoreNamespace(current.getConnection(), borrowedNamespace);
+      } else if (isNamespaceVerified && !isSessionModified) {
+        current.retainNamespace(namespace);
       }
     } finally {
       cursors.clear();
@@ -538,6 +637,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       }
       hasLostState |= isSessionModified;
       hasRunStatement = false;
+      isNamespaceVerified = false;
       namespace = Objects.requireNonNullElse(initialNamespace, namespace);
       isSessionModified = false;
       hasSetReadUncommitted = false;

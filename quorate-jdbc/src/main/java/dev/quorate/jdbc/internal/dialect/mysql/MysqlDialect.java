@@ -9,6 +9,7 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.NamespaceChecks;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
@@ -48,6 +49,7 @@ final class MysqlDialect implements Dialect {
   private final MysqlCatalog catalog;
   private final StoredCode storedCode;
   private final DefinitionProbes probes;
+  private final MysqlNamespaceChecks namespaceChecks;
   private final CommitSql commitSql;
   private final AtomicLong pendingSequenceValue = new AtomicLong();
   private volatile boolean acceptsScripts;
@@ -58,6 +60,7 @@ final class MysqlDialect implements Dialect {
     catalog = new MysqlCatalog(settings);
     storedCode = new MysqlStoredCode(settings);
     probes = new MysqlProbes(settings);
+    namespaceChecks = new MysqlNamespaceChecks(settings, getAssertion());
     commitSql =
         settings.isMariadb()
             ? new MariadbCommitSql(settings.homeSchema())
@@ -99,9 +102,15 @@ final class MysqlDialect implements Dialect {
             "SELECT COALESCE(DATABASE(), ''), @@sql_mode",
             row -> {
               settings.checkSqlMode(row.getString(2));
+              namespaceChecks.recordSqlMode(row.getString(2));
               return row.getString(1);
             })
         .get(0);
+  }
+
+  @Override
+  public NamespaceChecks getNamespaceChecks() {
+    return namespaceChecks;
   }
 
   @Override

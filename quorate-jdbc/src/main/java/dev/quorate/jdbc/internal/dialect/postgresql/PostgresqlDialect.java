@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.NamespaceChecks;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
@@ -37,8 +38,7 @@ final class PostgresqlDialect implements Dialect {
   /** A syntax error, and an undefined schema, table or column. */
   private static final Set<String> PARSE_ERROR_STATES = Set.of("42601", "3F000", "42P01", "42703");
 
-  /** No setting can contain it. */
-  private static final char NAMESPACE_SEPARATOR = '\0';
+  private static final char NAMESPACE_SEPARATOR = PostgresqlNamespaceChecks.SEPARATOR;
 
   private final String homeSchema;
   private final String undoTable;
@@ -46,6 +46,7 @@ final class PostgresqlDialect implements Dialect {
   private final boolean mayLockRecords;
   private final SqlSyntax syntax;
   private final PostgresqlCatalog catalog;
+  private final NamespaceChecks namespaceChecks = new PostgresqlNamespaceChecks();
   private final CommitSql commitSql = new PostgresqlCommitSql(this);
   private final PostgresqlStoredCode storedCode = new PostgresqlStoredCode(this);
 
@@ -105,6 +106,11 @@ final class PostgresqlDialect implements Dialect {
             "SELECT current_setting('role'), current_setting('search_path')",
             row -> row.getString(1) + NAMESPACE_SEPARATOR + row.getString(2))
         .get(0);
+  }
+
+  @Override
+  public NamespaceChecks getNamespaceChecks() {
+    return namespaceChecks;
   }
 
   @Override
