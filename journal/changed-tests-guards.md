@@ -6,3 +6,6 @@
 | `IndirectReadTest#redefinedViewsAndFunctionsAreValidatedAtOnce` | A local copy on PostgreSQL may store the decided value instead of failing with 40001 | Its query notices the DDL, waits and runs again |
 | `PostgresqlDefinitionTest#functionThatExistsOnlyDuringStatementIsRefused` | The former assertions hold in a database with a domain. Two new cases require that the function never runs | A guarded statement fails before the function, so only an unguarded one reaches the write count |
 | `StockService`, which counts the queries of `DatabaseValidationTest` | It finds the query anywhere in the text | The guard is a prefix |
+| `LeastPrivilegeTest#checkWithColumnPrivilegeLocksTableBeforeWrite` | It pauses one call earlier, which is still before the write | The check of the stored code is no call of its own |
+| `PausePoint` | It ignores the thread that refreshes the definitions | Its calls belong to no statement |
+| `RoundTripTest` | Lower counts. Each local query borrows its own connection | The checks travel with the statements |

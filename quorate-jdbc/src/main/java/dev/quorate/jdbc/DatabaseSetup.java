@@ -103,6 +103,7 @@ record DatabaseSetup(
     DeclarationSource declarations =
         new DeclarationSource(createDeclarations(userName, options), options.excludedTables());
     Catalog catalog = new Catalog(dialect, declarations::getDeclarations);
+    catalog.enableRefresh(sessions::openSession);
     try (Session session = sessions.openSession()) {
       catalog.getVerifiedSchema(session);
       resourceTable.verifyResource(session);

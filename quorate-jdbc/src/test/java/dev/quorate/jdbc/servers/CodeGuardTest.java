@@ -4,10 +4,12 @@ import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryStrings;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.migration.DdlGuard;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -156,7 +158,55 @@ class CodeGuardTest {
   @ParameterizedTest
   @MethodSource("listChanges")
   void writingFunctionNeverRuns(Change change) throws Exception {
-    try (WrappedDatabase wrapped = wrapDatabase(change.setupSql)) {
+    assertNeverRuns(change, 1);
+  }
+
+  /** The tests' account is a superuser, so the database has an epoch. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 11})
+  void writingFunctionNeverRunsAfterAnEpoch(int changeIndex) throws Exception {
+    assertNeverRuns(CHANGES.get(changeIndex), 0);
+  }
+
+  @Test
+  void epochOfUncommittedDdlIsNotUsed() throws Exception {
+    String query = "SELECT lower(sku) FROM item WHERE id > ?";
+    try (WrappedDatabase wrapped = wrapDatabase("", 0)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      database.execute(
+          "BEGIN", "CREATE FUNCTION lower(varchar) RETURNS text" + WRITER.formatted("''"));
+      wrapped.runInTransaction(transaction, connection -> execute(connection, query));
+      database.execute("COMMIT");
+
+      assertThatThrownBy(
+              () -> wrapped.runInTransaction(transaction, connection -> execute(connection, query)))
+          .isInstanceOf(SQLFeatureNotSupportedException.class);
+
+      wrapped.rollBack(transaction);
+      assertThat(database.queryRows("SELECT 1 FROM side_effect WHERE is_called")).isEmpty();
+    }
+  }
+
+  @Test
+  void statementsOutliveTheRemovalOfTheEpoch() throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase("", 0)) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.runInTransaction(transaction, connection -> execute(connection, INSERT));
+      DdlGuard.removeGuard(wrapped.getDatabase().getConnection());
+      try {
+        wrapped.runInTransaction(transaction, connection -> execute(connection, INSERT));
+      } finally {
+        DdlGuard.installGuard(wrapped.getDatabase().getConnection());
+      }
+      transaction.commit();
+
+      assertThat(wrapped.getDatabase().queryRows("SELECT count(*) FROM item")).containsExactly("3");
+    }
+  }
+
+  private static void assertNeverRuns(Change change, int prepareThreshold) throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase(change.setupSql, prepareThreshold)) {
       ScratchDatabase database = wrapped.getDatabase();
       GlobalTransaction warmup = wrapped.beginTransaction();
       for (int index = 0; index < WARMUP_COUNT; index++) {
@@ -263,6 +313,11 @@ class CodeGuardTest {
   }
 
   private static WrappedDatabase wrapDatabase(String setupSql) throws Exception {
+    return wrapDatabase(setupSql, 1);
+  }
+
+  private static WrappedDatabase wrapDatabase(String setupSql, int prepareThreshold)
+      throws Exception {
     ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
     database.execute(
         "CREATE TABLE item (id serial PRIMARY KEY, sku varchar, amount int, flag boolean)",
@@ -274,7 +329,9 @@ class CodeGuardTest {
         pool ->
             pool.setJdbcUrl(
                 pool.getJdbcUrl()
-                    .replace("currentSchema=", "prepareThreshold=1&currentSchema=early,")),
+                    .replace(
+                        "currentSchema=",
+                        "prepareThreshold=" + prepareThreshold + "&currentSchema=early,")),
         DataSourceOptions.builder());
   }
 

@@ -177,7 +177,7 @@ final class LeastPrivilegeTest {
     wrapped.assertUndone("stock", UPDATE);
     GlobalTransaction transaction = wrapped.beginTransaction();
     PausePoint pausePoint = wrapped.getInstance().getPausePoint();
-    pausePoint.pauseAfter(2); // The first call checks the stored code.
+    pausePoint.pauseAfter(1);
 
     CompletableFuture<Void> work = wrapped.executeAsync(transaction, UPDATE);
 

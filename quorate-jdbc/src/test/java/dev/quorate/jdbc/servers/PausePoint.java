@@ -86,9 +86,10 @@ final class PausePoint {
         type,
         target,
         (method, arguments, invocation) -> {
-          if (arguments != null
-              && arguments[0] instanceof String sql
-              && NAMESPACE_QUERY.matcher(sql).lookingAt()) {
+          if (Thread.currentThread().getName().equals("quorate-catalog")
+              || (arguments != null
+                  && arguments[0] instanceof String sql
+                  && NAMESPACE_QUERY.matcher(sql).lookingAt())) {
             return invocation.call();
           }
           String name = method.getName();

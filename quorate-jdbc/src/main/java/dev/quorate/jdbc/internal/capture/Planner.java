@@ -118,7 +118,6 @@ public final class Planner {
   /** Plans {@code sql} with cached definitions, and with fresh ones if those would refuse it. */
   public PlannedStatement planStatement(SessionSupplier sessions, String namespace, String sql)
       throws SQLException {
-    catalog.refreshIfDue(sessions);
     try {
       return planStatement(sessions, catalog.getSchema(), namespace, sql);
     } catch (SQLFeatureNotSupportedException refusal) {

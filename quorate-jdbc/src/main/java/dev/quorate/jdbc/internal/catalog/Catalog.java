@@ -3,15 +3,11 @@ package dev.quorate.jdbc.internal.catalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -26,11 +22,23 @@ public final class Catalog {
 
   private static final String UNKNOWN_VERSION = "";
 
-  private record Generation(Schema schema, String version, long verificationNanos) {}
+  /** A schema is reloaded after this time even if the catalog's fingerprint is unchanged. */
+  private static final long MAX_RETENTION_NANOS = Duration.ofMinutes(5).toNanos();
 
-  /** The successor of {@code source}, which is filled while that is still in use. */
-  private record Refresh(
-      Generation source, Generation successor, Deque<TableName> remainingTables) {}
+  /** The catalog's fingerprint before a refresh loaded a schema, and the time of that. */
+  private record Preload(String fingerprint, long timeNanos) {}
+
+  /** {@code isRefreshDue} is true until a refresh of this generation has started. */
+  private record Generation(
+      Schema schema,
+      String version,
+      long verificationNanos,
+      @Nullable Preload preload,
+      AtomicBoolean isRefreshDue) {
+    Generation(Schema schema, String version, long verificationNanos) {
+      this(schema, version, verificationNanos, null, new AtomicBoolean(true));
+    }
+  }
 
   /** Has the same {@code declarations} object until {@code source} is replaced. */
   private record ReplicaView(Declarations source, Declarations declarations) {
@@ -48,9 +56,8 @@ public final class Catalog {
   private final Supplier<Declarations> declarations;
   private final @Nullable String versionSql;
   private final CodeGuards codeGuards;
-  private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private final AtomicReference<Generation> current = new AtomicReference<>();
-  private volatile @Nullable Refresh refresh;
+  private volatile @Nullable CatalogRefresher refresher;
 
   public Catalog(Dialect dialect, Declarations declarations) {
     this(dialect, () -> declarations);
@@ -74,48 +81,60 @@ public final class Catalog {
         () -> cachedView.updateAndGet(view -> view.updateSource(declarations.get())).declarations);
   }
 
+  /** Lets another thread renew the definitions in use with a session of {@code pool}. */
+  public void enableRefresh(SessionSupplier pool) {
+    if (versionSql == null) {
+      refresher = new CatalogRefresher(pool);
+    }
+  }
+
   public Schema getSchema() {
     Generation generation = getGeneration();
     long nowNanos = System.nanoTime();
-    if (nowNanos - generation.verificationNanos <= MAX_AGE_NANOS) {
-      return generation.schema;
+    long ageNanos = nowNanos - generation.verificationNanos;
+    if (ageNanos > MAX_AGE_NANOS) {
+      Generation successor =
+          new Generation(new Schema(dialect, declarations.get()), generation.version, nowNanos);
+      if (current.compareAndSet(generation, successor)) {
+        codeGuards.renewGuards();
+      }
+      return getGeneration().schema;
+    } else if (ageNanos > REFRESH_AGE_NANOS) {
+      CatalogRefresher background = refresher;
+      if (background != null && generation.isRefreshDue.compareAndSet(true, false)) {
+        background.startRefresh(this::refreshSchema);
+      }
     }
-    current.compareAndSet(generation, ensureRefresh(generation, nowNanos).successor);
-    return getGeneration().schema;
+    return generation.schema;
   }
 
   /**
-   * Reloads the definitions in use shortly before they expire, one table per call and one caller at
-   * a time. Otherwise every busy thread would wait for catalog queries at the same moment.
+   * Renews the definitions in use, so that no statement waits for them. They are kept, with their
+   * plans, if the database's catalog is unchanged. See journal/definition-refresh.md.
    */
-  public void refreshIfDue(SessionSupplier sessions) throws SQLException {
-    if (versionSql != null) {
-      return;
-    }
-    Generation generation = getGeneration();
+  public void refreshSchema(Session session) throws SQLException {
+    Generation source = getGeneration();
     long startNanos = System.nanoTime();
-    long ageNanos = startNanos - generation.verificationNanos;
-    if (ageNanos > REFRESH_AGE_NANOS
-        && ageNanos <= MAX_AGE_NANOS
-        && isRefreshing.compareAndSet(false, true)) {
-      try {
-        Refresh pending = ensureRefresh(generation, startNanos);
-        TableName name = pending.remainingTables.poll();
-        if (name != null) {
-          sessions
-              .getSession()
-              .readDefinitions(connection -> pending.successor.schema.loadTable(connection, name));
-        }
-        if (pending.remainingTables.isEmpty()) {
-          // An invalidation in the meantime wins, because the reload may predate its cause.
-          current.compareAndSet(generation, pending.successor);
-        }
-      } catch (SQLFeatureNotSupportedException refusal) {
-        invalidateSchema(); // Only the statements on the refused table should fail.
-      } finally {
-        isRefreshing.set(false);
-      }
+    String fingerprint = dialect.readCatalogFingerprint(session.getConnection());
+    Preload preload = source.preload;
+    boolean isUnchanged = preload != null && preload.fingerprint.equals(fingerprint);
+    Schema schema = source.schema;
+    // A statement may have loaded a definition from an older snapshot.
+    if (preload == null
+        || !isUnchanged
+        || schema.hasLoadedOnDemand()
+        || startNanos - preload.timeNanos > MAX_RETENTION_NANOS) {
+      preload = fingerprint == null ? null : new Preload(fingerprint, startNanos);
+      schema = new Schema(dialect, declarations.get());
+      schema.loadDefinitionsOf(source.schema, session);
     }
+    if (!isUnchanged) {
+      codeGuards.renewGuards();
+    }
+    // An invalidation in the meantime wins, because the refresh may predate its cause.
+    current.compareAndSet(
+        source,
+        new Generation(schema, source.version, startNanos, preload, new AtomicBoolean(true)));
   }
 
   public CodeGuards getCodeGuards() {
@@ -161,21 +180,6 @@ public final class Catalog {
     return System.nanoTime() - generation.verificationNanos > MAX_AGE_NANOS / 2
         ? publishSchema(generation.schema, version)
         : generation.schema;
-  }
-
-  private Refresh ensureRefresh(Generation source, long nowNanos) {
-    Refresh pending = refresh;
-    if (pending == null
-        || !pending.source.equals(source)
-        || nowNanos - pending.successor.verificationNanos > MAX_AGE_NANOS) {
-      pending =
-          new Refresh(
-              source,
-              new Generation(new Schema(dialect, declarations.get()), source.version, nowNanos),
-              new ArrayDeque<>(source.schema.getUsedTables()));
-      refresh = pending;
-    }
-    return pending;
   }
 
   private Generation getGeneration() {

@@ -10,28 +10,22 @@ import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.NameScanner;
 import dev.quorate.jdbc.internal.sql.StatementCaches;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers which statements run no stored code. A guard verifies that itself, so it needs no
- * expiry. Thread-safe.
+ * Remembers which statements run no stored code. A guard verifies that itself, so it can outlive a
+ * {@link Schema}. Thread-safe.
  */
 public final class CodeGuards {
   private static final int MAX_LOOKUP_COUNT = 4_096;
 
-  /** After it, a statement that had stored code is looked up again. */
-  private static final long RETRY_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
-
   private record Key(String namespace, StatementNames names, boolean isGlobal) {}
-
-  private record Lookup(@Nullable CodeGuard guard, long timeNanos) {}
 
   private final Dialect dialect;
   private final @Nullable StoredCode storedCode;
   private final Cache<String, Optional<StatementNames>> namesBySql = StatementCaches.createCache();
-  private final Cache<Key, Lookup> lookups =
+  private final Cache<Key, Optional<CodeGuard>> lookups =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_LOOKUP_COUNT).build();
 
   CodeGuards(Dialect dialect) {
@@ -60,16 +54,18 @@ public final class CodeGuards {
       return null;
     }
     Key key = new Key(namespace, names.get(), isGlobal);
-    Lookup lookup = lookups.getIfPresent(key);
-    if (lookup == null
-        || (lookup.guard == null && System.nanoTime() - lookup.timeNanos > RETRY_INTERVAL_NANOS)) {
-      lookup =
-          new Lookup(
-              storedCode.findGuard(session.getConnection(), key.names, isGlobal),
-              System.nanoTime());
-      lookups.put(key, lookup);
+    Optional<CodeGuard> guard = lookups.getIfPresent(key);
+    if (guard == null) {
+      guard =
+          Optional.ofNullable(storedCode.findGuard(session.getConnection(), key.names, isGlobal));
+      lookups.put(key, guard);
     }
-    return lookup.guard;
+    return guard.orElse(null);
+  }
+
+  /** Follows DDL that may have happened, which can make a guard possible or faster. */
+  void renewGuards() {
+    lookups.asMap().values().removeIf(guard -> guard.isEmpty() || guard.get().needsRenewal());
   }
 
   void invalidateGuards() {

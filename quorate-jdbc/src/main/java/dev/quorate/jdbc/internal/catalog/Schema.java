@@ -13,6 +13,7 @@ import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.TableReference;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ public final class Schema {
   private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
   private final Set<String> loadedVersions = ConcurrentHashMap.newKeySet();
   private final Set<TableName> usedTables = ConcurrentHashMap.newKeySet();
+  private final Set<String> usedRoutines = ConcurrentHashMap.newKeySet();
   private final Map<String, List<StoredCode.Function>> routines = new ConcurrentHashMap<>();
 
   /** Concurrent catalog queries slow each other down on MariaDB, so one thread loads at a time. */
@@ -52,6 +54,7 @@ public final class Schema {
   private final CallInspector callInspector;
   private final RoutineVersions routineVersions;
   private volatile @Nullable List<StoredCode.ImplicitUse> implicitUses;
+  private volatile boolean hasLoadedOnDemand;
 
   Schema(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
@@ -82,6 +85,7 @@ public final class Schema {
     Spelling spelling = new Spelling(namespace, schema, name);
     Optional<TableName> resolved = Optional.ofNullable(resolvedNames.get(spelling));
     if (resolved.isEmpty()) {
+      hasLoadedOnDemand = true;
       // The namespace of MariaDB and MySQL is one schema, and another connection may run the query.
       Identifier qualifier =
           schema == null && dialect.locksBeyondSnapshot()
@@ -103,8 +107,10 @@ public final class Schema {
   /** Returns the functions and procedures, in any schema, that have the folded {@code name}. */
   public List<StoredCode.Function> findRoutines(SessionSupplier sessions, String name)
       throws SQLException {
+    usedRoutines.add(name);
     List<StoredCode.Function> found = routines.get(name);
     if (found == null) {
+      hasLoadedOnDemand = true;
       StoredCode storedCode = dialect.getStoredCode();
       found =
           storedCode == null
@@ -127,6 +133,7 @@ public final class Schema {
       SessionSupplier sessions, StoredCode storedCode) throws SQLException {
     List<StoredCode.ImplicitUse> uses = implicitUses;
     if (uses == null) {
+      hasLoadedOnDemand = true;
       Connection connection = sessions.getSession().getConnection();
       uses = new ArrayList<>();
       routineVersions.prepareLoad(connection);
@@ -205,6 +212,7 @@ public final class Schema {
     if (cached != null) {
       return Optional.of(cached);
     }
+    hasLoadedOnDemand = true;
     Session session = sessions.getSession();
     callInspector.invalidateCountedTables();
     boolean isLocked = tryLockForLoad();
@@ -220,9 +228,40 @@ public final class Schema {
     }
   }
 
-  /** Returns the tables that have been requested, and not merely loaded in advance. */
-  Set<TableName> getUsedTables() {
-    return usedTables;
+  /** Returns whether it has queried the database since {@link #loadDefinitionsOf}. */
+  boolean hasLoadedOnDemand() {
+    return hasLoadedOnDemand;
+  }
+
+  /**
+   * Loads the tables that were requested from {@code predecessor}, with their names and routines.
+   */
+  void loadDefinitionsOf(Schema predecessor, Session session) throws SQLException {
+    SessionSupplier sessions = () -> session;
+    for (TableName name : predecessor.usedTables) {
+      try {
+        loadTable(session.getConnection(), name);
+      } catch (SQLFeatureNotSupportedException refusal) {
+        // Only the statements on that table fail, when they load it.
+      }
+    }
+    String namespace = dialect.readNamespace(session.getConnection());
+    for (Map.Entry<Spelling, TableName> entry : predecessor.resolvedNames.entrySet()) {
+      Spelling spelling = entry.getKey();
+      if (predecessor.usedTables.contains(entry.getValue())
+          && (dialect.locksBeyondSnapshot() || spelling.namespace.equals(namespace))) {
+        resolveName(sessions, spelling.namespace, spelling.schema, spelling.name);
+      }
+    }
+    for (String name : predecessor.usedRoutines) {
+      findRoutines(sessions, name);
+    }
+    usedRoutines.clear();
+    StoredCode storedCode = dialect.getStoredCode();
+    if (storedCode != null && predecessor.implicitUses != null) {
+      findImplicitUses(sessions, storedCode);
+    }
+    hasLoadedOnDemand = false;
   }
 
   /**

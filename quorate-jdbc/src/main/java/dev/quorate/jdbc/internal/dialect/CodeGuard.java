@@ -15,6 +15,9 @@ public interface CodeGuard {
   /** Returns whether {@link #formatAssertion} suffices for a write whose table is locked. */
   boolean readsOnlyWrittenTable();
 
+  /** Returns whether a new lookup may give a faster check after DDL. */
+  boolean needsRenewal();
+
   /** Returns a query that runs the check at each execution. */
   String formatAssertion();
 

@@ -39,6 +39,11 @@ public interface Dialect {
     return readNamespace(connection);
   }
 
+  /** Returns a text that changes with any definition or privilege; null if that costs too much. */
+  default @Nullable String readCatalogFingerprint(Connection connection) throws SQLException {
+    return null;
+  }
+
   /** Returns null if the database has only one namespace. */
   default @Nullable NamespaceChecks getNamespaceChecks() {
     return null;

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.migration;
 
+import dev.quorate.jdbc.internal.dialect.postgresql.SchemaEpoch;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -204,7 +205,8 @@ public final class DdlGuard {
                     CHECK_DDL_SQL,
                     TRIGGER_FORMAT.formatted("ddl_command_start"),
                     TRIGGER_FORMAT.formatted("sql_drop"),
-                    TRIGGER_FORMAT.formatted("ddl_command_end"))));
+                    TRIGGER_FORMAT.formatted("ddl_command_end"),
+                    String.join(";\n", SchemaEpoch.DEFINITIONS))));
   }
 
   public static void removeGuard(Connection connection) throws SQLException {

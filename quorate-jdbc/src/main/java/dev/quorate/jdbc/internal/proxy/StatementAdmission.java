@@ -51,6 +51,12 @@ final class StatementAdmission {
     ReplicaAdmission.checkContext(connection);
     if (holder.needsNamespace()) {
       resolveNamespace(connection, sql);
+    } else if (holder.hasOpenPrediction() && startsBranch(connection, sql)) {
+      try {
+        holder.checkBranchCanBorrow(); // Planning may borrow a connection.
+      } catch (SQLException failure) {
+        throw connection.recordRefusal(failure);
+      }
     }
     try {
       if (TransactionContext.getCurrent() == null) {
@@ -91,15 +97,18 @@ final class StatementAdmission {
 
   /** A query that gets no connection does not fail its global transaction. */
   static void resolveNamespace(LogicalConnection connection, String sql) throws SQLException {
-    boolean startsBranch =
-        TransactionContext.getCurrent() != null
-            && connection.getParticipant().planner().mayLockRows(sql);
+    boolean startsBranch = startsBranch(connection, sql);
     try {
       connection.getHolder().confirmPrediction(startsBranch);
       connection.getHolder().resolveNamespace(startsBranch);
     } catch (SQLException failure) {
       throw startsBranch ? connection.recordRefusal(failure) : failure;
     }
+  }
+
+  private static boolean startsBranch(LogicalConnection connection, String sql) {
+    return TransactionContext.getCurrent() != null
+        && connection.getParticipant().planner().mayLockRows(sql);
   }
 
   private static PlannedStatement admitStoredCode(
@@ -174,7 +183,6 @@ final class StatementAdmission {
       Participant participant, SessionHolder holder, String sql) throws SQLException {
     PlannedStatement planned;
     TransactionControl control = null;
-    participant.catalog().refreshIfDue(holder);
     try {
       // A refusal must not discard the cached definitions here: it recurs with every execution.
       planned =

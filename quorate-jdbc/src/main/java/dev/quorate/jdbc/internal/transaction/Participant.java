@@ -51,6 +51,7 @@ public record Participant(
       SessionSource replicaSessions, PoolDefaults replicaDefaults, QueryValidator validator) {
     Dialect dialect = replicaSessions.getDialect();
     Catalog replicaCatalog = catalog.createReplicaCatalog(dialect);
+    replicaCatalog.enableRefresh(replicaSessions::openSession);
     return new Participant(
         client,
         resource,

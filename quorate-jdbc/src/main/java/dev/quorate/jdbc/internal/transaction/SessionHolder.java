@@ -252,10 +252,8 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     if (!needsNamespace()) {
       return;
     }
-    TransactionContext context = TransactionContext.getCurrent();
-    if (releasesSession && context != null) {
-      PoolQueue.checkDeadline(context);
-      participant.sessions().checkAvailable();
+    if (releasesSession) {
+      checkBranchCanBorrow();
     }
     Session current = getSession();
     if (current.isInTransaction()) {
@@ -274,6 +272,15 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return initialNamespace == null
         && !isPredicting
         && participant.sessions().getDialect().getSingleWriter().isEmpty();
+  }
+
+  /** Fails at once if the global transaction has expired or the database is unreachable. */
+  public void checkBranchCanBorrow() throws SQLException {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context != null && session == null) {
+      PoolQueue.checkDeadline(context);
+      participant.sessions().checkAvailable();
+    }
   }
 
   public LastGeneratedKey getLastKey() {

@@ -293,6 +293,7 @@ final class PostgresqlCatalog {
   }
 
   Optional<TableMetadata> loadTable(Connection connection, TableName table) throws SQLException {
+    String epoch = storedCode.getEpoch().readEpoch(connection);
     List<Relation> relations =
         Queries.queryRows(
             connection,
@@ -307,7 +308,7 @@ final class PostgresqlCatalog {
     // Read first, so that DDL during the other queries makes the condition false.
     PostgresqlImplicitCalls implicitCalls = storedCode.readImplicitCalls(connection);
     PostgresqlValidity validity =
-        PostgresqlValidity.readCondition(connection, oid, implicitCalls, checkFunction);
+        PostgresqlValidity.readCondition(connection, oid, implicitCalls, checkFunction, epoch);
     Map<String, Column> columns = new LinkedHashMap<>();
     Map<String, Comparison> comparisons = new HashMap<>();
     Map<String, String> typeNames = new HashMap<>();

@@ -125,13 +125,22 @@ final class PostgresqlCodeGuard implements CodeGuard {
   private final String expressions;
   private final String assertion;
   private final boolean readsOnlyWrittenTable;
+  private final boolean needsRenewal;
 
-  private PostgresqlCodeGuard(Dialect dialect, String arguments, boolean readsOnlyWrittenTable) {
+  private PostgresqlCodeGuard(
+      Dialect dialect,
+      @Nullable String epoch,
+      String arguments,
+      boolean readsOnlyWrittenTable,
+      boolean needsRenewal) {
+    this.needsRenewal = needsRenewal;
     this.readsOnlyWrittenTable = readsOnlyWrittenTable;
     // The planner skips an expression without a reference, even if only an unused one has that.
     expressions =
-        "quorate_check AS MATERIALIZED (SELECT %s%s), quorate_use AS (TABLE quorate_check)"
-            .formatted(quoteFunction(dialect, CHECK_FUNCTION), arguments);
+        "quorate_check AS MATERIALIZED (SELECT %s), quorate_use AS (TABLE quorate_check)"
+            .formatted(
+                SchemaEpoch.formatShortcut(
+                    epoch, quoteFunction(dialect, CHECK_FUNCTION) + arguments));
     assertion =
         "SELECT "
             + dialect
@@ -163,7 +172,11 @@ final class PostgresqlCodeGuard implements CodeGuard {
 
   /** See {@link StoredCode#findGuard}. */
   static @Nullable CodeGuard findGuard(
-      Connection connection, Dialect dialect, StatementNames names, boolean includesDomains)
+      Connection connection,
+      Dialect dialect,
+      SchemaEpoch schemaEpoch,
+      StatementNames names,
+      boolean includesDomains)
       throws SQLException {
     StoredCode.Name written = names.writtenTable();
     String arguments =
@@ -179,6 +192,7 @@ final class PostgresqlCodeGuard implements CodeGuard {
                 String.join(",", names.functions().stream().map(dialect::foldIdentifier).toList()),
                 names.symbols().replaceAll("[=<>!~*]", ""),
                 includesDomains);
+    String epoch = schemaEpoch.readEpoch(connection);
     boolean isPossible =
         Queries.queryRows(
                     connection, IS_CALLABLE_SQL, row -> row.getBoolean(1), dialect.getHomeSchema())
@@ -189,7 +203,8 @@ final class PostgresqlCodeGuard implements CodeGuard {
                     row -> row.getBoolean(1))
                 .get(0);
     return isPossible
-        ? new PostgresqlCodeGuard(dialect, arguments, names.readRelations().isEmpty())
+        ? new PostgresqlCodeGuard(
+            dialect, epoch, arguments, names.readRelations().isEmpty(), schemaEpoch.isEnabled())
         : null;
   }
 
@@ -212,6 +227,11 @@ final class PostgresqlCodeGuard implements CodeGuard {
   }
 
   @Override
+  public boolean needsRenewal() {
+    return needsRenewal;
+  }
+
+  @Override
   public String formatAssertion() {
     return assertion;
   }
@@ -222,6 +242,7 @@ final class PostgresqlCodeGuard implements CodeGuard {
     String message = String.valueOf(failure.getMessage());
     return (FAILURE_STATES.contains(String.valueOf(failure.getSQLState()))
             && FUNCTION_NAMES.stream().anyMatch(message::contains))
+        || SchemaEpoch.isMissing(failure)
         || PostgresqlErrors.isRuleConflict(failure);
   }
 

@@ -48,10 +48,17 @@ final class PostgresqlDialect implements Dialect {
   private final PostgresqlCatalog catalog;
   private final NamespaceChecks namespaceChecks = new PostgresqlNamespaceChecks();
   private final CommitSql commitSql = new PostgresqlCommitSql(this);
-  private final PostgresqlStoredCode storedCode = new PostgresqlStoredCode(this);
+  private final PostgresqlStoredCode storedCode;
+  private final SchemaEpoch epoch;
 
   PostgresqlDialect(
-      String homeSchema, boolean hasBackslashEscapes, boolean hasAutosave, boolean mayLockRecords) {
+      String homeSchema,
+      boolean hasBackslashEscapes,
+      boolean hasAutosave,
+      boolean mayLockRecords,
+      boolean plansEachStatement) {
+    epoch = new SchemaEpoch(plansEachStatement);
+    storedCode = new PostgresqlStoredCode(this, epoch);
     this.mayLockRecords = mayLockRecords;
     this.hasAutosave = hasAutosave;
     this.homeSchema = homeSchema;
@@ -158,6 +165,14 @@ final class PostgresqlDialect implements Dialect {
   public Optional<TableMetadata> loadTable(Connection connection, TableName table)
       throws SQLException {
     return catalog.loadTable(connection, table);
+  }
+
+  /** The definitions contain the epoch. */
+  @Override
+  public @Nullable String readCatalogFingerprint(Connection connection) throws SQLException {
+    String currentEpoch = epoch.readEpoch(connection);
+    String fingerprint = CatalogFingerprint.readFingerprint(connection);
+    return fingerprint == null ? null : fingerprint + " " + currentEpoch;
   }
 
   @Override
@@ -333,6 +348,9 @@ final class PostgresqlDialect implements Dialect {
   @Override
   public FailureKind classifyFailure(SQLException failure) {
     String state = Objects.requireNonNullElse(failure.getSQLState(), "");
+    if (SchemaEpoch.isMissing(failure)) {
+      return FailureKind.SCHEMA;
+    }
     return switch (state) {
       // The server ended the session: a timeout, a shutdown or a crash.
       case "25P03", "25P04", "57P01", "57P02", "57P03", "57P04", "57P05" -> FailureKind.CONNECTION;

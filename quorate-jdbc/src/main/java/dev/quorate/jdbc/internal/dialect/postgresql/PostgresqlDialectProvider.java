@@ -131,7 +131,11 @@ public final class PostgresqlDialectProvider implements DialectProvider {
                 row -> row.getBoolean(1))
             .get(0);
     return new PostgresqlDialect(
-        homeSchema, hasBackslashEscapes, mayHaveAutosave(connection), mayLockRecords);
+        homeSchema,
+        hasBackslashEscapes,
+        mayHaveAutosave(connection),
+        mayLockRecords,
+        plansEachStatement(connection));
   }
 
   /**
@@ -149,6 +153,17 @@ public final class PostgresqlDialectProvider implements DialectProvider {
           "Quorate needs pg_current_wal_insert_lsn(), which failed: " + failure.getMessage(),
           "0A000",
           failure);
+    }
+  }
+
+  private static boolean plansEachStatement(Connection connection) throws SQLException {
+    Connection driver = connection.unwrap(Connection.class);
+    Class<?> type = driver.getClass();
+    try {
+      return Integer.valueOf(0).equals(type.getMethod("getPrepareThreshold").invoke(driver))
+          || String.valueOf(type.getMethod("getPreferQueryMode").invoke(driver)).equals("SIMPLE");
+    } catch (ReflectiveOperationException otherDriver) {
+      return false;
     }
   }
 

@@ -111,11 +111,13 @@ final class PostgresqlStoredCode implements StoredCode {
       Pattern.compile("(?is)\\s*((SET|RESET|SHOW)\\s.*|SELECT\\s+\\w+(\\(\\))?[\\s;]*)");
 
   private final Dialect dialect;
+  private final SchemaEpoch epoch;
   private final Lock loadLock = new ReentrantLock();
   private final AtomicReference<PostgresqlImplicitCalls> implicitCalls =
       new AtomicReference<>(new PostgresqlImplicitCalls(List.of(), Set.of(), "false", false));
 
-  PostgresqlStoredCode(Dialect dialect) {
+  PostgresqlStoredCode(Dialect dialect, SchemaEpoch epoch) {
+    this.epoch = epoch;
     this.dialect = dialect;
   }
 
@@ -242,6 +244,10 @@ final class PostgresqlStoredCode implements StoredCode {
         : null;
   }
 
+  SchemaEpoch getEpoch() {
+    return epoch;
+  }
+
   @Override
   public boolean canGuard(String sql, StatementNames names) {
     return PostgresqlCodeGuard.canGuard(dialect, sql, names);
@@ -251,7 +257,7 @@ final class PostgresqlStoredCode implements StoredCode {
   public @Nullable CodeGuard findGuard(
       Connection connection, StatementNames names, boolean includesDomains) throws SQLException {
     return getCachedCalls().recognizesParseTrees()
-        ? PostgresqlCodeGuard.findGuard(connection, dialect, names, includesDomains)
+        ? PostgresqlCodeGuard.findGuard(connection, dialect, epoch, names, includesDomains)
         : null;
   }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableOids of the table and its partitions
  * @param lockSql takes the table lock of a write
  * @param checkPrefix a call of {@code quorate_check_table}, up to its last argument
+ * @param epoch the {@link SchemaEpoch} before the definition was read, if there is one
  * @param dependencySql further conjuncts, on objects whose DDL leaves plans valid
  * @param writingDefaultFunctions the functions that may write and that a column default calls
  */
@@ -26,6 +27,7 @@ record PostgresqlValidity(
     String lockSql,
     String sql,
     String checkPrefix,
+    @Nullable String epoch,
     String dependencySql,
     boolean isProtectedByLock,
     List<String> writingDefaultFunctions,
@@ -61,7 +63,8 @@ record PostgresqlValidity(
       Connection connection,
       String oid,
       PostgresqlImplicitCalls implicitCalls,
-      String checkFunction)
+      String checkFunction,
+      @Nullable String epoch)
       throws SQLException {
     List<String> partitionOids =
         Queries.queryStrings(
@@ -116,6 +119,7 @@ record PostgresqlValidity(
         lockSql,
         fingerprintSql + " = " + fingerprint,
         "%s(%s, '%s', ".formatted(checkFunction, formatRelations(tableOids), fingerprint),
+        epoch,
         dependencies.stream().map(Dependency::condition).collect(Collectors.joining())
             + readIndexCondition(connection, tableOids)
             + PostgresqlUndoLimits.readValidityConjunct(connection, tableOids),
@@ -162,7 +166,8 @@ record PostgresqlValidity(
 
   @Override
   public String formatCheck(boolean isUnqualified) {
-    return checkPrefix + isUnqualified + ")" + formatRuntimeConjuncts(isUnqualified);
+    return SchemaEpoch.formatShortcut(epoch, checkPrefix + isUnqualified + ")")
+        + formatRuntimeConjuncts(isUnqualified);
   }
 
   @Override
