@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,56 @@ final class CombinedDebitTest {
     commitOthers(buyers, 3);
     assertSold(1 + 1 + 2 + 8);
     assertThat(database.queryRows("SELECT version FROM stock")).containsExactly("6");
+  }
+
+  /** The first follower has no margin, and the second has one because of the debit between them. */
+  @Test
+  void creditsShareACommitWithAndWithoutAMargin() throws Exception {
+    String credit = "UPDATE stock SET quantity = quantity + ? WHERE id = 1";
+    GlobalTransaction debit = wrapped.beginTransaction();
+    List<GlobalTransaction> transactions = new ArrayList<>();
+    List<CompletableFuture<Void>> works = new ArrayList<>();
+    try (Connection holder = DriverManager.getConnection(database.getUrl())) {
+      holder.setAutoCommit(false);
+      Queries.executeSql(holder, "SELECT * FROM stock FOR UPDATE");
+      for (int amount : List.of(1, 2, 4, 8)) {
+        if (amount == 8) {
+          works.add(
+              wrapped.executeAsync(
+                  debit, "UPDATE stock SET quantity = quantity - 16 WHERE id = 1"));
+          waitForRowLockWaiters(3);
+        }
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        CompletableFuture<Thread> thread = new CompletableFuture<>();
+        transactions.add(transaction);
+        works.add(
+            wrapped.runAsync(
+                transaction,
+                connection -> {
+                  thread.complete(Thread.currentThread());
+                  assertThat(
+                          new SqlWrite(credit, List.of(List.of(amount)), false).execute(connection))
+                      .containsExactly(1);
+                }));
+        if (amount <= 2) {
+          waitForRowLockWaiters(amount);
+        } else {
+          createWait()
+              .until(
+                  () ->
+                      works.get(works.size() - 1).isDone()
+                          || Arrays.stream(thread.join().getStackTrace())
+                              .anyMatch(frame -> frame.getMethodName().equals("awaitOutcome")));
+        }
+      }
+    }
+    works.forEach(CompletableFuture::join);
+
+    transactions.remove(2).rollback();
+    transactions.forEach(GlobalTransaction::commit);
+    wrapped.rollBack(debit);
+    assertThat(database.queryRows("SELECT quantity, version FROM stock"))
+        .containsExactly((STOCK + 1 + 2 + 8) + ",7");
   }
 
   @Test
@@ -240,17 +291,8 @@ final class CombinedDebitTest {
       holder.setAutoCommit(false);
       Queries.executeSql(holder, "SELECT * FROM stock FOR UPDATE");
       for (int index = 0; index < 2; index++) {
-        List<String> expectedCount = List.of(Integer.toString(index + 1));
         buyers.get(index).startDebit();
-        createWait()
-            .until(
-                () ->
-                    database
-                        .queryRows(
-                            engine.isMysqlFamily()
-                                ? "SELECT count(*) FROM information_schema.processlist WHERE db = DATABASE() AND id <> CONNECTION_ID() AND info LIKE '%FOR UPDATE%'"
-                                : "SELECT count(*) FROM pg_locks WHERE locktype = 'tuple' AND relation = 'stock'::regclass")
-                        .equals(expectedCount));
+        waitForRowLockWaiters(index + 1);
       }
       for (Buyer follower : followers) {
         follower.startDebit();
@@ -260,6 +302,14 @@ final class CombinedDebitTest {
     }
     buyers.addAll(followers);
     return buyers;
+  }
+
+  private void waitForRowLockWaiters(int count) {
+    String sql =
+        engine.isMysqlFamily()
+            ? "SELECT count(*) FROM information_schema.processlist WHERE db = DATABASE() AND id <> CONNECTION_ID() AND info REGEXP 'FOR UPDATE|UPDATE stock|^CALL '"
+            : "SELECT count(*) FROM pg_locks WHERE locktype = 'tuple' AND relation = 'stock'::regclass";
+    createWait().until(() -> database.queryRows(sql).equals(List.of(Integer.toString(count))));
   }
 
   private void assertFailsAlone(List<Buyer> buyers, String expectedState) throws SQLException {

@@ -62,9 +62,20 @@ public final class Debit {
     plan.wasLastStatement = isCommit;
   }
 
-  /** Reads the row without a database lock, and adds its reservation if it matches. */
-  public void predictLocks(Capture capture) throws SQLException {
-    reservation = plan.previewReservation(capture, parameters, amounts);
+  /** Reads the row without a database lock. Returns null if it does not match. */
+  public @Nullable Tuple previewRow(Capture capture) throws SQLException {
+    return plan.previewRow(capture, parameters);
+  }
+
+  /** Returns what determines {@link #previewRow} beside the target, or null if that is unknown. */
+  public @Nullable List<@Nullable Object> listPredicateValues() throws SQLException {
+    return plan.listPredicateValues(parameters);
+  }
+
+  /** Adds the reservation of the previewed {@code image}, if any. */
+  public void predictLocks(Capture capture, @Nullable Tuple image) throws SQLException {
+    reservation =
+        image == null ? null : plan.predictReservation(capture, parameters, amounts, image);
   }
 
   /** Returns whether {@link #predictLocks} has found a row that is far from its bounds. */

@@ -184,25 +184,17 @@ final class ReservationPlan implements Plan.Write {
   private FailedDebit.@Nullable Condition findCondition(Parameters parameters, boolean isError)
       throws SQLException {
     List<Amount> amounts = isCombinable ? shape.evaluateAmounts(parameters) : null;
-    SqlFragment predicate = statement.selection().predicate();
-    if (amounts == null || predicate == null) {
+    List<@Nullable Object> values = listPredicateValues(parameters);
+    if (amounts == null || values == null) {
       return null;
     }
-    List<@Nullable Object> values = new ArrayList<>();
     amounts.forEach(amount -> values.add(amount.value()));
-    parameters
-        .selectArguments(predicate)
-        .arguments()
-        .forEach(
-            argument -> values.add(argument == null ? Parameters.UNKNOWN_VALUE : argument.value()));
-    return values.contains(Parameters.UNKNOWN_VALUE)
-        ? null
-        : new FailedDebit.Condition(
-            table.getName(),
-            statement.head().text() + " WHERE " + predicate.text(),
-            table.getPolicy().checkedBounds(),
-            values,
-            isError);
+    return new FailedDebit.Condition(
+        table.getName(),
+        statement.head().text() + " WHERE " + statement.selection().predicate().text(),
+        table.getPolicy().checkedBounds(),
+        values,
+        isError);
   }
 
   /** Adds the rows that it locks in order to find their keys to {@code lockedImages}. */
@@ -281,12 +273,27 @@ final class ReservationPlan implements Plan.Write {
         : new Debit.Row(table.getName(), new Tuple(values.toArray()));
   }
 
-  /** Like {@link #predictLocks}, and returns the reservation with the row's current values. */
-  @Nullable Reservation previewReservation(
-      Capture capture, Parameters parameters, List<Amount> amounts) throws SQLException {
-    Reservation previewed =
-        createReservation(
-            capture, selector.previewRows(capture.beginWritePreview(table), parameters), amounts);
+  /** Reads the row that the statement would select, without a database lock. */
+  @Nullable Tuple previewRow(Capture capture, Parameters parameters) throws SQLException {
+    List<Tuple> images = selector.previewRows(capture.beginWritePreview(table), parameters);
+    return images == null || images.size() != 1 ? null : images.get(0);
+  }
+
+  /** Returns the values of the predicate's parameters, or null if one is unknown. */
+  @Nullable List<@Nullable Object> listPredicateValues(Parameters parameters) throws SQLException {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Parameters.Argument argument :
+        parameters.selectArguments(statement.selection().predicate()).arguments()) {
+      values.add(argument == null ? Parameters.UNKNOWN_VALUE : argument.value());
+    }
+    return values.contains(Parameters.UNKNOWN_VALUE) ? null : values;
+  }
+
+  /** Like {@link #predictLocks}, for a result of {@link #previewRow}. */
+  @Nullable Reservation predictReservation(
+      Capture capture, Parameters parameters, List<Amount> amounts, Tuple image)
+      throws SQLException {
+    Reservation previewed = createReservation(capture, List.of(image), amounts);
     if (previewed != null) {
       Reservation named =
           needsRowImage(amounts)

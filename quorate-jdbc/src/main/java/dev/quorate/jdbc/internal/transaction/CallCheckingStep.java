@@ -94,6 +94,11 @@ public final class CallCheckingStep implements Step {
   }
 
   @Override
+  public boolean onlyPredictsLocks() {
+    return step.onlyPredictsLocks();
+  }
+
+  @Override
   public void prepareSession(Capture capture) throws SQLException {
     step.prepareSession(capture);
   }

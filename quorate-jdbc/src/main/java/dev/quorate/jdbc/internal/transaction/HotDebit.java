@@ -6,6 +6,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.Debit;
+import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.Session;
@@ -42,7 +43,15 @@ public final class HotDebit {
     UNKNOWN
   }
 
-  private record ReservationStep(Debit debit) implements Step {
+  /** {@code predicateValues} select the preview, and are null if none may be shared. */
+  private record ReservationStep(
+      Debit debit, RowPreviews previews, @Nullable List<@Nullable Object> predicateValues)
+      implements Step {
+    @Override
+    public boolean onlyPredictsLocks() {
+      return true;
+    }
+
     @Override
     public Access getAccess() {
       return Access.DECLARATION;
@@ -50,7 +59,15 @@ public final class HotDebit {
 
     @Override
     public void predictLocks(Capture capture, boolean mayRead) throws SQLException {
-      debit.predictLocks(capture);
+      Tuple image =
+          predicateValues == null ? null : previews.findImage(predicateValues, System.nanoTime());
+      if (image == null) {
+        image = debit.previewRow(capture);
+        if (predicateValues != null) {
+          previews.putImage(predicateValues, image, System.nanoTime());
+        }
+      }
+      debit.predictLocks(capture, image);
     }
 
     @Override
@@ -68,7 +85,10 @@ public final class HotDebit {
   private final Debit debit;
   private final WriteStep write;
   private final TransactionContext context = requireNonNull(TransactionContext.getCurrent());
-  private final boolean isContended;
+
+  /** Null unless the row is contended. */
+  private final @Nullable RowPreviews previews;
+
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private @Nullable Step postponedStep;
   private @Nullable BranchLocks branch;
@@ -82,7 +102,7 @@ public final class HotDebit {
     this.participant = participant;
     this.debit = debit;
     this.write = write;
-    isContended = participant.hotRows().addDebit(debit.getTarget());
+    previews = participant.hotRows().addDebit(debit.getTarget());
   }
 
   /**
@@ -101,8 +121,11 @@ public final class HotDebit {
       throws SQLException {
     HotDebit hot = new HotDebit(participant, debit, write);
     try {
-      if (hot.isContended && (precedesCommit || debit.expectsCommit())) {
-        transaction.runStep(callChecker.apply(new ReservationStep(debit)), false);
+      RowPreviews previews = hot.previews;
+      if (previews != null && (precedesCommit || debit.expectsCommit())) {
+        transaction.runStep(
+            callChecker.apply(new ReservationStep(debit, previews, debit.listPredicateValues())),
+            false);
         hot.postponedStep = debit.isLikelyToSucceed() ? callChecker.apply(write) : null;
         hot.hasReturnedCount = !precedesCommit;
       }
@@ -185,6 +208,7 @@ public final class HotDebit {
             .undoTable()
             .deleteRecord(session, other.getTransactionId(), other.getBranchId());
         unmatched.add(followers.get(index));
+        requireNonNull(previews).discardImages();
       } else if (updateCounts.get(index) != 1) {
         throw new SQLException(
             "A debit by a unique key has the update count " + updateCounts.get(index));
@@ -274,6 +298,7 @@ public final class HotDebit {
     } catch (SQLException stepFailure) {
       failure = stepFailure;
     }
+    requireNonNull(previews).discardImages();
     if (failure == null
         || (hasReturnedCount
             && FailedStep.dependsOnRows(failure, participant.sessions().getDialect()))) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that local transactions of this process are debiting. Thread-safe. */
 public final class HotRows {
@@ -15,17 +16,23 @@ public final class HotRows {
   private final CreditPauseBudget pauseBudget = new CreditPauseBudget();
   private final FailedDebitQueues failedDebitQueues = new FailedDebitQueues();
   private final Map<Target, Integer> debitCounts = new HashMap<>();
+  private final Map<Target, RowPreviews> previews = new HashMap<>();
 
   /** The groups whose leader has not locked its row yet. */
   private final Map<Target, Group> openGroups = new HashMap<>();
 
-  /** Returns whether the row has another debit. */
-  synchronized boolean addDebit(Target target) {
-    return debitCounts.merge(target, 1, Integer::sum) > 1;
+  /** Returns null unless the row has another debit. */
+  synchronized @Nullable RowPreviews addDebit(Target target) {
+    return debitCounts.merge(target, 1, Integer::sum) > 1
+        ? previews.computeIfAbsent(target, absent -> new RowPreviews())
+        : null;
   }
 
   synchronized void removeDebit(Target target) {
-    debitCounts.computeIfPresent(target, (same, count) -> count == 1 ? null : count - 1);
+    if (debitCounts.computeIfPresent(target, (same, count) -> count == 1 ? null : count - 1)
+        == null) {
+      previews.remove(target);
+    }
   }
 
   /** Makes {@code debit} a follower of the open group, or else the leader of a new one. */

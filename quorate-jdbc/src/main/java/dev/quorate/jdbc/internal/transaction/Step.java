@@ -64,6 +64,11 @@ public interface Step {
   /** See {@link dev.quorate.jdbc.internal.capture.Plan.Write#predictLocks}. */
   default void predictLocks(Capture capture, boolean mayRead) throws SQLException {}
 
+  /** Returns whether the step is complete once its predicted locks are granted. */
+  default boolean onlyPredictsLocks() {
+    return false;
+  }
+
   /** Precedes {@link #execute} if the session has no open transaction. */
   default void prepareSession(Capture capture) throws SQLException {}
 

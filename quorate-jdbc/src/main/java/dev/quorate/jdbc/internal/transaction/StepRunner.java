@@ -126,6 +126,9 @@ final class StepRunner {
       try {
         if (branch != null && !isReplayPending) {
           acquirePredictedLocks(branch);
+          if (step.onlyPredictsLocks() && !isReplayPending) {
+            return;
+          }
         }
         awaitDebitPermit();
         boolean isFirstDeclaration =
