@@ -21,6 +21,8 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param clientFile a {@code client.toml}, instead of {@code seeds}, {@code tls} and {@code client}
  * @param startWithoutCoordinator whether the service starts, and serves queries, if no seed answers
  * @param timeout the default timeout of global transactions
+ * @param overloadTolerance how long the service falls behind before it refuses requests; 0 for
+ *     never
  * @param resourceName the name of the only, or primary, data source
  * @param dataSource the settings of that data source
  * @param dataSources the settings of data sources by bean name
@@ -43,6 +45,7 @@ public record QuorateProperties(
     @Nullable File clientFile,
     boolean startWithoutCoordinator,
     @DefaultValue("30s") Duration timeout,
+    @DefaultValue("5s") Duration overloadTolerance,
     @Nullable String resourceName,
     @Nullable DataSourceProperties dataSource,
     @DefaultValue Map<String, DataSourceProperties> dataSources,
@@ -60,6 +63,12 @@ public record QuorateProperties(
 
   public QuorateProperties {
     ClientConfig.convertTimeoutToMs("quorate.timeout", timeout);
+    if (overloadTolerance.isNegative() || overloadTolerance.toHours() > 0) {
+      throw new IllegalArgumentException(
+          "quorate.overload-tolerance is "
+              + overloadTolerance
+              + "; it must be from 0 to under 1 h");
+    }
   }
 
   /** The path prefixes that a gateway removes from, or adds to, the calls to this service. */

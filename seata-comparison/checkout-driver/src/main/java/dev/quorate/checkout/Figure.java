@@ -19,6 +19,8 @@ enum Figure {
   PEAK_COMPILER_CPU("    of that, JIT"),
   PEAK_DATABASE_CPU("  databases' CPU"),
   PEAK_COORDINATOR_CPU("  coordinators' CPU"),
+  OVERLOAD_SHARE("At 4 times that rate (%)"),
+  OVERLOAD_P99("  p99 in overload (ms)"),
   PAGE_READ_RATE("With 20 page reads (/s)"),
   FLASH_SALE("Flash sale (/s)");
 
@@ -33,6 +35,6 @@ enum Figure {
   }
 
   boolean isHigherBetter() {
-    return this == RATE || this == PAGE_READ_RATE || this == FLASH_SALE;
+    return this == RATE || this == OVERLOAD_SHARE || this == PAGE_READ_RATE || this == FLASH_SALE;
   }
 }

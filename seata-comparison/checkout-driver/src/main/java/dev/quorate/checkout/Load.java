@@ -178,7 +178,8 @@ final class Load implements AutoCloseable {
             if (response.getCode() == HttpStatus.SC_OK) {
               return confirmedOrderIds.add(body);
             }
-            (response.getCode() == HttpStatus.SC_CONFLICT ? rolledBackCount : unknownCount)
+            boolean hasNoEffect = response.getCode() == HttpStatus.SC_CONFLICT || response.getCode() == HttpStatus.SC_SERVICE_UNAVAILABLE;
+(hasNoEffect ? rolledBackCount : unknownCount)
                 .incrementAndGet();
             recordFailure(response.getCode() + " " + body);
             return false;

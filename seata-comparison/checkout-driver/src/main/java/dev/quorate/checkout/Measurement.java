@@ -39,6 +39,7 @@ final class Measurement {
 
   private static final int PAGE_READ_COUNT = 20;
   private static final double MEASURED_STEP_S = 6;
+  private static final double OVERLOAD_STEP_S = 32;
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
   private final Deployment deployment;
@@ -63,6 +64,7 @@ final class Measurement {
         case RATE -> measureHighestRate();
         case CPU -> measureCosts();
         case COUNTS -> countWaits();
+        case OVERLOAD -> measureOverload();
         case PAGE_READS -> measureRateWithPageReads();
         case CATALOG -> measureLargeCatalog();
         case PGBOUNCER ->
@@ -86,7 +88,7 @@ final class Measurement {
   private void runWarmup(List<Part> parts) {
     double declinedShare = deployment.mode() == Mode.QUORATE ? WARMUP_DECLINED_SHARE : 0;
     load.runStep(createStep(0.1, OVERLOAD_PER_S, 1));
-    double durationS = parts.contains(Part.RATE) ? MAX_WARMUP_S : 10;
+    double durationS = parts.contains(Part.RATE) || parts.contains(Part.OVERLOAD) ? MAX_WARMUP_S : 10;
     for (double elapsedS = 0;
         elapsedS < durationS
             && load.getConfirmedOrderIds().size() < WARMUP_CHECKOUT_COUNT * options.timeScale;
@@ -112,6 +114,18 @@ final class Measurement {
     figures.put(Figure.PEAK_COMPILER_CPU, cpu.compilersMs());
     figures.put(Figure.PEAK_DATABASE_CPU, cpu.postgresqlMs() + cpu.mysqlMs());
     figures.put(Figure.PEAK_COORDINATOR_CPU, cpu.coordinatorsMs());
+  }
+
+  /** Offers four times the highest rate, and compares the commits with that rate. */
+  private void measureOverload() {
+    double capacityPerS = samplePeak(2 * WARMUP_CONCURRENCY).result().committedPerS();
+    Load.Result result =
+        load.runStep(createStep(OVERLOAD_STEP_S, 4 * capacityPerS, Load.MAX_OPEN_COUNT));
+    System.err.printf(
+        "  checkouts/s at capacity and in overload: %.0f, %.0f; p50 there %.0f ms%n",
+        capacityPerS, result.committedPerS(), result.getLatencyMs(50));
+    figures.put(Figure.OVERLOAD_SHARE, 100 * result.committedPerS() / capacityPerS);
+    figures.put(Figure.OVERLOAD_P99, result.getLatencyMs(99));
   }
 
   private void measureRateWithPageReads() {

@@ -5,6 +5,7 @@ enum Part {
   RATE(Scenario.DIRECT),
   CPU(Scenario.DIRECT),
   COUNTS(Scenario.DIRECT),
+  OVERLOAD(Scenario.DIRECT),
   PAGE_READS(Scenario.DIRECT),
   CATALOG(Scenario.DIRECT),
   PGBOUNCER(Scenario.PGBOUNCER),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.GlobalTransactional;
+import dev.quorate.spring.internal.admission.RequestAdmission;
 import dev.quorate.spring.internal.context.ParticipantFailures;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.local.LocalSuspension;
@@ -84,7 +85,9 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
               + " global decision. Put @GlobalTransactional on the outermost @Transactional method");
     }
     try (LocalSuspension ignored = suspendCallerResources()) {
-      return initiator.get().runTransaction((ProxyMethodInvocation) call, annotation.timeoutMs());
+      return RequestAdmission.runIfAdmitted(
+          () ->
+              initiator.get().runTransaction((ProxyMethodInvocation) call, annotation.timeoutMs()));
     }
   }
 

@@ -1,0 +1,107 @@
+package dev.quorate.spring.internal.admission;
+
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the {@link ServiceAdmission} to the first global transaction of one request. A later one
+ * is never refused here, because its request may have committed something.
+ */
+public final class RequestAdmission implements AutoCloseable {
+  private static final ThreadLocal<@Nullable RequestAdmission> CURRENT = new ThreadLocal<>();
+
+  /** The code that begins and decides a global transaction. */
+  @FunctionalInterface
+  public interface TransactionBody {
+    @Nullable Object runTransaction() throws Throwable;
+  }
+
+  private final ServiceAdmission service;
+  private final int busyThreadCount;
+  private int transactionCount;
+  private boolean isAdmitted;
+  private boolean hasOverloadFailure;
+
+  private RequestAdmission(ServiceAdmission service, int busyThreadCount) {
+    this.service = service;
+    this.busyThreadCount = busyThreadCount;
+  }
+
+  /** Binds the result to this thread until it is closed. */
+  static RequestAdmission beginRequest(ServiceAdmission service, int busyThreadCount) {
+    RequestAdmission request = new RequestAdmission(service, busyThreadCount);
+    CURRENT.set(request);
+    return request;
+  }
+
+  /**
+   * Runs {@code body}. Work outside a request is never refused: nothing can answer its sender, and
+   * a job or a listener that is slowed down takes on less.
+   *
+   * @throws QuorateException with {@link ErrorCode#OVERLOADED} instead, if the service is
+   *     overloaded
+   */
+  public static @Nullable Object runIfAdmitted(TransactionBody body) throws Throwable {
+    RequestAdmission request = CURRENT.get();
+    return request == null ? body.runTransaction() : request.runTransaction(body);
+  }
+
+  /**
+   * Returns whether {@code failure} of this thread's request is an overload, and the request has
+   * committed no global transaction, so that its sender may repeat it.
+   */
+  static boolean isRepeatableRefusal(Throwable failure) {
+    RequestAdmission request = CURRENT.get();
+    return request != null
+        && request.transactionCount <= 1
+        && request.hasOverloadFailure
+        && isOverload(failure);
+  }
+
+  @Override
+  public void close() {
+    CURRENT.remove();
+  }
+
+  private @Nullable Object runTransaction(TransactionBody body) throws Throwable {
+    if (isAdmitted) {
+      transactionCount++;
+      return body.runTransaction();
+    }
+    if (!service.tryStartTransaction(busyThreadCount)) {
+      hasOverloadFailure = true;
+      throw new QuorateException(
+          ErrorCode.OVERLOADED, "The service is overloaded; repeat the request later");
+    }
+    isAdmitted = true;
+    hasOverloadFailure = false;
+    transactionCount++;
+    long startNanos = service.getTimeNanos();
+    boolean isSuccess = false;
+    try {
+      Object result = body.runTransaction();
+      isSuccess = true;
+      return result;
+    } catch (Throwable failure) {
+      hasOverloadFailure = isOverload(failure);
+      throw failure;
+    } finally {
+      service.recordEnd(service.getTimeNanos() - startNanos, isSuccess);
+    }
+  }
+
+  /** An overload can also be the cause of an unknown outcome. */
+  private static boolean isOverload(Throwable failure) {
+    Set<Throwable> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Throwable cause = failure; cause != null && visited.add(cause); cause = cause.getCause()) {
+      if (cause instanceof QuorateException refusal && refusal.getCode() != ErrorCode.ROLLED_BACK) {
+        return refusal.getCode() == ErrorCode.OVERLOADED;
+      }
+    }
+    return false;
+  }
+}
