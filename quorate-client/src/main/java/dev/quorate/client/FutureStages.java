@@ -27,8 +27,8 @@ final class FutureStages {
   private static final StackWalker WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
-  /** About the number of frames between a servlet filter and a JDBC call. */
-  private static final int ESTIMATED_FRAME_COUNT = 48;
+  /** A walk allocates this many frames at once. They cover a JDBC call without a framework. */
+  private static final int ESTIMATED_FRAME_COUNT = 20;
 
   private static final StackWalker CLASS_WALKER = createClassWalker();
 

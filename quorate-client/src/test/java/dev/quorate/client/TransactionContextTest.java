@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -228,6 +230,22 @@ class TransactionContextTest {
         assertThat(TransactionContext.getCurrent()).isNull();
       }
       assertThat(TransactionContext.getCurrent()).isSameAs(context);
+    }
+  }
+
+  @Test
+  void headerIsParsedExactlyIfItHasTheSyntax() {
+    String header = HEADER_PREFIX + "-00000000000000Ab-3";
+    Pattern syntax = Pattern.compile("(\\p{XDigit}{16}-){2}\\d{1,9}-\\p{XDigit}{16}-3");
+    for (int index = 0; index < header.length(); index++) {
+      for (String replacement : List.of("", "-", "+", "f", "g", "1", "111111", "1111111", "٣")) {
+        String value = header.substring(0, index) + replacement + header.substring(index + 1);
+        Throwable failure = catchThrowable(() -> TransactionContext.fromHeader(value));
+
+        assertThat(failure != null && String.valueOf(failure.getMessage()).contains("header"))
+            .as(value)
+            .isEqualTo(!syntax.matcher(value).matches());
+      }
     }
   }
 

@@ -46,7 +46,7 @@ public final class TransactionIds {
    *     which usually comes from a request header
    */
   public static long parse(String text) {
-    if (text.length() == TEXT_LENGTH && text.chars().allMatch(HexFormat::isHexDigit)) {
+    if (text.length() == TEXT_LENGTH && hasHexDigits(text, 0, TEXT_LENGTH)) {
       long transactionId = HexFormat.fromHexDigitsToLong(text);
       if (transactionId > 0 && getSequence(transactionId) > 0) {
         return transactionId;
@@ -54,5 +54,15 @@ public final class TransactionIds {
     }
     throw new IllegalArgumentException(
         "A transaction id is " + TEXT_LENGTH + " hexadecimal digits that a coordinator issued");
+  }
+
+  /** Returns whether {@code text} has only hexadecimal digits from one index up to another. */
+  static boolean hasHexDigits(String text, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      if (!HexFormat.isHexDigit(text.charAt(index))) {
+        return false;
+      }
+    }
+    return true;
   }
 }

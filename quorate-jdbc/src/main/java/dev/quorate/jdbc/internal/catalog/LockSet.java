@@ -2,9 +2,9 @@ package dev.quorate.jdbc.internal.catalog;
 
 import dev.quorate.client.Mark;
 import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
-import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
@@ -12,9 +12,9 @@ import java.util.Set;
  * same key.
  */
 public final class LockSet {
-  private final Set<LockKey> writeKeys = new LinkedHashSet<>();
-  private final Set<LockKey> reservationKeys = new LinkedHashSet<>();
-  private final Set<Mark> marks = new LinkedHashSet<>();
+  private final Set<LockKey> writeKeys = new CompactSet<>();
+  private final Set<LockKey> reservationKeys = new CompactSet<>();
+  private final Set<Mark> marks = new CompactSet<>();
   private Set<EscrowEntry> escrowEntries = Set.of();
 
   public void addWriteKey(LockKey key) {
@@ -34,7 +34,7 @@ public final class LockSet {
 
   public void addEscrowEntry(EscrowEntry entry) {
     if (escrowEntries.isEmpty()) {
-      escrowEntries = new LinkedHashSet<>();
+      escrowEntries = new CompactSet<>();
     }
     escrowEntries.add(entry);
   }

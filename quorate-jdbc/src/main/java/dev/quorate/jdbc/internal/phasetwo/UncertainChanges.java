@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -18,7 +19,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -70,9 +70,10 @@ final class UncertainChanges {
   static @Nullable UndoRecord selectChanges(Session session, Schema schema, UndoRecord record)
       throws SQLException {
     List<RowChange> changes = record.listChanges(RowChange.class);
-    Set<TableName> names = new HashSet<>();
+    Set<TableName> names = new CompactSet<>();
     Deque<Table> pendingTables = new ArrayDeque<>();
-    Set<List<Object>> insertedRows = new HashSet<>(); // The server has just accepted their values.
+    Set<List<Object>> insertedRows =
+        new CompactSet<>(); // The server has just accepted their values.
     for (RowChange change : changes) {
       if (change.before() == null) {
         insertedRows.add(UndoTrial.getRowIdentity(change));

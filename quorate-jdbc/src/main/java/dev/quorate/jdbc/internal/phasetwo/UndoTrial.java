@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.phasetwo;
 
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -15,7 +16,6 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +147,7 @@ public final class UndoTrial {
   private static boolean needsTrial(Session session, Schema schema, UndoRecord record)
       throws SQLException {
     List<Change.RowChange> changes = record.listChanges(Change.RowChange.class);
-    Set<List<Object>> insertedRows = new HashSet<>();
+    Set<List<Object>> insertedRows = new CompactSet<>();
     for (Change.RowChange change : changes) {
       if (change.before() == null) {
         insertedRows.add(getRowIdentity(change));

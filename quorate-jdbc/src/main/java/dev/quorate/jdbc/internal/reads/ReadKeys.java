@@ -3,13 +3,13 @@ package dev.quorate.jdbc.internal.reads;
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +20,7 @@ public final class ReadKeys {
   /** Beyond it, one key for every writer bounds the size of a request. */
   private static final int MAX_KEY_COUNT = 20_000;
 
-  private final Set<ReadKey> keys = new LinkedHashSet<>();
+  private final Set<ReadKey> keys = new CompactSet<>();
   private final Map<TableName, Set<ReadKey>> debitKeys = new HashMap<>();
   private @Nullable String remedy;
 
@@ -90,7 +90,7 @@ public final class ReadKeys {
   }
 
   void addDebitKey(TableName table, ReadKey key) {
-    debitKeys.computeIfAbsent(table, absent -> new LinkedHashSet<>()).add(key);
+    debitKeys.computeIfAbsent(table, absent -> new CompactSet<>()).add(key);
   }
 
   /**

@@ -546,7 +546,9 @@ public final class Session implements SqlExecutor, AutoCloseable {
    * With autosave, pgJDBC wraps a script in its own savepoint unless it starts with such a command.
    */
   private void separateSavepointCommand(String sql) throws SQLException {
-    if (!dialect.canCommitWithUndo() && SAVEPOINT_COMMAND.matcher(sql).lookingAt()) {
+    if (singleWriter == null
+        && !dialect.canCommitWithUndo()
+        && SAVEPOINT_COMMAND.matcher(sql).lookingAt()) {
       sender.sendLeadingStatements();
     }
   }
@@ -605,6 +607,9 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private void restoreProperties() throws SQLException {
     try {
       setAutoCommit(isPoolAutoCommit);
+      if (resets.isEmpty()) {
+        return;
+      }
       List<Dialect.SessionReset> latestFirst = new ArrayList<>(resets.values());
       Collections.reverse(latestFirst);
       resets.clear();

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The idle prepared statements of one driver connection. They are prepared beneath the pool, which
@@ -23,8 +24,13 @@ final class StatementCache {
 
   private final Connection driverConnection;
 
-  /** In order of return. A statement in use is absent, so two executions never share one. */
-  private final Map<String, PreparedStatement> idleStatements = new LinkedHashMap<>();
+  /** In order of use. A slot is empty during an execution, so two never share a statement. */
+  private final Map<String, Slot> slots =
+      new LinkedHashMap<>(MAX_STATEMENT_COUNT / 4, 0.75f, /* accessOrder= */ true);
+
+  private static final class Slot {
+    @Nullable PreparedStatement statement;
+  }
 
   private StatementCache(Connection driverConnection) {
     this.driverConnection = driverConnection;
@@ -35,21 +41,31 @@ final class StatementCache {
   }
 
   PreparedStatement takeStatement(String sql) throws SQLException {
-    PreparedStatement statement = idleStatements.remove(sql);
-    return statement != null ? statement : driverConnection.prepareStatement(sql);
+    Slot slot = slots.get(sql);
+    PreparedStatement statement = slot == null ? null : slot.statement;
+    if (slot == null || statement == null) {
+      return driverConnection.prepareStatement(sql);
+    }
+    slot.statement = null;
+    return statement;
   }
 
   void returnStatement(String sql, PreparedStatement statement) throws SQLException {
-    if (sql.length() > MAX_SQL_LENGTH || idleStatements.putIfAbsent(sql, statement) != null) {
+    Slot slot =
+        sql.length() > MAX_SQL_LENGTH ? null : slots.computeIfAbsent(sql, absent -> new Slot());
+    if (slot == null || slot.statement != null) {
       statement.close();
       return;
     }
+    slot.statement = statement;
     statement.clearParameters();
-    if (idleStatements.size() > MAX_STATEMENT_COUNT) {
-      Iterator<PreparedStatement> oldest = idleStatements.values().iterator();
-      PreparedStatement evicted = oldest.next();
+    if (slots.size() > MAX_STATEMENT_COUNT) {
+      Iterator<Slot> oldest = slots.values().iterator();
+      PreparedStatement evicted = oldest.next().statement;
       oldest.remove();
-      evicted.close();
+      if (evicted != null) {
+        evicted.close();
+      }
     }
   }
 }

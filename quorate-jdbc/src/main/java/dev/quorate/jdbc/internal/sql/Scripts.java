@@ -1,12 +1,19 @@
 package dev.quorate.jdbc.internal.sql;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Splits and normalizes the SQL text of a call. */
 public final class Scripts {
+
+  /** Every prepared statement needs its index, so it is not tokenized each time. */
+  private static final Map<SqlSyntax, Cache<String, Integer>> MAX_PARAMETER_INDEXES =
+      new ConcurrentHashMap<>();
 
   private Scripts() {}
 
@@ -43,6 +50,18 @@ public final class Scripts {
 
   /** Returns the highest parameter index of {@code sql}, or no limit if it is malformed. */
   public static int findMaxParameterIndex(String sql, SqlSyntax syntax) {
+    Cache<String, Integer> indexes =
+        MAX_PARAMETER_INDEXES.computeIfAbsent(syntax, absent -> StatementCaches.createCache());
+    Integer cachedIndex = indexes.getIfPresent(sql);
+    if (cachedIndex != null) {
+      return cachedIndex;
+    }
+    int maxIndex = computeMaxParameterIndex(sql, syntax);
+    indexes.put(sql, maxIndex);
+    return maxIndex;
+  }
+
+  private static int computeMaxParameterIndex(String sql, SqlSyntax syntax) {
     try {
       Tokens tokens = Lexer.tokenize(sql, syntax);
       int maxIndex = 0;

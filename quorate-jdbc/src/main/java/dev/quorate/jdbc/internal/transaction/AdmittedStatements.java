@@ -3,10 +3,10 @@ package dev.quorate.jdbc.internal.transaction;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.catalog.CallInspector;
 import dev.quorate.jdbc.internal.catalog.UsedNames;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -16,7 +16,7 @@ import java.util.Set;
 public final class AdmittedStatements {
   private static final int MAX_STATEMENT_COUNT = 100;
 
-  private final Set<String> statements = new LinkedHashSet<>();
+  private final Set<String> statements = new CompactSet<>();
   private boolean hasRefusedCreation;
 
   public void addStatement(String sql) {

@@ -17,6 +17,7 @@ import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -39,7 +40,6 @@ import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -58,8 +58,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final UndoRecord undoRecord = UndoRecord.createEmpty();
   private final LockSet held = new LockSet();
   private final BranchEscrow escrow = new BranchEscrow(undoRecord);
-  private final Set<TableName> assignedKeyTables = new HashSet<>();
-  private final Map<LockKey, Long> grantNanosByKey = new HashMap<>();
+  private final Set<TableName> assignedKeyTables = new CompactSet<>();
+  private final Map<LockKey, Long> grantNanosByKey = new HashMap<>(2);
   private final EarlyMarks earlyMarks = new EarlyMarks();
 
   /** The locks of new rows that no undo can affect; see {@link #recordInsertedRows}. */

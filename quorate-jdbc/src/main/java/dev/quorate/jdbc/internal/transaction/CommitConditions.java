@@ -10,6 +10,7 @@ import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.internal.catalog.Agreement;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
 import dev.quorate.jdbc.internal.transaction.RecordedRead.Request;
 import dev.quorate.protocol.Limits;
@@ -17,7 +18,6 @@ import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -31,7 +31,7 @@ final class CommitConditions {
   private final Catalog catalog;
   private final GlobalLocks locks;
   private final ReadTracker reads;
-  private final Set<Mark> unconfirmedMarks = new HashSet<>();
+  private final Set<Mark> unconfirmedMarks = new CompactSet<>();
   private LockSet unconfirmedLocks = new LockSet();
   private boolean hasUnconfirmedRows;
 
@@ -175,7 +175,7 @@ final class CommitConditions {
         || (sets.size() <= PendingReads.MAX_SEPARATE_READ_COUNT && keyCount <= maxKeyCount)) {
       return List.copyOf(sets);
     }
-    Set<ReadKey> keys = new HashSet<>();
+    Set<ReadKey> keys = new CompactSet<>();
     sets.forEach(set -> keys.addAll(set.keys()));
     return List.of(
         new ReadSet(

@@ -2,12 +2,12 @@ package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.Mark;
 import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import dev.quorate.protocol.LockKey;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * What the branches of one context hold that have committed a write to one database. Thread-safe.
  */
 final class EarlierBranches {
-  private final Map<LockKey, Long> grantNanosByKey = new HashMap<>();
-  private final Set<Mark> marks = new HashSet<>();
-  private final Set<TableName> tables = new HashSet<>();
+  private final Map<LockKey, Long> grantNanosByKey = new HashMap<>(2);
+  private final Set<Mark> marks = new CompactSet<>();
+  private final Set<TableName> tables = new CompactSet<>();
   private OptionalLong firstBranchId = OptionalLong.empty();
 
   synchronized void addBranch(long branchId, Map<LockKey, Long> grantTimes, Set<Mark> branchMarks) {
@@ -51,7 +51,7 @@ final class EarlierBranches {
 
   /** Omits the keys of a migration that must wait for these branches' transaction anyway. */
   synchronized MigrationKeys createMigrationKeys(Dialect dialect, Set<TableName> recordedTables) {
-    Set<TableName> newTables = new HashSet<>(recordedTables);
+    Set<TableName> newTables = new CompactSet<>(recordedTables);
     newTables.removeAll(tables);
     return new MigrationKeys(dialect, newTables, tables.isEmpty() && !recordedTables.isEmpty());
   }

@@ -3,8 +3,8 @@ package dev.quorate.jdbc.internal.transaction;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.jdbc.internal.capture.MarkTiming;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.protocol.MarkHashes;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * followed it. Safety does not depend on this, because the commit requests any missing mark.
  */
 final class EarlyMarks {
-  private final Set<MarkTiming> grantedStatements = new HashSet<>();
+  private final Set<MarkTiming> grantedStatements = new CompactSet<>();
   private @Nullable WriteStep currentWrite;
   private @Nullable WriteStep lastWrite;
   private @Nullable WriteStep lastGrantedWrite;

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -12,7 +12,7 @@ final class PendingReads {
   /** More reads share one position and one status, in memory and in a request. */
   static final int MAX_SEPARATE_READ_COUNT = 256;
 
-  private final Set<RecordedRead> reads = new LinkedHashSet<>();
+  private final Set<RecordedRead> reads = new CompactSet<>();
 
   synchronized void addRead(RecordedRead read) {
     reads.add(read);
@@ -23,6 +23,9 @@ final class PendingReads {
   }
 
   synchronized List<RecordedRead> listReads() {
+    if (reads.isEmpty()) {
+      return new ArrayList<>();
+    }
     reads.removeIf(RecordedRead::isComplete);
     return new ArrayList<>(reads);
   }

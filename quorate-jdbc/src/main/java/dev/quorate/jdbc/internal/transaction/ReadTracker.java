@@ -7,6 +7,7 @@ import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
@@ -20,7 +21,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,7 +53,7 @@ public final class ReadTracker {
   private final Map<RecordedRead, Runnable> rejectionActions = new HashMap<>();
 
   /** The reads that may have seen undecided writes of a suspended transaction. */
-  private final Set<RecordedRead> unconfirmedReads = new HashSet<>();
+  private final Set<RecordedRead> unconfirmedReads = new CompactSet<>();
 
   private final OverloadCheck overloadCheck = new OverloadCheck();
   private final StatementHistory history = new StatementHistory();
@@ -63,14 +63,14 @@ public final class ReadTracker {
   private boolean hasRollbackError;
   private final List<Runnable> commitActions = new ArrayList<>(0);
   private final CompletableFuture<Void> transactionEnd = new CompletableFuture<>();
-  private final Set<ReadPlan> plans = new HashSet<>();
-  private final Set<ReadKey> overwrittenKeys = new HashSet<>();
-  private final Set<ReadKey> rereadKeys = new HashSet<>();
+  private final Set<ReadPlan> plans = new CompactSet<>();
+  private final Set<ReadKey> overwrittenKeys = new CompactSet<>();
+  private final Set<ReadKey> rereadKeys = new CompactSet<>();
 
   /** The rows that a write or a locking read has used in their latest version. */
-  private final Set<ReadKey> lockedKeys = new HashSet<>();
+  private final Set<ReadKey> lockedKeys = new CompactSet<>();
 
-  private Set<TableName> assignedTables = new HashSet<>();
+  private Set<TableName> assignedTables = new CompactSet<>();
   private @Nullable ContextReads contextReads;
   private boolean hasAdvisoryLock;
   private boolean hasWrite;
@@ -157,7 +157,7 @@ public final class ReadTracker {
   void addEarlierRead(EarlierQuery query, Set<LockKey> rows, Runnable rejectionAction)
       throws SQLException {
     // A replay writes the rows again.
-    Set<LockKey> addedRows = threadReadRows.computeIfAbsent(query, absent -> new HashSet<>());
+    Set<LockKey> addedRows = threadReadRows.computeIfAbsent(query, absent -> new CompactSet<>());
     List<LockKey> unlockedRows =
         rows.stream()
             .filter(row -> !rereadKeys.contains(ReadKey.ofLock(row)) && !addedRows.contains(row))
@@ -363,7 +363,7 @@ public final class ReadTracker {
     if ((contextReads == null && !(hasWrite && precedesCommit)) || !holder.isInTransaction()) {
       return;
     }
-    Set<TableName> names = new HashSet<>();
+    Set<TableName> names = new CompactSet<>();
     plans.forEach(plan -> names.addAll(plan.getReadTables()));
     plans.forEach(plan -> names.removeAll(plan.getCapturedTables()));
     if (names.isEmpty()) {

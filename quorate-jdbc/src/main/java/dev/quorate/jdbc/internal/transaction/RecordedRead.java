@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.transaction;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.internal.catalog.DeferredCreditMarks;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
@@ -13,7 +14,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -266,7 +266,7 @@ public final class RecordedRead {
    */
   synchronized void recordValidKeys(Set<ReadKey> keys) {
     if (!validatedKeys.containsAll(keys)) {
-      validatedKeys = new HashSet<>(validatedKeys);
+      validatedKeys = new CompactSet<>(validatedKeys);
       validatedKeys.addAll(keys);
       status = ReadStatus.UNDECIDED;
       changeCount++;
@@ -368,7 +368,7 @@ public final class RecordedRead {
       return null;
     }
     ReadKeys all = computeKeys(sessions);
-    Set<ReadKey> keys = new HashSet<>(all.getKeys());
+    Set<ReadKey> keys = new CompactSet<>(all.getKeys());
     if (awaitsCredits) {
       all.getDebitKeys().values().stream()
           .flatMap(Set::stream)
@@ -377,7 +377,7 @@ public final class RecordedRead {
     for (TableName table : assignedTables) {
       keys.addAll(all.getDebitKeys().getOrDefault(table, Set.of()));
     }
-    unvalidatedDebitTables = new HashSet<>(all.getDebitKeys().keySet());
+    unvalidatedDebitTables = new CompactSet<>(all.getDebitKeys().keySet());
     unvalidatedDebitTables.removeAll(assignedTables);
     keys.removeIf(key -> validatedKeys.contains(key) || wasHeld.test(key, snapshot));
     status = keys.isEmpty() ? ReadStatus.VALID : ReadStatus.UNDECIDED;
@@ -467,7 +467,7 @@ public final class RecordedRead {
   synchronized Set<ReadKey> computeDebitKeys(SessionSupplier sessions, Set<TableName> tables)
       throws SQLException {
     Map<TableName, Set<ReadKey>> keysByTable = computeKeys(sessions).getDebitKeys();
-    Set<ReadKey> keys = new HashSet<>();
+    Set<ReadKey> keys = new CompactSet<>();
     tables.forEach(table -> keys.addAll(keysByTable.getOrDefault(table, Set.of())));
     return keys;
   }

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class UndoEncoding {
   private static final int VERSION_WITHOUT_HOME_SCHEMA = 1;
   private static final int VERSION = 2;
-  private static final int BUFFER_BYTES = 256;
+  private static final int BUFFER_BYTES = 128;
 
   private static final int INSERT = 0;
   private static final int DELETE = 1;
@@ -80,7 +80,7 @@ public final class UndoEncoding {
   public static byte[] encodeRecord(UndoRecord record, @Nullable String homeSchema) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
     CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
-    Map<Layout, Integer> layoutIndexes = new HashMap<>();
+    Map<Layout, Integer> layoutIndexes = new HashMap<>(2);
     try {
       if (homeSchema == null) {
         output.writeUInt32NoTag(VERSION_WITHOUT_HOME_SCHEMA);

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.undo;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Session;
@@ -12,9 +13,7 @@ import dev.quorate.jdbc.internal.undo.Change.VersionChange;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,7 +77,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
 
   /** Returns the tables of all changes. */
   public Set<TableName> listTables() {
-    Set<TableName> tables = new HashSet<>();
+    Set<TableName> tables = new CompactSet<>();
     for (List<Change> statement : statements) {
       for (Change change : statement) {
         tables.add(change.layout().table());
@@ -138,8 +137,8 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     List<Change> additions = LargeObjects.findCreatedObjects(session, rows);
     OrphanSearch search = new OrphanSearch(session, schema, rows, assignedKeyTables, outsideReader);
     additions.addAll(search.findOrphanedValues());
-    Set<Change> versions = new LinkedHashSet<>();
-    Set<Table> tables = new LinkedHashSet<>();
+    Set<Change> versions = new CompactSet<>();
+    Set<Table> tables = new CompactSet<>();
     for (WrittenRow row : rows) {
       tables.add(row.table());
       VersionChange version = Versions.createChange(row.table(), row.change().getKey());

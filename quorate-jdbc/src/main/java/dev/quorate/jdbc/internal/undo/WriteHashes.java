@@ -7,7 +7,6 @@ import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.stream.LongStream;
 
 /**
  * The hashes of the write locks and marks of one or more branches. They match the read keys that
@@ -24,17 +23,18 @@ public final class WriteHashes {
   }
 
   public static WriteHashes hashLocks(LockSet locks) {
-    LongStream.Builder hashes = LongStream.builder();
+    long[] hashes = new long[locks.getWriteKeys().size() + Math.max(1, locks.getMarks().size())];
+    int index = 0;
     for (LockKey key : locks.getWriteKeys()) {
-      hashes.add(MarkHashes.hashValue(key));
+      hashes[index++] = MarkHashes.hashValue(key);
     }
     for (Mark mark : locks.getMarks()) {
-      hashes.add(mark.hash());
+      hashes[index++] = mark.hash();
     }
     if (locks.getMarks().isEmpty()) {
-      hashes.add(MarkHashes.UNDECLARED);
+      hashes[index] = MarkHashes.UNDECLARED;
     }
-    return new WriteHashes(hashes.build().toArray());
+    return new WriteHashes(hashes);
   }
 
   /** Returns whether a read of any of {@code keys} can have seen a write of the branches. */
