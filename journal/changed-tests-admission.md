@@ -7,3 +7,4 @@
 | `SimulationTest` | The same seeds draw from two more kinds of fault, and a blocked link is reported as failing | New faults |
 | `GrayFailureTest#oneBusyNodeKeepsItsGroups` | A request costs the node 4 ms instead of 3 | With shorter batching waits, its check that the node is busy (a p99 over 100 ms) no longer held. The load is now higher |
 | `ClientBacklogsTest`, `CompletionMeterTest` | Moved to the package `admission`, unchanged | Their classes moved |
+| `ReplicaPlanTest` | Moved to the package `config`; it asserts the result of `tryRestoreReplicaCount` instead of the absence of an exception | `init` now uses the plan too |

@@ -67,12 +67,26 @@ final class StatusCommand extends Subcommand {
           node.nodeId(),
           node.address(),
           Objects.requireNonNullElse(node.zone(), "-"),
-          node.replicas().size(),
+          node.isReachable() ? node.replicas().size() : countMemberships(status, node),
           node.countLeaders(),
-          node.isReachable() ? "up" : "unreachable: " + node.failure());
+          describeState(node));
     }
     output.println();
     table.printRows(output);
+  }
+
+  private static int countMemberships(ClusterStatus status, NodeStatus node) {
+    return (int)
+        status.groups().stream()
+            .filter(group -> group.listMemberNodeIds().contains(node.nodeId()))
+            .count();
+  }
+
+  private static String describeState(NodeStatus node) {
+    if (!node.isReachable()) {
+      return "unreachable: " + node.failure();
+    }
+    return node.isSlow() ? "up; avoided as leader, because it is or was slow" : "up";
   }
 
   private static void printGroups(ClusterStatus status, PrintWriter output) {

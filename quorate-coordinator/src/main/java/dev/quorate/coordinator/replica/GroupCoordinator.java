@@ -3,6 +3,7 @@ package dev.quorate.coordinator.replica;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.CoordinatorSettings;
+import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.GroupStatistics;
@@ -198,6 +199,10 @@ public final class GroupCoordinator {
   }
 
   /** Returns whether this replica leads, and a lock of any group is being passed along a queue. */
+  public long getCount(Counter counter) {
+    return counters.getCount(counter);
+  }
+
   public boolean isAnyLockContended() {
     return leader != null && leader.isAnyLockContended();
   }

@@ -251,7 +251,19 @@ public final class AdminClient {
         answers.get(address) instanceof Answer.Failure failure
             ? failure.describeCause()
             : "Another node answers at this address";
-    return new NodeStatus(nodeId, address, null, reason, 0, List.of(), null);
+    return new NodeStatus(
+        nodeId, address, findZone(nodeId, answers), reason, 0, List.of(), null, null);
+  }
+
+  private static @Nullable String findZone(int nodeId, Map<Address, Answer> answers) {
+    return answers.values().stream()
+        .filter(Answer.Success.class::isInstance)
+        .map(answer -> ((Answer.Success) answer).welcome().getTopology())
+        .flatMap(topology -> topology.getNodesList().stream())
+        .filter(node -> node.getNodeId() == nodeId && node.hasZone())
+        .map(NodeAddress::getZone)
+        .findFirst()
+        .orElse(null);
   }
 
   private sealed interface Answer {

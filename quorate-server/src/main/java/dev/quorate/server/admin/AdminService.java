@@ -102,8 +102,9 @@ public final class AdminService {
   public CompletableFuture<NodeStatus> getNodeStatus() {
     return loops
         .callOnEveryLoop(core -> core.listGroups().stream().map(this::describeReplica).toList())
-        .thenApply(
-            replicasByLoop ->
+        .thenCombine(
+            loops.callOnEveryLoop(NodeHealth::describeLoop),
+            (replicasByLoop, healthByLoop) ->
                 new NodeStatus(
                     config.nodeId(),
                     config.getAdvertisedAddress(),
@@ -114,13 +115,14 @@ public final class AdminService {
                         .flatMap(List::stream)
                         .sorted(Comparator.comparingInt(ReplicaStatus::groupId))
                         .toList(),
-                    format.get()));
+                    format.get(),
+                    healthByLoop.stream().reduce(NodeHealth.UNKNOWN, NodeHealth::mergeLoop)));
   }
 
   /** Returns a status that has only {@code reason}, and what the Welcome has. */
   public NodeStatus createRefusedStatus(String reason) {
     return new NodeStatus(
-        config.nodeId(), config.getAdvertisedAddress(), null, reason, 0, List.of(), null);
+        config.nodeId(), config.getAdvertisedAddress(), null, reason, 0, List.of(), null, null);
   }
 
   private @Nullable String findOwnZone() {

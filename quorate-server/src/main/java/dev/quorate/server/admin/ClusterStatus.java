@@ -4,9 +4,14 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.quorate.raft.Role;
+import dev.quorate.server.core.RecentOutcomes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -16,6 +21,13 @@ import java.util.stream.IntStream;
  * @param groups indexed by group id
  */
 public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<GroupStatus> groups) {
+  /**
+   * The share of the recent transactions whose failure is a problem, if it is at least the count.
+   */
+  private static final double MAX_FAILED_SHARE = 0.1;
+
+  private static final int MIN_FAILED_COUNT = 10;
+
   static ClusterStatus summarizeReports(String clusterId, int groupCount, List<NodeStatus> nodes) {
     Map<Integer, List<ReplicaStatus>> replicasByGroup =
         nodes.stream()
@@ -86,6 +98,10 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
               "No leader in " + describeGroups(group -> findLeaderNodeId(group) == 0),
               "Every group has a leader"));
     }
+    for (String zone : listUnreachableZones()) {
+      problems.add(
+          new Problem("Zone " + zone + " is unreachable", "Zone " + zone + " is reachable again"));
+    }
     for (NodeStatus node : nodes) {
       if (!node.isReachable()) {
         problems.add(
@@ -107,6 +123,7 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
               "A replica does not vote in " + describeGroups(group -> !hasAllReplicas(group)),
               "Every reachable replica votes"));
     }
+    findTransactionProblem().ifPresent(problems::add);
     // Only a leader knows a resource's instances.
     groups.stream()
         .filter(GroupStatus::hasLeader)
@@ -124,7 +141,8 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
 
   /**
    * Returns the first that applies: {@code unavailable} without a leader, {@code degraded} without
-   * a replica, {@code unhealthy} with a resource problem, or {@code healthy}.
+   * a replica, {@code unhealthy} with failing transactions or a resource problem, or {@code
+   * healthy}.
    */
   public String describeHealth() {
     if (!isFullyReplicated()) {
@@ -142,6 +160,37 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
                 .map(GroupStatus::groupId)
                 .toList(),
             nodes.stream().filter(node -> !node.isReachable()).map(NodeStatus::nodeId).toList());
+  }
+
+  private SortedSet<String> listUnreachableZones() {
+    SortedSet<String> zones = new TreeSet<>();
+    nodes.stream().map(NodeStatus::zone).filter(Objects::nonNull).forEach(zones::add);
+    nodes.stream()
+        .filter(NodeStatus::isReachable)
+        .map(NodeStatus::zone)
+        .filter(Objects::nonNull)
+        .forEach(zones::remove);
+    return zones;
+  }
+
+  /** A rollback that an application requests is no failure of the cluster. */
+  private Optional<Problem> findTransactionProblem() {
+    RecentOutcomes outcomes = RecentOutcomes.NONE;
+    for (NodeStatus node : nodes) {
+      if (node.health() instanceof NodeHealth health) {
+        outcomes = outcomes.addCounts(health.recentOutcomes());
+      }
+    }
+    long failedCount = outcomes.timedOutCount() + outcomes.refusedCount();
+    if (failedCount < MIN_FAILED_COUNT || failedCount < MAX_FAILED_SHARE * outcomes.totalCount()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Problem(
+            "Of %d recent transactions, %d timed out and %d were refused for an overload"
+                .formatted(
+                    outcomes.totalCount(), outcomes.timedOutCount(), outcomes.refusedCount()),
+            "Few transactions time out or are refused"));
   }
 
   private boolean hasAllReplicas(GroupStatus group) {

@@ -1,6 +1,7 @@
 package dev.quorate.server.admin;
 
 import dev.quorate.raft.MembershipChangeResult;
+import dev.quorate.server.config.ReplicaPlan;
 import dev.quorate.server.config.Zones;
 import dev.quorate.server.security.Identity;
 import dev.quorate.server.security.SerialNumbers;
@@ -120,7 +121,7 @@ public final class MembershipAdmin {
   public void rebalanceReplicas() throws IOException {
     moveReplicas(
         plan -> {
-          plan.restoreReplicaCount();
+          restoreReplicaCount(plan);
           plan.balanceReplicas();
         });
   }
@@ -148,7 +149,7 @@ public final class MembershipAdmin {
       moveReplicas(
           plan -> {
             plan.drainNode(nodeId, successorId);
-            plan.restoreReplicaCount();
+            restoreReplicaCount(plan);
           });
       // The fence is revocable and precedes the permanent exclusion, but only reachable nodes have
       // it.
@@ -253,6 +254,12 @@ public final class MembershipAdmin {
           }
           return nodeId;
         });
+  }
+
+  private static void restoreReplicaCount(ReplicaPlan plan) throws AdminException {
+    if (!plan.tryRestoreReplicaCount()) {
+      throw new AdminException(plan.describeShortage());
+    }
   }
 
   private void moveReplicas(Planner planner) throws IOException {

@@ -181,11 +181,15 @@ final class ClusterDirectory {
       Topology.Builder builder = Topology.newBuilder();
       for (NodeRecord node : nodes.values()) {
         if (!node.getIsRemoved()) {
-          builder.addNodes(
-              NodeAddress.newBuilder()
+          NodeAddress.Builder address =
+              builder
+                  .addNodesBuilder()
                   .setNodeId(node.getNodeId())
                   .setHost(node.getHost())
-                  .setPort(node.getPort()));
+                  .setPort(node.getPort());
+          if (node.hasZone()) {
+            address.setZone(node.getZone());
+          }
         }
       }
       for (RouteRecord route : routes) {

@@ -28,7 +28,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** A node's open storage, and what it records about the cluster. All loops of the node share it. */
 public final class DataDirectory implements Closeable {
@@ -93,6 +92,12 @@ public final class DataDirectory implements Closeable {
             .addAllFoundingNodeIds(cluster.nodes().stream().map(NodeEndpoint::id).sorted().toList())
             .putAllFoundingZones(Zones.fromNodes(cluster.nodes()).zonesByNodeId())
             .build();
+    if (formatVersion > FormatVersions.V3) {
+      metadata =
+          metadata.toBuilder()
+              .addAllFoundingMembers(FoundingMembers.placeMembers(metadata))
+              .build();
+    }
     NodeStorage.format(
         disk,
         config.dataDirectory(),
@@ -302,10 +307,7 @@ public final class DataDirectory implements Closeable {
 
   private static List<ReplicaOptions> computeInitialReplicas(
       NodeConfig config, NodeMetadata metadata, List<Integer> storedGroupIds) {
-    List<List<Integer>> founders =
-        IntStream.range(0, metadata.getGroupCount())
-            .mapToObj(groupId -> computeFounders(metadata, groupId))
-            .toList();
+    List<List<Integer>> founders = FoundingMembers.readMembers(metadata);
     List<Integer> firstLeaders = PreferredLeaders.balanceCounts(founders);
     List<ReplicaOptions> replicas = new ArrayList<>();
     for (int groupId = 0; groupId < founders.size(); groupId++) {
@@ -320,20 +322,5 @@ public final class DataDirectory implements Closeable {
       }
     }
     return replicas;
-  }
-
-  /** Groups take nodes in rotation, and skip those whose zone has enough of their replicas. */
-  private static List<Integer> computeFounders(NodeMetadata metadata, int groupId) {
-    List<Integer> nodeIds = metadata.getFoundingNodeIdsList();
-    int replicaCount = metadata.getReplicasPerGroup();
-    Zones zones = new Zones(metadata.getFoundingZonesMap());
-    List<Integer> founders = new ArrayList<>();
-    for (int offset = 0; offset < nodeIds.size() && founders.size() < replicaCount; offset++) {
-      int nodeId = nodeIds.get((groupId * replicaCount + offset) % nodeIds.size());
-      if (zones.allowsMember(nodeId, founders, replicaCount)) {
-        founders.add(nodeId);
-      }
-    }
-    return founders;
   }
 }

@@ -43,6 +43,7 @@ public final class HostedGroup {
   private final GroupClients clients;
 
   private final GroupLoad load;
+  private final OutcomeMeter outcomes;
   private Role role = Role.FOLLOWER;
   private long announcementCount;
   private boolean isAnnouncementDue;
@@ -78,6 +79,7 @@ public final class HostedGroup {
             config.coordinator(),
             new CoordinatorCalls(),
             random);
+    outcomes = new OutcomeMeter(coordinator::getCount);
     RaftCalls raftCalls = new RaftCalls();
     replica =
         Replica.open(
@@ -135,7 +137,12 @@ public final class HostedGroup {
     coordinator.reportMemoryUse();
   }
 
+  RecentOutcomes getRecentOutcomes() {
+    return outcomes.getRecentOutcomes();
+  }
+
   void runMaintenance(long nowMs) {
+    outcomes.tick(nowMs);
     load.tick(nowMs);
     RouteRecord route = router.getRoute(groupId);
     isAnnouncementDue |= load.selectBytesPerSecond(route) != route.getCommandBytesPerSecond();

@@ -367,6 +367,17 @@ public final class LoopCore {
     return directory.listRoutes().stream().map(RouteRecord::getTerm).toList();
   }
 
+  /** Returns whether this node is slow, or has been too recently to get its groups back. */
+  public boolean isInQuarantine() {
+    return router.getSlowNodes().agesMs().containsKey(config.nodeId());
+  }
+
+  public RecentOutcomes sumRecentOutcomes() {
+    return groups.stream()
+        .map(HostedGroup::getRecentOutcomes)
+        .reduce(RecentOutcomes.NONE, RecentOutcomes::addCounts);
+  }
+
   public boolean isNodeKnown(int nodeId) {
     return directory.findEndpoint(nodeId) != null;
   }

@@ -33,7 +33,7 @@ class MembershipAdminTest {
             .map(
                 id ->
                     new NodeStatus(
-                        id, new Address("localhost", id), null, null, 3, List.of(), null))
+                        id, new Address("localhost", id), null, null, 3, List.of(), null, null))
             .toList();
     GroupStatus group =
         new GroupStatus(0, leaderNodeId, 1, NODE_IDS, List.of(), List.of(), 0, 0, List.of());

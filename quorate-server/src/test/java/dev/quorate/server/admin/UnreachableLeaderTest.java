@@ -26,7 +26,7 @@ class UnreachableLeaderTest {
             1,
             List.of(
                 new NodeStatus(
-                    1, new Address("localhost", 1), null, "timed out", 0, List.of(), null),
+                    1, new Address("localhost", 1), null, "timed out", 0, List.of(), null, null),
                 createNodeStatus(2, Role.FOLLOWER, 1, 1),
                 createNodeStatus(3, role, term, leaderNodeId)));
 
@@ -54,6 +54,6 @@ class UnreachableLeaderTest {
             Map.of(),
             Map.of());
     return new NodeStatus(
-        nodeId, new Address("localhost", nodeId), null, null, 3, List.of(replica), null);
+        nodeId, new Address("localhost", nodeId), null, null, 3, List.of(replica), null, null);
   }
 }

@@ -88,8 +88,8 @@ class HistoryBuilderTest {
     return new ClusterStatus(
         "test",
         List.of(
-            new NodeStatus(1, ADDRESS, null, null, 1, List.of(replica), null),
-            new NodeStatus(2, ADDRESS, null, secondNodeFailure, 1, List.of(), null)),
+            new NodeStatus(1, ADDRESS, null, null, 1, List.of(replica), null, null),
+            new NodeStatus(2, ADDRESS, null, secondNodeFailure, 1, List.of(), null, null)),
         List.of());
   }
 }

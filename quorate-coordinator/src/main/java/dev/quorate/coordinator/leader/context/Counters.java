@@ -21,6 +21,11 @@ public final class Counters {
     values[counter.ordinal()] += amount;
   }
 
+  @SuppressWarnings("EnumOrdinal")
+  public long getCount(Counter counter) {
+    return values[counter.ordinal()];
+  }
+
   public void recordCommitDuration(long durationMs) {
     add(Counter.COMMIT_DURATION_MS, durationMs);
     commitDurations.recordDuration(durationMs);

@@ -1,8 +1,7 @@
-package dev.quorate.server.admin;
+package dev.quorate.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.server.config.Zones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
@@ -23,8 +22,7 @@ class ReplicaPlanTest {
   void anyPlacementBecomesCompleteBalancedAndStable(
       @ForAll @IntRange(min = 4, max = 32) int nodeCount,
       @ForAll @IntRange(min = 1, max = 24) int groupCount,
-      @ForAll Random random)
-      throws AdminException {
+      @ForAll Random random) {
     List<Integer> nodeIds = IntStream.rangeClosed(1, nodeCount).boxed().toList();
     List<List<Integer>> current = new ArrayList<>();
     for (int groupId = 0; groupId < groupCount; groupId++) {
@@ -47,8 +45,7 @@ class ReplicaPlanTest {
 
   @Property(seed = "2", tries = 100)
   void noGroupKeepsAMajorityInOneZone(
-      @ForAll @IntRange(min = 4, max = 16) int nodeCount, @ForAll Random random)
-      throws AdminException {
+      @ForAll @IntRange(min = 4, max = 16) int nodeCount, @ForAll Random random) {
     List<Integer> nodeIds = IntStream.rangeClosed(1, nodeCount).boxed().toList();
     Zones zones =
         new Zones(nodeIds.stream().collect(Collectors.toMap(id -> id, id -> "zone-" + id % 3)));
@@ -83,12 +80,12 @@ class ReplicaPlanTest {
   }
 
   private static List<List<Integer>> drainFirstNode(
-      List<List<Integer>> members, List<Integer> nodeIds, Zones zones) throws AdminException {
+      List<List<Integer>> members, List<Integer> nodeIds, Zones zones) {
     ReplicaPlan plan =
         new ReplicaPlan(
             members, Collections.nCopies(members.size(), 1L), nodeIds, REPLICA_COUNT, zones);
     plan.drainNode(1, 0);
-    plan.restoreReplicaCount();
+    assertThat(plan.tryRestoreReplicaCount()).isTrue();
     plan.balanceReplicas();
     return IntStream.range(0, members.size())
         .mapToObj(groupId -> List.copyOf(plan.getMembers(groupId)))

@@ -1,6 +1,5 @@
-package dev.quorate.server.admin;
+package dev.quorate.server.config;
 
-import dev.quorate.server.config.Zones;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,7 +14,7 @@ import java.util.stream.Stream;
  * The members that each group should have, derived from the current ones with few moves. It has no
  * state beyond them, so a plan made after an interruption continues where the last one stopped.
  */
-final class ReplicaPlan {
+public final class ReplicaPlan {
   private final List<SortedSet<Integer>> membersByGroup = new ArrayList<>();
   private final List<Long> groupLoads;
   private final SortedSet<Integer> availableNodeIds;
@@ -24,7 +23,7 @@ final class ReplicaPlan {
   private final Comparator<Integer> byReplicaCount = Comparator.comparingLong(this::countReplicas);
 
   /** {@code availableNodeIds} are the nodes that can take a replica now. */
-  ReplicaPlan(
+  public ReplicaPlan(
       List<? extends Collection<Integer>> members,
       List<Long> groupLoads,
       Collection<Integer> availableNodeIds,
@@ -37,12 +36,12 @@ final class ReplicaPlan {
     this.availableNodeIds = new TreeSet<>(availableNodeIds);
   }
 
-  SortedSet<Integer> getMembers(int groupId) {
+  public SortedSet<Integer> getMembers(int groupId) {
     return membersByGroup.get(groupId);
   }
 
   /** Replaces a member that cannot become a voter, if an available node can. */
-  void replaceStoppedLearner(int groupId, int nodeId) {
+  public void replaceStoppedLearner(int groupId, int nodeId) {
     SortedSet<Integer> members = getMembers(groupId);
     if (!availableNodeIds.contains(nodeId) && members.remove(nodeId)) {
       members.add(findCandidate(members).orElse(nodeId));
@@ -50,7 +49,7 @@ final class ReplicaPlan {
   }
 
   /** Takes every replica from {@code nodeId}, and gives it to {@code successorId} unless 0. */
-  void drainNode(int nodeId, int successorId) {
+  public void drainNode(int nodeId, int successorId) {
     availableNodeIds.remove(nodeId);
     for (SortedSet<Integer> members : membersByGroup) {
       if (members.remove(nodeId) && successorId != 0) {
@@ -59,8 +58,12 @@ final class ReplicaPlan {
     }
   }
 
-  /** Gives each group exactly {@code replicaCount} members that {@link Zones} allows. */
-  void restoreReplicaCount() throws AdminException {
+  /**
+   * Gives each group exactly {@code replicaCount} members that {@link Zones} allows.
+   *
+   * @return false if the available nodes do not suffice
+   */
+  public boolean tryRestoreReplicaCount() {
     Comparator<Integer> removalPreference =
         Comparator.<Integer, Boolean>comparing(id -> !availableNodeIds.contains(id))
             .thenComparing(byReplicaCount);
@@ -76,19 +79,24 @@ final class ReplicaPlan {
       while (members.size() < replicaCount) {
         Optional<Integer> candidate = findCandidate(members);
         if (candidate.isEmpty()) {
-          throw new AdminException(
-              "Each group needs %d replicas without a majority in one zone, but only the nodes %s can host them; add a node first"
-                  .formatted(replicaCount, availableNodeIds));
+          return false;
         }
         members.add(candidate.get());
       }
     }
+    return true;
+  }
+
+  /** Explains why {@link #tryRestoreReplicaCount} has failed. */
+  public String describeShortage() {
+    return "Each group needs %d replicas without a majority in one zone, but only the nodes %s can host them; add a node first"
+        .formatted(replicaCount, availableNodeIds);
   }
 
   /**
    * Moves replicas until the counts of available nodes differ by one, or zones forbid more moves.
    */
-  void balanceReplicas() {
+  public void balanceReplicas() {
     while (tryMoveReplica()) {
       // Each move lowers the variance of the counts, so the loop ends.
     }

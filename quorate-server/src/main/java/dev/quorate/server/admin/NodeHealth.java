@@ -1,0 +1,22 @@
+package dev.quorate.server.admin;
+
+import dev.quorate.server.core.LoopCore;
+import dev.quorate.server.core.RecentOutcomes;
+
+/**
+ * How well a node serves.
+ *
+ * @param isSlow whether it would commit much more slowly than its peers, or is in quarantine for
+ *     that
+ */
+public record NodeHealth(boolean isSlow, RecentOutcomes recentOutcomes) {
+  static final NodeHealth UNKNOWN = new NodeHealth(false, RecentOutcomes.NONE);
+
+  static NodeHealth describeLoop(LoopCore core) {
+    return new NodeHealth(core.isInQuarantine(), core.sumRecentOutcomes());
+  }
+
+  NodeHealth mergeLoop(NodeHealth other) {
+    return new NodeHealth(isSlow || other.isSlow, recentOutcomes.addCounts(other.recentOutcomes));
+  }
+}

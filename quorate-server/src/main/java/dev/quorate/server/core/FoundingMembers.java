@@ -1,0 +1,67 @@
+package dev.quorate.server.core;
+
+import dev.quorate.server.config.ReplicaPlan;
+import dev.quorate.server.config.Zones;
+import dev.quorate.server.wire.NodeMetadata;
+import dev.quorate.server.wire.VoterSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The first members of each group. Every founding node derives the same ones. */
+final class FoundingMembers {
+  private FoundingMembers() {}
+
+  /** Returns the members by group id. A directory of format version 3 has none stored. */
+  static List<List<Integer>> readMembers(NodeMetadata metadata) {
+    return metadata.getFoundingMembersCount() == 0
+        ? rotateNodes(metadata)
+        : metadata.getFoundingMembersList().stream().map(VoterSet::getNodeIdsList).toList();
+  }
+
+  /**
+   * Returns the members to store, by group id, as {@code quorate node rebalance} would place them.
+   */
+  static List<VoterSet> placeMembers(NodeMetadata metadata) {
+    List<List<Integer>> rotation = rotateNodes(metadata);
+    ReplicaPlan plan =
+        new ReplicaPlan(
+            rotation,
+            Collections.nCopies(rotation.size(), 1L),
+            metadata.getFoundingNodeIdsList(),
+            metadata.getReplicasPerGroup(),
+            new Zones(metadata.getFoundingZonesMap()));
+    plan.balanceReplicas();
+    List<VoterSet> members = new ArrayList<>();
+    for (int groupId = 0; groupId < rotation.size(); groupId++) {
+      boolean isUnchanged = plan.getMembers(groupId).containsAll(rotation.get(groupId));
+      members.add(
+          VoterSet.newBuilder()
+              .addAllNodeIds(isUnchanged ? rotation.get(groupId) : plan.getMembers(groupId))
+              .build());
+    }
+    return members;
+  }
+
+  private static List<List<Integer>> rotateNodes(NodeMetadata metadata) {
+    return IntStream.range(0, metadata.getGroupCount())
+        .mapToObj(groupId -> selectNodes(metadata, groupId))
+        .toList();
+  }
+
+  /** Groups take nodes in rotation, and skip those whose zone has enough of their replicas. */
+  private static List<Integer> selectNodes(NodeMetadata metadata, int groupId) {
+    List<Integer> nodeIds = metadata.getFoundingNodeIdsList();
+    int replicaCount = metadata.getReplicasPerGroup();
+    Zones zones = new Zones(metadata.getFoundingZonesMap());
+    List<Integer> founders = new ArrayList<>();
+    for (int offset = 0; offset < nodeIds.size() && founders.size() < replicaCount; offset++) {
+      int nodeId = nodeIds.get((groupId * replicaCount + offset) % nodeIds.size());
+      if (zones.allowsMember(nodeId, founders, replicaCount)) {
+        founders.add(nodeId);
+      }
+    }
+    return founders;
+  }
+}
