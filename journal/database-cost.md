@@ -13,7 +13,7 @@ database CPU of the bare statements, and 10.7 times with a large catalog.
 - Lookups of functions and views are cached for 10 s. The commit fails if the server counted more written rows than were captured.
 - Both images of an update take one round trip, and so do the undo record and the commit.
 - One thread reloads the call graph, with JIT off.
-- MariaDB and MySQL read the `ON UPDATE` times once per table, before the commit.
+- MariaDB and MySQL read the `ON UPDATE` times once per table, before the commit. Superseded for most updates by `update-times.md`.
 
 ## Measurements
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -68,14 +69,40 @@ class MysqlFamilyTest extends EngineTest {
     wrapped.assertUndone("legacy", "DELETE FROM legacy");
   }
 
-  @Test
-  void timestampsInRepeatedHourStayDistinct() throws Exception {
-    // A zone whose clocks go back from 06:00 to 05:00 at 05:00 UTC on 2024-11-03.
+  /** Its clocks go back from 06:00 to 05:00 at 05:00 UTC on 2024-11-03. */
+  private void createRepeatingZone() throws SQLException {
     database.execute(
         "REPLACE INTO mysql.time_zone VALUES (1, 'N')",
         "REPLACE INTO mysql.time_zone_name VALUES ('Test/Repeated', 1)",
         "REPLACE INTO mysql.time_zone_transition_type VALUES (1, 0, 3600, 1, 'D'), (1, 1, 0, 0, 'S')",
-        "REPLACE INTO mysql.time_zone_transition VALUES (1, 1710000000, 0), (1, 1730610000, 1)",
+        "REPLACE INTO mysql.time_zone_transition VALUES (1, 1710000000, 0), (1, 1730610000, 1)");
+  }
+
+  @Test
+  void autoUpdatedTimeInRepeatedHourIsTheTrueInstant() throws Exception {
+    createRepeatingZone();
+    database.execute(
+        "CREATE TABLE visit (id INT PRIMARY KEY, n INT, seen_at TIMESTAMP NULL ON UPDATE CURRENT_TIMESTAMP)",
+        "INSERT INTO visit VALUES (1, 0, NULL)");
+    for (long unixTime : List.of(1_730_608_200L, 1_730_611_800L)) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(
+          transaction,
+          "SET time_zone = 'Test/Repeated', timestamp = " + unixTime,
+          "UPDATE visit SET n = 1 WHERE id = 1");
+
+      assertThat(database.queryRows("SELECT UNIX_TIMESTAMP(seen_at) FROM visit"))
+          .containsExactly(Long.toString(unixTime));
+      wrapped.rollBack(transaction);
+      assertThat(database.queryRows("SELECT n FROM visit WHERE seen_at IS NULL"))
+          .containsExactly("0");
+    }
+  }
+
+  @Test
+  void timestampsInRepeatedHourStayDistinct() throws Exception {
+    createRepeatingZone();
+    database.execute(
         "CREATE TABLE event (id INT PRIMARY KEY, seen_at TIMESTAMP)",
         "INSERT INTO event VALUES (1, '2024-11-03 04:30:00'), (2, '2024-11-03 05:30:00')",
         "CREATE TABLE keyed_event (PRIMARY KEY (seen_at)) SELECT * FROM event");

@@ -146,6 +146,32 @@ class RoundTripTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
+  void autoUpdatedTimeTakesNoRoundTrip(Engine engine) throws Exception {
+    try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
+        WrappedDatabase wrapped = wrapDatabase(engine, counter, pool -> {})) {
+      wrapped
+          .getDatabase()
+          .execute(
+              """
+              CREATE TABLE item (id INT PRIMARY KEY, sku VARCHAR(8) UNIQUE, quantity INT,
+                updated_at TIMESTAMP(6) NULL ON UPDATE CURRENT_TIMESTAMP(6))
+              """,
+              "INSERT INTO item VALUES (1, 'a', 100, NULL)");
+      int expectedCount = countRoundTrips(wrapped, counter, false, UPDATE::execute);
+
+      for (String predicate : List.of("id = 1", "sku = 'a'")) {
+        String sql = "UPDATE item SET quantity = quantity - 1 WHERE " + predicate;
+        assertThat(
+                countRoundTrips(
+                    wrapped, counter, false, connection -> Queries.executeSql(connection, sql)))
+            .as(predicate)
+            .isEqualTo(expectedCount);
+      }
+    }
+  }
+
   @Test
   void publicationAndTimeZoneChecksTakeNoRoundTrip() throws Exception {
     Engine engine = Engine.POSTGRESQL;

@@ -67,6 +67,11 @@ final class Assignments {
                     .anyMatch(index -> !table.getColumn(index).hasTrait(Trait.EXACT_NUMERIC)));
   }
 
+  /** Returns whether {@link #computeAfterImages} may have a result. */
+  boolean areImagesComputable() {
+    return !hasImplicitChanges && !values.containsValue(OPAQUE);
+  }
+
   Map<Integer, Operand> getValues() {
     return values;
   }
@@ -101,7 +106,7 @@ final class Assignments {
 
   /**
    * Returns the after images of {@code images}, or null if only the database knows them. They are
-   * exact but for {@code ON UPDATE} times, which the commit reads.
+   * exact but for {@code ON UPDATE} times, which an {@link UpdateClock} or the commit reads.
    */
   @Nullable List<Tuple> computeAfterImages(List<Tuple> images, Parameters parameters)
       throws SQLException {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
   private final Assignments assignments;
   private final boolean assignsKey;
   private final boolean takesOneRoundTrip;
+  private final UpdateClock.@Nullable Target clockTarget;
 
   ModificationPlan(Modification statement, RowSelector selector, Assignments assignments) {
     this.statement = statement;
@@ -42,6 +44,8 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     this.table = selector.getTable();
     this.assignments = assignments;
     assignsKey = assignments.getValues().keySet().stream().anyMatch(table.getKey()::contains);
+    clockTarget =
+        assignments.areImagesComputable() ? UpdateClock.findTarget(table, statement) : null;
     takesOneRoundTrip =
         table.getMetadata().validityCondition() != null
             && !statement.selection().isJoin()
@@ -84,16 +88,27 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     if (takesOneRoundTrip) {
       return executeAsWritten(capture, keys, parameters, keyRequest);
     }
-    List<Tuple> images = lockRows(capture, keys, parameters);
+    UpdateClock clock =
+        clockTarget == null || capture.getBranch() == null ? null : new UpdateClock(clockTarget);
+    List<Tuple> images = lockRows(capture, keys, parameters, clock);
     if (keys != null && keys.size() != images.size()) {
       selector.addKeyLocks(capture, keys);
     }
-    SqlBuilder sql = composeStatement(session.getDialect(), keys, images, parameters);
+    List<Tuple> computed =
+        statement.kind() == WriteKind.DELETE
+            ? null
+            : assignments.computeAfterImages(images, parameters);
+    SqlBuilder sql = new SqlBuilder("").appendFragment("", statement.head(), parameters);
+    if (clock != null && computed != null && clock.canAssignTime(images, computed)) {
+      clock.appendAssignment(sql);
+      computed = clock.applyTo(computed);
+    }
+    appendClauses(sql, session.getDialect(), keys, images, parameters);
     SqlFragment returningList =
         WriteExecutor.getReturningList(session.getDialect(), statement.returningList(), keyRequest);
     return statement.kind() == WriteKind.DELETE
         ? executeDelete(capture, sql, images, returningList, parameters, keyRequest)
-        : executeUpdate(capture, sql, images, returningList, parameters, keyRequest);
+        : executeUpdate(capture, sql, images, computed, returningList, parameters, keyRequest);
   }
 
   @Override
@@ -189,12 +204,18 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     table.getMarkFormat().predictMarks(before, after, capture.getLocks());
   }
 
-  private List<Tuple> lockRows(Capture capture, @Nullable List<Tuple> keys, Parameters parameters)
+  private List<Tuple> lockRows(
+      Capture capture,
+      @Nullable List<Tuple> keys,
+      Parameters parameters,
+      @Nullable UpdateClock clock)
       throws SQLException {
     if (keys != null) {
-      return table.lockRows(capture.getSession(), keys);
+      return clock != null && keys.size() == 1
+          ? clock.lockRow(capture.getSession(), keys.get(0))
+          : table.lockRows(capture.getSession(), keys);
     }
-    List<Tuple> images = selector.lockRows(capture, parameters);
+    List<Tuple> images = selector.lockRows(capture, parameters, clock);
     for (Tuple image : images) {
       if (table.getKey().selectValues(image).containsNull()) {
         throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
@@ -203,11 +224,15 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     return images;
   }
 
-  private SqlBuilder composeStatement(
-      Dialect dialect, @Nullable List<Tuple> keys, List<Tuple> images, Parameters parameters)
+  /** Appends the clauses from WHERE on, which confine the statement to {@code images}. */
+  private void appendClauses(
+      SqlBuilder sql,
+      Dialect dialect,
+      @Nullable List<Tuple> keys,
+      List<Tuple> images,
+      Parameters parameters)
       throws SQLException {
     RowSelection selection = statement.selection();
-    SqlBuilder sql = new SqlBuilder("").appendFragment("", statement.head(), parameters);
     // A query has evaluated the predicate. Evaluating it again could select other rows.
     boolean keepsClauses = keys != null || selection.isJoin();
     // MariaDB and MySQL reject in a write what only warns in a query, also for a row that does not
@@ -254,18 +279,19 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
               "a statement that selects %s rows of %s, whose keys exceed the limit of %s parameters",
               images.size(), table, dialect.getMaxParameterCount()));
     }
-    return sql;
   }
 
+  /** {@code afterImages} is null if only the database knows them. */
   private WriteResult executeUpdate(
       Capture capture,
       SqlBuilder sql,
       List<Tuple> images,
+      @Nullable List<Tuple> afterImages,
       SqlFragment returningList,
       Parameters parameters,
       KeyRequest keyRequest)
       throws SQLException {
-    List<Tuple> computed = assignments.computeAfterImages(images, parameters);
+    List<Tuple> computed = afterImages;
     if (computed != null
         && assignsKey
         && !table.selectKeys(computed).equals(table.selectKeys(images))) {
@@ -277,8 +303,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
         && returningList.isEmpty()
         && !keyRequest.isRequested()
         && capture.mayDeferWrite(table)
-        && table.getMetadata().columns().stream()
-            .noneMatch(column -> column.hasTrait(Column.Trait.AUTO_UPDATED))) {
+        && !hasUnknownTime(images.get(0), computed.get(0))) {
       recordUpdate(capture, images.get(0), computed.get(0));
       return capture.deferWrite(sql);
     }
@@ -300,6 +325,15 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     }
     recordUpdates(capture, images, outcome, returnsImages, parameters);
     return outcome.result();
+  }
+
+  /** Returns whether the commit must read an {@code ON UPDATE} time after the write. */
+  private boolean hasUnknownTime(Tuple before, Tuple after) {
+    return IntStream.range(0, table.getColumnCount())
+        .anyMatch(
+            index ->
+                table.getColumn(index).hasTrait(Column.Trait.AUTO_UPDATED)
+                    && before.hasSameValue(after, index));
   }
 
   private void recordUpdates(

@@ -188,6 +188,12 @@ final class RowSelector {
 
   /** Returns the images of the rows that a write matches, and locks them. */
   List<Tuple> lockRows(Capture capture, Parameters parameters) throws SQLException {
+    return lockRows(capture, parameters, null);
+  }
+
+  /** The query also sets {@code clock}, if it selects the images directly. */
+  List<Tuple> lockRows(Capture capture, Parameters parameters, @Nullable UpdateClock clock)
+      throws SQLException {
     // Only the keys of a single table can replace a predicate.
     boolean repeatsFilter = selection.isJoin() || !table.hasKey();
     if (traits.getVolatility() == Volatility.SIDE_EFFECTS
@@ -205,7 +211,8 @@ final class RowSelector {
         session,
         parameters,
         dialect.getLockingClause(selection.isJoin() ? reference.labelSql() : null),
-        dialect.getLockingClause(null));
+        dialect.getLockingClause(null),
+        clock);
   }
 
   /**
@@ -216,6 +223,16 @@ final class RowSelector {
    */
   List<Tuple> queryRows(
       Session session, Parameters parameters, String selectionSuffix, String imageSuffix)
+      throws SQLException {
+    return queryRows(session, parameters, selectionSuffix, imageSuffix, null);
+  }
+
+  private List<Tuple> queryRows(
+      Session session,
+      Parameters parameters,
+      String selectionSuffix,
+      String imageSuffix,
+      @Nullable UpdateClock clock)
       throws SQLException {
     // A write sorts only row references, so it succeeds where a sort of the images would fail.
     boolean sortsKeysOnly =
@@ -244,6 +261,7 @@ final class RowSelector {
             .appendText(" SELECT ");
     if (selectsImages) {
       query.appendText(table.getImageFormat().getSelection());
+      query.appendText(clock == null ? "" : clock.getSelection());
     } else {
       query.appendFragment("", selectList, parameters);
       for (int position = 0; position < key.size(); position++) {
@@ -255,7 +273,8 @@ final class RowSelector {
     }
     appendClauses(query, parameters).appendText(selectionSuffix);
     if (selectsImages) {
-      return session.executeSelect(query, table.getImageFormat()::readImages);
+      return session.executeSelect(
+          query, clock == null ? table.getImageFormat()::readImages : clock::readImages);
     }
     List<Tuple> keys = session.executeSelect(query, this::readKeys);
     List<Tuple> images = table.readRows(session, key, key, keys, imageSuffix);

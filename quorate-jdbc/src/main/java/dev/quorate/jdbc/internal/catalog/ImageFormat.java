@@ -137,10 +137,7 @@ public final class ImageFormat {
 
   /** Reads the result of a query whose select list is {@link #getSelection}. */
   public List<Tuple> readImages(ResultSet rows) throws SQLException {
-    if (checksShape) {
-      checkShape(rows, false);
-      checkTypes(rows.getMetaData());
-    }
+    checkResult(rows, /* hasSeparator= */ false);
     List<Tuple> images = new ArrayList<>();
     while (rows.next()) {
       images.add(readImage(rows));
@@ -155,6 +152,14 @@ public final class ImageFormat {
       values[index] = slot.codec.readValue(row, slot.resultIndex);
     }
     return new Tuple(values);
+  }
+
+  /** Like {@link #checkShape}, and also verifies the types. */
+  public void checkResult(ResultSet rows, boolean hasSeparator) throws SQLException {
+    if (checksShape) {
+      checkShape(rows, hasSeparator);
+      checkTypes(rows.getMetaData());
+    }
   }
 
   /** Verifies that {@code rows} starts with an image, and ends there or at the separator. */

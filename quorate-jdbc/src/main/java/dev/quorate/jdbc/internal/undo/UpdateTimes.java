@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The values of {@code ON UPDATE CURRENT_TIMESTAMP} columns. An update whose other values are known
- * records the old time, and one query per table reads the new ones before the commit.
+ * and that could not assign the time itself records the old one, and one query per table reads the
+ * new ones before the commit.
  */
 final class UpdateTimes {
   private UpdateTimes() {}
