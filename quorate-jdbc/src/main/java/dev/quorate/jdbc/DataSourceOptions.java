@@ -28,6 +28,7 @@ public record DataSourceOptions(
     boolean isStrict,
     boolean checksDurability,
     boolean createsTables,
+    boolean returnsProvisionalResults,
     Duration lockWaitTimeout,
     Duration idleTransactionTimeout,
     @Nullable DataSource phaseTwoDataSource,
@@ -108,6 +109,7 @@ public record DataSourceOptions(
     private boolean isStrict = true;
     private boolean checksDurability = true;
     private boolean createsTables = true;
+    private boolean returnsProvisionalResults;
     private Duration lockWaitTimeout = Duration.ofSeconds(10);
     private Duration idleTransactionTimeout = Duration.ofSeconds(10);
     private @Nullable DataSource phaseTwoDataSource;
@@ -238,6 +240,18 @@ public record DataSourceOptions(
       return this;
     }
 
+    /**
+     * Lets a branch return positive counts, and rows that it locks by primary key, before it has
+     * their global locks. It then waits for the coordinator only before a write by primary key, and
+     * at its commit. It is off by default because a conflict then fails with SQLSTATE 40001 where
+     * the statement would have waited. Turn it on for long transactions over rows that are rarely
+     * contended, if the caller retries. See journal/provisional-results.md.
+     */
+    public Builder returnProvisionalResults() {
+      returnsProvisionalResults = true;
+      return this;
+    }
+
     /** Accepts a database whose settings can lose committed transactions in a power loss. */
     public Builder skipDurabilityCheck() {
       checksDurability = false;
@@ -309,6 +323,7 @@ public record DataSourceOptions(
           isStrict,
           checksDurability,
           createsTables,
+          returnsProvisionalResults,
           lockWaitTimeout,
           idleTransactionTimeout,
           phaseTwoDataSource,

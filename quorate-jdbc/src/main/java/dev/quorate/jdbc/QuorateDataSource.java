@@ -162,7 +162,8 @@ public final class QuorateDataSource extends PoolWrapper implements AutoCloseabl
                   new Semaphore(
                       options.retainsPhaseTwoConnection() ? MAX_WAITING_CONNECTION_COUNT : 0),
                   options.lockWaitTimeout(),
-                  options.isStrict()),
+                  options.isStrict(),
+                  options.returnsProvisionalResults()),
               phaseTwoSession,
               formerRecords,
               claim,

@@ -7,6 +7,7 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.testdatabases.DatabaseProduct;
@@ -66,6 +67,9 @@ public final class JdbcBenchCommand implements Callable<Integer> {
       description = "Lets the drivers combine the inserts of a batch.")
   private boolean rewritesBatches;
 
+  @Option(names = "--provisional-results", description = "Sets the wrapper's option of that name.")
+  private boolean returnsProvisionalResults;
+
   /** Milliseconds per operation. */
   private record Timing(double bareMs, double wrappedMs) {
     double computeRatio() {
@@ -103,7 +107,7 @@ public final class JdbcBenchCommand implements Callable<Integer> {
     try (DatabaseServer server = DatabaseServer.start(product);
         HikariDataSource bare = createDatabase(server, "bare");
         HikariDataSource pool = createDatabase(server, "wrapped");
-        QuorateDataSource wrapped = QuorateDataSource.wrap(client, name, pool)) {
+        QuorateDataSource wrapped = QuorateDataSource.wrap(client, name, pool, createOptions())) {
       System.out.printf(
           "%n| %s | Bare (ms) | Wrapped (ms) | Ratio (worst) |%n|---|---|---|---|%n", name);
       for (JdbcWorkload workload : JdbcWorkload.listWorkloads()) {
@@ -116,6 +120,12 @@ public final class JdbcBenchCommand implements Callable<Integer> {
       phaseTwo.printTccTimings(name + "-tcc", pool);
       checkEqual("the final rows", hashRows(bare), hashRows(pool));
     }
+  }
+
+  private DataSourceOptions createOptions() {
+    return returnsProvisionalResults
+        ? DataSourceOptions.builder().returnProvisionalResults().build()
+        : DataSourceOptions.DEFAULTS;
   }
 
   private List<Timing> measureWorkload(
@@ -154,7 +164,9 @@ public final class JdbcBenchCommand implements Callable<Integer> {
                   ? TransactionContext.openLocalScope()
                   : null;
           GlobalTransaction transaction =
-              client == null ? null : client.begin(Duration.ofMinutes(5))) {
+              client == null ? null : client.beginDeferred(Duration.ofMinutes(5));
+          TransactionContext.Scope ignoredBinding =
+              transaction == null ? null : transaction.getContext().bind()) {
         try (Connection connection = source.getConnection()) {
           SqlClient sqlClient = new SqlClient(connection);
           if (workload.scope() != Scope.AUTOCOMMIT) {

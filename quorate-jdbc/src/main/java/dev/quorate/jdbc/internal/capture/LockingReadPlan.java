@@ -50,6 +50,18 @@ public final class LockingReadPlan implements Plan {
     return refusal;
   }
 
+  /** Returns whether it selects from one table by its key, and returns no row for an absent one. */
+  public boolean selectsOneRowByKey(Parameters parameters) throws SQLException {
+    if (selectors.size() != 1
+        || !nestedPlans.isEmpty()
+        || statement.selection().isJoin()
+        || statement.selectList().text().contains("(")) {
+      return false;
+    }
+    List<Tuple> keys = selectors.get(0).computeKeys(parameters);
+    return keys != null && keys.size() == 1;
+  }
+
   public LockingRead getStatement() {
     return statement;
   }

@@ -12,6 +12,7 @@ import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.transaction.WaitLimit;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
 import dev.quorate.protocol.LockKey;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,18 @@ final class LockingReadStep implements Step {
   @Override
   public boolean skipRows(Set<LockKey> keys) {
     return waitPolicy == WaitPolicy.SKIP_LOCKED && skipLockedQuery.skipRows(keys);
+  }
+
+  @Override
+  public boolean locksOneRow(Capture capture) throws SQLException {
+    return query.getPlan().readsOnlyLockedRows()
+        && getPlan(capture).selectsOneRowByKey(command.parameters());
+  }
+
+  @Override
+  public boolean hasFoundRow() throws SQLException {
+    ResultSet rows = query.getStatement().getResults().findDelegate();
+    return rows != null && rows.isBeforeFirst();
   }
 
   @Override

@@ -69,6 +69,16 @@ public final class CallCheckingStep implements Step {
   }
 
   @Override
+  public boolean locksOneRow(Capture capture) throws SQLException {
+    return step.locksOneRow(capture);
+  }
+
+  @Override
+  public boolean hasFoundRow() throws SQLException {
+    return step.hasFoundRow();
+  }
+
+  @Override
   public boolean onlyInserts(Capture capture) throws SQLException {
     return step.onlyInserts(capture);
   }

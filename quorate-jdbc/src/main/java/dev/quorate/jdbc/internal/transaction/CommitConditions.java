@@ -75,6 +75,10 @@ final class CommitConditions {
     return unconfirmedLocks;
   }
 
+  boolean hasUnconfirmedLocks() {
+    return !unconfirmedLocks.isEmpty();
+  }
+
   /** Notes that a write has found existing rows, and has not asked for their locks. */
   void recordUnconfirmedRows() {
     hasUnconfirmedRows = true;

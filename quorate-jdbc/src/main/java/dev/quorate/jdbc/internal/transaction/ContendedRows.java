@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.transaction;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.client.ReadKey;
+import dev.quorate.protocol.LockKey;
 import java.time.Duration;
 import java.util.Set;
 
@@ -29,6 +30,14 @@ public final class ContendedRows {
 
   boolean containsRows(Set<ReadKey> keys) {
     return keyHashes.getIfPresent(keys.hashCode()) != null;
+  }
+
+  boolean containsRow(LockKey rowKey) {
+    return !isEmpty() && containsRows(Set.of(ReadKey.ofLock(rowKey)));
+  }
+
+  void addRow(LockKey rowKey) {
+    addRows(Set.of(ReadKey.ofLock(rowKey)));
   }
 
   void addRows(Set<ReadKey> keys) {

@@ -439,7 +439,10 @@ public final class LocalTransaction {
    */
   private void confirmConditions() throws SQLException {
     TransactionContext context = reads.prepareImmediateValidation();
-    if (context == null && !hasAttemptedWrite && getCommitVote() == BranchVote.READ_ONLY) {
+    if (context == null
+        && !hasAttemptedWrite
+        && getCommitVote() == BranchVote.READ_ONLY
+        && (conditions == null || !conditions.hasUnconfirmedLocks())) {
       return;
     }
     try {

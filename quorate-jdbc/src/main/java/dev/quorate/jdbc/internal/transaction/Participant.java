@@ -44,7 +44,8 @@ public record Participant(
     AtomicBoolean hasSqlSetIsolation,
     Semaphore waiterPermits,
     Duration lockWaitTimeout,
-    boolean isStrict) {
+    boolean isStrict,
+    boolean returnsProvisionalResults) {
 
   /** Returns the participant of a read replica's pool, which runs no branch. */
   public Participant createReplica(
@@ -74,7 +75,8 @@ public record Participant(
         new AtomicBoolean(),
         waiterPermits,
         lockWaitTimeout,
-        isStrict);
+        isStrict,
+        returnsProvisionalResults);
   }
 
   /** The state of a connection that the pool hands out, known without borrowing one. */

@@ -48,6 +48,16 @@ public interface Step {
     return true;
   }
 
+  /** Returns whether the step is a query that locks one row by its key, if that row exists. */
+  default boolean locksOneRow(Capture capture) throws SQLException {
+    return false;
+  }
+
+  /** Follows the run of a step that {@link #locksOneRow}. */
+  default boolean hasFoundRow() throws SQLException {
+    return false;
+  }
+
   /** Returns whether the step changes no existing row. */
   default boolean onlyInserts(Capture capture) throws SQLException {
     return false;

@@ -49,6 +49,9 @@ final class StepRunner {
   /** Whether the step runs before it has asked for its locks. */
   private boolean isOptimistic;
 
+  /** Whether the next attempt is a locking read that may return before it has its lock. */
+  private boolean isProvisionalRead;
+
   private int failedAttemptCount;
   private @Nullable FailedDebitCheck debitCheck;
   private boolean hasRepeatedSkippingRead;
@@ -177,6 +180,10 @@ final class StepRunner {
     }
     // A request after the write would hold the only write lock of a single-writer database.
     boolean isSingleWriter = dialect.getSingleWriter().isPresent();
+    isProvisionalRead = !isSingleWriter && mayReadProvisionally();
+    if (isProvisionalRead) {
+      return;
+    }
     isOptimistic = !isSingleWriter && log.isRecording() && !step.expectsContention(capture);
     if (isOptimistic && (precedesCommit || !step.onlyInserts(capture))) {
       // An existing row that the parameters name is never written before its lock is held.
@@ -209,6 +216,30 @@ final class StepRunner {
     } else {
       rollBackForReplay(null);
     }
+  }
+
+  private boolean mayReadProvisionally() throws SQLException {
+    if (!mayReturnProvisionally() || !step.locksOneRow(capture)) {
+      return false;
+    }
+    step.predictLocks(capture, false);
+    return capture.getLocks().getWriteKeys().stream()
+        .noneMatch(participant.contendedRows()::containsRow);
+  }
+
+  /** See {@link dev.quorate.jdbc.DataSourceOptions.Builder#returnProvisionalResults}. */
+  private boolean mayReturnProvisionally() {
+    return participant.returnsProvisionalResults()
+        && !precedesCommit
+        && log.isRecording()
+        && keepsRowLocks();
+  }
+
+  /** A rollback to a savepoint frees the row locks that keep an undo from completing unnoticed. */
+  private boolean keepsRowLocks() {
+    return !log.hasSavepoint()
+        && !holder.isSessionModified() // As by SAVEPOINT in SQL.
+        && step.getWaitLimit().equals(WaitLimit.NONE);
   }
 
   /** Ends the transaction that a preliminary read has begun, if any. */
@@ -281,6 +312,11 @@ final class StepRunner {
       return false;
     }
     conditions.addLocks(capture.getLocks());
+    if (isProvisionalRead) {
+      return confirmFoundRow();
+    } else if (isOptimistic && step.hasRepeatableResult() && mayReturnProvisionally()) {
+      return true;
+    }
     LockSet missing = conditions.getUnconfirmedLocks(precedesCommit);
     if (precedesCommit || !(missing.isEmpty() || mayDeferLocks(missing)) || needsValidation()) {
       return confirmOrWait(
@@ -297,6 +333,18 @@ final class StepRunner {
     return true;
   }
 
+  /** An absent row has no database lock, so its query must follow the grant of the global one. */
+  private boolean confirmFoundRow() throws SQLException {
+    if (step.hasFoundRow()) {
+      return true;
+    }
+    isProvisionalRead = false;
+    LockSet missing = conditions.getLocks().findMissingLocks(capture.getLocks());
+    rollBackForReplay(null);
+    wait.awaitConditions(missing);
+    return false;
+  }
+
   /**
    * Returns whether {@code missing} may wait for the request before the commit. No other
    * transaction may have written under it, or the step's count could depend on an undecided write.
@@ -306,12 +354,7 @@ final class StepRunner {
       return false;
     }
     branch.recordInsertedRows(capture);
-    // A rollback to a savepoint frees the row locks that keep an undo from completing unnoticed.
-    return !log.hasSavepoint()
-        && !holder.isSessionModified() // As by SAVEPOINT in SQL.
-        && step.hasRepeatableResult()
-        && step.getWaitLimit().equals(WaitLimit.NONE)
-        && branch.areExclusive(missing);
+    return keepsRowLocks() && step.hasRepeatableResult() && branch.areExclusive(missing);
   }
 
   /** Returns the definitions to use, or null if the open transaction cannot write. */
@@ -488,6 +531,9 @@ final class StepRunner {
         && !missing.getWriteKeys().isEmpty()
         && dialect.getSingleWriter().isEmpty()) {
       Set<LockKey> lockedKeys = branch.findLockedKeys(missing.getWriteKeys());
+      if (participant.returnsProvisionalResults()) {
+        lockedKeys.forEach(participant.contendedRows()::addRow);
+      }
       step.recordContention(capture, lockedKeys);
       for (Step earlier : log.getSteps()) {
         earlier.recordContention(capture, lockedKeys);

@@ -14,6 +14,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  *
  * @param enabled false leaves the bean unwrapped, so that its writes are never undone
  * @param replicaOf for a read replica, the bean name of its primary, whose settings apply
+ * @param provisionalResults see {@link DataSourceOptions.Builder#returnProvisionalResults}
  * @param strict whether a write needs a global transaction or a local scope
  */
 public record DataSourceProperties(
@@ -28,6 +29,7 @@ public record DataSourceProperties(
     @DefaultValue List<String> safeChecks,
     @DefaultValue List<ModificationTime> modificationTimes,
     @DefaultValue List<String> unversionedTables,
+    @DefaultValue("false") boolean provisionalResults,
     @DefaultValue("true") boolean strict,
     @DefaultValue("true") boolean checkDurability,
     @DefaultValue("true") boolean createTables,
@@ -126,6 +128,9 @@ public record DataSourceProperties(
     safeFunctions.forEach(builder::declareFunctionSafe);
     safeChecks.forEach(builder::declareCheckSafe);
     modificationTimes.forEach(time -> builder.addModificationTime(time.table, time.column));
+    if (provisionalResults) {
+      builder.returnProvisionalResults();
+    }
     if (!strict) {
       builder.disableStrictMode();
     }
