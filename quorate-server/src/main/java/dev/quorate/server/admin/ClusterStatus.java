@@ -8,9 +8,9 @@ import dev.quorate.server.core.RecentOutcomes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -162,8 +162,8 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
             nodes.stream().filter(node -> !node.isReachable()).map(NodeStatus::nodeId).toList());
   }
 
-  private SortedSet<String> listUnreachableZones() {
-    SortedSet<String> zones = new TreeSet<>();
+  private NavigableSet<String> listUnreachableZones() {
+    NavigableSet<String> zones = new TreeSet<>();
     nodes.stream().map(NodeStatus::zone).filter(Objects::nonNull).forEach(zones::add);
     nodes.stream()
         .filter(NodeStatus::isReachable)

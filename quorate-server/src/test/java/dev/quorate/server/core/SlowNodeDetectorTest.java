@@ -10,20 +10,16 @@ import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
 
 class SlowNodeDetectorTest {
-  private static final IntBinaryOperator HEALTHY = (_, _) -> 300;
-  private static final IntBinaryOperator NODE_1_CONGESTED =
-      (first, second) -> first == 1 || second == 1 ? 50_000 : 300;
-
   private final SlowNodeDetector detector = new SlowNodeDetector();
   private List<Integer> memberIds = List.of(1, 2, 3);
   private long nowMs;
 
   @Test
   void verdictTakesOneSecond() {
-    reportRoundTrips(NODE_1_CONGESTED, 900);
+    reportRoundTrips(SlowNodeDetectorTest::getCongestedRoundTripUs, 900);
     assertThat(detector.listSlowAgesMs(nowMs)).isEmpty();
 
-    reportRoundTrips(NODE_1_CONGESTED, 100);
+    reportRoundTrips(SlowNodeDetectorTest::getCongestedRoundTripUs, 100);
     assertThat(detector.listSlowAgesMs(nowMs)).isEqualTo(Map.of(1, 0));
   }
 
@@ -44,7 +40,7 @@ class SlowNodeDetectorTest {
   @Test
   void twoOfFiveNodesAreSlowIfTheyAreFarFromTheOthers() {
     memberIds = List.of(1, 2, 3, 4, 5);
-    reportRoundTrips((first, second) -> first <= 2 == second <= 2 ? 300 : 50_000, 1_000);
+    reportRoundTrips((first, second) -> (first <= 2) == (second <= 2) ? 300 : 50_000, 1_000);
 
     assertThat(detector.listSlowAgesMs(nowMs)).containsOnlyKeys(1, 2);
   }
@@ -56,7 +52,7 @@ class SlowNodeDetectorTest {
     assertThat(measureQuarantineMinutes()).isEqualTo(16);
     assertThat(measureQuarantineMinutes()).isEqualTo(60);
 
-    reportRoundTrips(HEALTHY, 11 * 60_000);
+    reportRoundTrips((_, _) -> 300, 11 * 60_000);
     assertThat(measureQuarantineMinutes()).isEqualTo(1);
   }
 
@@ -69,11 +65,16 @@ class SlowNodeDetectorTest {
     assertThat(slowNodes.listAvoidedMembers(List.of(2))).isEmpty();
   }
 
+  /** Node 1 is congested. */
+  private static int getCongestedRoundTripUs(int firstId, int secondId) {
+    return firstId == 1 || secondId == 1 ? 50_000 : 300;
+  }
+
   private long measureQuarantineMinutes() {
-    reportRoundTrips(NODE_1_CONGESTED, 1_000);
+    reportRoundTrips(SlowNodeDetectorTest::getCongestedRoundTripUs, 1_000);
     long startMs = nowMs;
     while (detector.listSlowAgesMs(nowMs).containsKey(1)) {
-      reportRoundTrips(HEALTHY, 1_000);
+      reportRoundTrips((_, _) -> 300, 1_000);
     }
     return (nowMs - startMs) / 60_000;
   }
