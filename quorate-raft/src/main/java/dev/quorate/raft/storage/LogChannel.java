@@ -1,5 +1,7 @@
 package dev.quorate.raft.storage;
 
+import java.util.function.IntConsumer;
+
 /**
  * One event loop's access to the node's write-ahead log. The groups of the loop write into the
  * channel's buffer, and {@link #flush} passes that buffer to the log writer. All calls and all
@@ -8,6 +10,12 @@ package dev.quorate.raft.storage;
 public interface LogChannel {
   /** Opens the storage of {@code groupId}, which must not be open on any channel. */
   GroupStorage openGroup(int groupId);
+
+  /**
+   * Passes the id of a group to {@code listener} before each callback of its storage, so that the
+   * loop can skip the other groups in that turn.
+   */
+  void setCallbackListener(IntConsumer listener);
 
   /**
    * Submits the writes and durability callbacks of this turn, without blocking. Call it at the end

@@ -53,6 +53,18 @@ class GroupStorageTest {
   }
 
   @Test
+  void listenerLearnsOnlyTheGroupsThatGetCallbacks() {
+    List<String> events = new ArrayList<>();
+    node.channel.setCallbackListener(groupId -> events.add("group " + groupId));
+    node.channel.openGroup(0).appendEntry(createEntry(1, 1, 10));
+    node.channel.openGroup(1).runWhenDurable(() -> events.add("callback"));
+
+    node.runUntilIdle();
+
+    assertThat(events).containsExactly("group 1", "callback");
+  }
+
+  @Test
   void entryLargerThanSegmentSurvivesRestart() throws StorageException {
     LogEntry entry = createEntry(1, 1, 5 * SETTINGS.maxSegmentBytes());
     node.channel.openGroup(0).appendEntry(entry);

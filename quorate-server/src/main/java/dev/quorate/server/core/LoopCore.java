@@ -87,10 +87,7 @@ public final class LoopCore {
     this.loopIndex = loopIndex;
     this.runtime = runtime;
     this.random = random;
-    log =
-        dataDirectory
-            .getStorage()
-            .createChannel(task -> runtime.execute(() -> runStorageCallback(task)));
+    log = dataDirectory.getStorage().createChannel(runtime);
     directory = new ClusterDirectory(config, dataDirectory.getInitialMetadata());
     directory.mergeRevocations(dataDirectory.listRevokedSerialNumbers());
     directory.setFormatVersions(
@@ -107,6 +104,7 @@ public final class LoopCore {
     requestQueue = new RequestQueue(runtime, tickDelay);
     admission = new LoopAdmission(runtime::getMonotonicTimeMs, layout.loopCount());
     groupsById = new HostedGroup[layout.groupCount()];
+    log.setCallbackListener(this::recordStorageCallback);
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
       if (ownsGroup(options.groupId())) {
         openGroup(options);
@@ -434,9 +432,10 @@ public final class LoopCore {
     return hasWork;
   }
 
-  private void runStorageCallback(Runnable callback) {
-    groups.forEach(HostedGroup::recordInput);
-    callback.run();
+  private void recordStorageCallback(int groupId) {
+    if (groupsById[groupId] instanceof HostedGroup group) {
+      group.recordInput();
+    }
   }
 
   private boolean acceptOrForward(int groupId, PeerMessage message) {

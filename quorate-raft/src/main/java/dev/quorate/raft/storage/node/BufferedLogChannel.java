@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 
 /** Collects the records and callbacks of one event-loop turn and submits them as a unit. */
 final class BufferedLogChannel implements LogChannel {
@@ -22,6 +23,7 @@ final class BufferedLogChannel implements LogChannel {
   private final Map<Integer, LoggedGroupStorage> groups = new TreeMap<>();
   private final Deque<Turn> pooledTurns = new ArrayDeque<>();
   private Turn currentTurn = new Turn();
+  private IntConsumer callbackListener = _ -> {};
 
   BufferedLogChannel(OpenStorage storage, Executor loop) {
     this.storage = storage;
@@ -33,6 +35,11 @@ final class BufferedLogChannel implements LogChannel {
     LoggedGroupStorage group = LoggedGroupStorage.openGroup(groupId, storage, this);
     groups.put(groupId, group);
     return group;
+  }
+
+  @Override
+  public void setCallbackListener(IntConsumer listener) {
+    callbackListener = listener;
   }
 
   @Override
@@ -71,6 +78,10 @@ final class BufferedLogChannel implements LogChannel {
   /** Runs {@code task} on the loop; callable from any thread. */
   void runOnLoop(Runnable task) {
     loop.execute(task);
+  }
+
+  void reportCallback(int groupId) {
+    callbackListener.accept(groupId);
   }
 
   void removeGroup(int groupId) {

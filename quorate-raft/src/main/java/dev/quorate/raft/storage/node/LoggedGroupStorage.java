@@ -285,6 +285,7 @@ final class LoggedGroupStorage implements GroupStorage {
 
   private void runUnlessDropped(Runnable task) {
     if (!dropped) {
+      channel.reportCallback(groupId);
       task.run();
     }
   }
