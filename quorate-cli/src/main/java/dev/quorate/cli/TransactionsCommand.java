@@ -5,6 +5,7 @@ import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.admin.TransactionAdmin;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -54,12 +55,14 @@ final class TransactionsCommand {
                           each.waitMs(),
                           each.blockerTransactionIds().stream()
                               .map(TransactionIds::format)
-                              .toList()),
+                              .toList(),
+                          Objects.requireNonNullElse(each.reservableColumn(), "-")),
                   "TRANSACTION",
                   "RESOURCE",
                   "KEY",
                   "WAIT_MS",
-                  "BLOCKED_BY"));
+                  "BLOCKED_BY",
+                  "COULD_BE_RESERVABLE"));
     }
   }
 

@@ -16,6 +16,8 @@ import java.util.OptionalLong;
  * @param awaitsEarlierAmounts for one amount that is held already: wait for holders of opposite
  *     amounts that were granted earlier, and omit later amounts from its margin. Repeat that until
  *     the margin is small enough
+ * @param additionColumn empty, or a column to which the write only adds. If the request waits,
+ *     operators are told that it could be reservable
  */
 public record LockRequest(
     Collection<LockKey> writeKeys,
@@ -24,7 +26,19 @@ public record LockRequest(
     List<ReadSet> reads,
     OptionalLong declarationsVersion,
     List<EscrowAmount> amounts,
-    boolean awaitsEarlierAmounts) {
+    boolean awaitsEarlierAmounts,
+    String additionColumn) {
+  /** Creates a request with {@code amounts} that it does not hold yet. */
+  public LockRequest(
+      Collection<LockKey> writeKeys,
+      Collection<LockKey> reservationKeys,
+      Collection<Mark> marks,
+      List<ReadSet> reads,
+      OptionalLong declarationsVersion,
+      List<EscrowAmount> amounts) {
+    this(writeKeys, reservationKeys, marks, reads, declarationsVersion, amounts, false, "");
+  }
+
   /** Creates a request without amounts. */
   public LockRequest(
       Collection<LockKey> writeKeys,
@@ -32,7 +46,7 @@ public record LockRequest(
       Collection<Mark> marks,
       List<ReadSet> reads,
       OptionalLong declarationsVersion) {
-    this(writeKeys, reservationKeys, marks, reads, declarationsVersion, List.of(), false);
+    this(writeKeys, reservationKeys, marks, reads, declarationsVersion, List.of());
   }
 
   /** Creates a request that is independent of the resource's declarations. */
@@ -47,6 +61,13 @@ public record LockRequest(
   /** Returns the request that {@link #awaitsEarlierAmounts} for the granted {@code amount}. */
   public static LockRequest forEarlierAmounts(EscrowAmount amount) {
     return new LockRequest(
-        List.of(), List.of(), List.of(), List.of(), OptionalLong.empty(), List.of(amount), true);
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        OptionalLong.empty(),
+        List.of(amount),
+        true,
+        "");
   }
 }

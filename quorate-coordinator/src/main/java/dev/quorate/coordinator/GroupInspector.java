@@ -136,7 +136,8 @@ public interface GroupInspector {
       String key,
       long transactionId,
       List<Long> blockerTransactionIds,
-      long waitMs) {}
+      long waitMs,
+      @Nullable String reservableColumn) {}
 
   /**
    * A key with a queue.

@@ -3,6 +3,7 @@ package dev.quorate.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.Status;
@@ -188,7 +189,35 @@ class LockWaitTest {
     assertThat(IntStream.range(0, 20).mapToObj(_ -> lock.get())).noneMatch(Call::isAnswered);
     cluster.runFor(2_100);
 
-    assertThat(lock.get().getStatus()).isEqualTo(Status.LOCK_QUEUE_FULL);
+    Call refused = lock.get();
+    assertThat(refused.getStatus()).isEqualTo(Status.LOCK_QUEUE_FULL);
+    assertThat(refused.getReply().getDetail())
+        .isEqualTo(
+            "row "
+                + new LockKey(TestInstance.createKeys(1).getFirst())
+                + " has 20 waiters and is held for 8 ms on average, so the wait would exceed 100 ms, which is the limit of a queue that has not emptied for half of the lock wait timeout");
+  }
+
+  @Test
+  void waitAndRefusalOfAnAdditionNameItsColumn() {
+    stock.prepare(1);
+    List<Call> calls =
+        IntStream.range(0, 300)
+            .mapToObj(
+                _ ->
+                    stock.acquire(
+                        stock
+                            .createAcquire(cluster.begin())
+                            .addAllWriteKeys(TestInstance.createKeys(1))
+                            .setAdditionColumn("stock.quantity")))
+            .toList();
+
+    assertThat(stock.group.coordinator.getInspector().listLockWaits(1))
+        .extracting(GroupInspector.LockWaitView::reservableColumn)
+        .containsExactly("stock.quantity");
+    assertThat(calls.getLast().getReply().getDetail())
+        .endsWith(
+            "which is half of the lock wait timeout; the statement only adds to stock.quantity, so declare that column reservable");
   }
 
   @Test

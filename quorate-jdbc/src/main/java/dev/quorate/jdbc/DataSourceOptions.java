@@ -22,6 +22,7 @@ public record DataSourceOptions(
     @Nullable List<String> unversionedTables,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
+    List<String> tablesWithCombinableTriggers,
     List<String> safeFunctions,
     List<String> safeChecks,
     List<ModificationTime> modificationTimes,
@@ -81,6 +82,7 @@ public record DataSourceOptions(
     reservableColumns = List.copyOf(reservableColumns);
     excludedTables = List.copyOf(excludedTables);
     tablesWithSafeTriggers = List.copyOf(tablesWithSafeTriggers);
+    tablesWithCombinableTriggers = List.copyOf(tablesWithCombinableTriggers);
     safeFunctions = List.copyOf(safeFunctions);
     checkTimeout("lockWaitTimeout", lockWaitTimeout);
     checkTimeout("idleTransactionTimeout", idleTransactionTimeout);
@@ -103,6 +105,7 @@ public record DataSourceOptions(
     private List<String> unversionedTables = List.of();
     private final List<String> excludedTables = new ArrayList<>();
     private final List<String> tablesWithSafeTriggers = new ArrayList<>();
+    private final List<String> tablesWithCombinableTriggers = new ArrayList<>();
     private final List<String> safeFunctions = new ArrayList<>();
     private final List<String> safeChecks = new ArrayList<>();
     private final List<ModificationTime> modificationTimes = new ArrayList<>();
@@ -194,6 +197,20 @@ public record DataSourceOptions(
      */
     public Builder declareTriggersSafe(String table) {
       tablesWithSafeTriggers.add(table);
+      return this;
+    }
+
+    /**
+     * Declares that the {@link #declareTriggersSafe safe} triggers of {@code table} may fire on the
+     * connection of another transaction, so that additions to its reservable columns can share a
+     * commit.
+     *
+     * <p>That raises one row's rate about tenfold. It is off by default because a trigger that
+     * reads a session setting, such as an audit's user, would see that of the other transaction.
+     * See journal/combined-debits.md.
+     */
+    public Builder declareTriggersCombinable(String table) {
+      tablesWithCombinableTriggers.add(table);
       return this;
     }
 
@@ -317,6 +334,7 @@ public record DataSourceOptions(
           unversionedTables,
           excludedTables,
           tablesWithSafeTriggers,
+          tablesWithCombinableTriggers,
           safeFunctions,
           safeChecks,
           modificationTimes,

@@ -147,7 +147,7 @@ public final class QuorateDataSource extends PoolWrapper implements AutoCloseabl
                   setup.guard(),
                   new PoolQueue(setup.sessions()::openSession),
                   new ContendedRows(),
-                  new HotRows(),
+                  new HotRows(options.tablesWithCombinableTriggers()),
                   new PendingUndos(),
                   new RecentQueries(resource),
                   catalog,

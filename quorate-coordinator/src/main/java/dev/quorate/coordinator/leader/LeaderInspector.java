@@ -270,7 +270,8 @@ final class LeaderInspector implements GroupInspector {
         pending.describeAwaitedKey(),
         pending.message.getTransactionId(),
         List.copyOf(pending.findBlockers(MAX_BLOCKER_COUNT)),
-        context.nowMs - pending.arrivalMs);
+        context.nowMs - pending.arrivalMs,
+        pending.findReservableColumn());
   }
 
   private HotKeyView describeHotKey(AttachedResource resource, HotKey hotKey) {

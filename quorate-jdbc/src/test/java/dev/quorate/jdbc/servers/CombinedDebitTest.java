@@ -28,7 +28,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Concurrent debits of one row share local commits, and keep their own outcomes. */
 @ParameterizedClass
@@ -134,6 +136,49 @@ final class CombinedDebitTest {
     wrapped.rollBack(debit);
     assertThat(database.queryRows("SELECT quantity, version FROM stock"))
         .containsExactly((STOCK + 1 + 2 + 8) + ",7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void safeTriggerFiresOnAnotherConnectionOnlyIfDeclared(boolean isCombinable) throws Exception {
+    database.execute("CREATE TABLE history (writer_id BIGINT)");
+    if (engine.isMysqlFamily()) {
+      database.execute(
+          "CREATE TRIGGER record_debit AFTER UPDATE ON stock FOR EACH ROW INSERT INTO history VALUES (CONNECTION_ID())");
+    } else {
+      database.execute(
+          "CREATE FUNCTION record_debit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO history VALUES (pg_backend_pid()); RETURN NULL; END'",
+          "CREATE TRIGGER record_debit AFTER UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION record_debit()");
+    }
+    DataSourceOptions.Builder options =
+        DataSourceOptions.builder()
+            .addReservableColumn("stock", "quantity", 0)
+            .addVersionColumn("stock", "version")
+            .declareTriggersSafe("stock");
+    wrapped.getInstance().close();
+    wrapped =
+        new WrappedDatabase(
+            database,
+            pool -> {},
+            isCombinable ? options.declareTriggersCombinable("stock") : options);
+    List<Buyer> buyers = List.of(new Buyer(1, 0), new Buyer(1, 0), new Buyer(1, 0));
+    try (Connection holder = DriverManager.getConnection(database.getUrl())) {
+      holder.setAutoCommit(false);
+      Queries.executeSql(holder, "SELECT * FROM stock FOR UPDATE");
+      for (int index = 0; index < buyers.size(); index++) {
+        buyers.get(index).startDebit();
+        if (isCombinable && index == 2) {
+          createWait().until(buyers.get(index)::isWaitingOrDone);
+        } else {
+          waitForRowLockWaiters(index + 1);
+        }
+      }
+    }
+    buyers.forEach(buyer -> buyer.work.join());
+    buyers.forEach(buyer -> buyer.transaction.commit());
+
+    assertThat(database.queryRows("SELECT count(*), count(DISTINCT writer_id) FROM history"))
+        .containsExactly(isCombinable ? "3,2" : "3,3");
   }
 
   @Test

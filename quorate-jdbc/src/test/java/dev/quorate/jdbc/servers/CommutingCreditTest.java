@@ -5,6 +5,7 @@ import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.LockRequest;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
@@ -12,6 +13,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -340,6 +343,29 @@ final class CommutingCreditTest extends UndecidedWriteTest {
     }
     wrapped.rollBack(credit);
     reader.join();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'total = total + 1', fee.total", "'total = total + 1, state = 2', ''"})
+  void requestOfAPureAdditionNamesAColumnThatCouldBeReservable(
+      String assignments, String expectedColumn) throws SQLException {
+    database.execute(
+        "CREATE TABLE fee (id INT PRIMARY KEY, total INT, state INT)",
+        "INSERT INTO fee VALUES (1, 0, 1)");
+    List<String> columns = new CopyOnWriteArrayList<>();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (method.getName().equals("acquire") && !arguments[1].equals(Duration.ZERO)) {
+                columns.add(((LockRequest) arguments[0]).additionColumn());
+              }
+              return invocation.call();
+            });
+    String sql = "UPDATE fee SET " + assignments + " WHERE id = 1";
+    wrapped.assertWaits(sql, sql);
+
+    assertThat(columns).containsOnly(expectedColumn);
   }
 
   private void createCoupon() throws SQLException {

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.check;
 
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DatabaseEntry;
 import dev.quorate.testkit.history.RowValues;
@@ -110,7 +111,7 @@ final class AuditCheck {
       return;
     }
     BranchTrace writer = lastBranches.get(write.transactionId());
-    while (writer != null && writer.evidence.branchIndex() != write.branchIndex()) {
+    while (writer != null && !isWriter(writer, write)) {
       writer = writer.previousOfTransaction;
     }
     if (writer == null) {
@@ -125,6 +126,17 @@ final class AuditCheck {
     } else {
       addBranchWrite(write, writer, table);
     }
+  }
+
+  private static boolean isWriter(BranchTrace branch, DatabaseEntry.AuditedWrite write) {
+    BranchWrite intended = branch.evidence.write();
+    return write.branchIndex() != DatabaseEntry.COMBINED_BRANCH
+        ? branch.evidence.branchIndex() == write.branchIndex()
+        : branch.writeCount == 0
+            && intended.isDelta()
+            && intended.tableIndex() == write.tableIndex()
+            && intended.rows().contains(write.row())
+            && intended.operand() == write.afterValue() - write.beforeValue();
   }
 
   /** Call it after the last entry. */

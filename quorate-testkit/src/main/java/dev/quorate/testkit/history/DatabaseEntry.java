@@ -11,6 +11,11 @@ public sealed interface DatabaseEntry {
   /** The branch index of an audited write that phase two made. */
   int PHASE_TWO = -1;
 
+  /**
+   * The branch index of a delta that another branch has applied. Its row and amount identify it.
+   */
+  int COMBINED_BRANCH = PHASE_TWO - 1;
+
   /** A row whose value, which may be {@link #ABSENT}, differs from its initial one. */
   record Row(int tableIndex, long row, long value) implements DatabaseEntry {}
 

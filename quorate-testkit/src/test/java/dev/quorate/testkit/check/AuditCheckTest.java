@@ -79,6 +79,20 @@ class AuditCheckTest {
         RESERVABLE, isUndecided ? new SafetyCheck[] {SafetyCheck.ISOLATION} : new SafetyCheck[0]);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void combinedWriteMustHaveTheAmountOfABranch(int amount) {
+    history.addCommit(1, 0, 30, createDelta(1));
+    history.stockDatabase.add(
+        new DatabaseEntry.AuditedWrite(
+            1, DatabaseEntry.COMBINED_BRANCH, 10, HistoryFixture.STOCK, 0, 2, 2 + amount));
+    history.setStock(2 + amount);
+
+    assertThat(
+            history.checkHistory(RESERVABLE).violationCounts().containsKey(SafetyCheck.ATOMICITY))
+        .isEqualTo(amount != 1);
+  }
+
   @Test
   void creditThatIsWrittenTwiceViolatesAtomicity() {
     history.addRollback(1, 0, 10, createDelta(1));

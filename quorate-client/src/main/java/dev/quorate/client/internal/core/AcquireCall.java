@@ -40,7 +40,7 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
       Function<AcquireResult, T> resultConverter) {
     super(branch.getResource().groupId(), MILLISECONDS.toNanos(waitMs) + requestTimeoutNanos);
     this.branch = branch;
-    this.request = request;
+    this.request = waitMs == NO_WAIT ? request.clearAdditionColumn() : request;
     this.waitMs = waitMs;
     this.resultConverter = resultConverter;
   }

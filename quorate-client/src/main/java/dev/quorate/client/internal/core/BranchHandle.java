@@ -304,7 +304,9 @@ final class BranchHandle implements Branch {
     request.marks().forEach(mark -> message.addMarks(mark.hash()));
     request.declarationsVersion().ifPresent(message::setDeclarationsVersion);
     request.amounts().forEach(amount -> message.addAmounts(LockConversions.convertAmount(amount)));
-    message.setAwaitsEarlierAmounts(request.awaitsEarlierAmounts());
+    message
+        .setAwaitsEarlierAmounts(request.awaitsEarlierAmounts())
+        .setAdditionColumn(request.additionColumn());
     request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
     return message;
   }

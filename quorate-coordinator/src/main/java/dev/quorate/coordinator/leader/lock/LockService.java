@@ -136,11 +136,11 @@ public final class LockService {
     pending.priority = priority;
     if (!pending.isSessionAttached()) {
       pending.refuse(Status.PERMISSION_DENIED, "The connection was closed or superseded");
-    } else if (admitToQueues(pending, command.writeKeys())) {
-      submitAcquire(pending, command);
-    } else {
+    } else if (joinQueues(pending, command.writeKeys()) instanceof String refusal) {
       context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);
-      pending.refuse(Status.LOCK_QUEUE_FULL, "The predicted wait for a contended key is too long");
+      pending.refuse(Status.LOCK_QUEUE_FULL, refusal + pending.formatRemedy());
+    } else {
+      submitAcquire(pending, command);
     }
   }
 
@@ -327,16 +327,18 @@ public final class LockService {
     return false;
   }
 
-  private boolean admitToQueues(PendingAcquire pending, long[] writeKeys) {
+  /** Returns why a queue refuses the request, or null. */
+  private @Nullable String joinQueues(PendingAcquire pending, long[] writeKeys) {
     AttachedResource resource = pending.resource;
     for (long key : writeKeys) {
       HotKey hotKey = resource.admission.find(key);
       if (hotKey != null
           && !resource.state.getLocks().isHeldBy(key, pending.message.getTransactionId())) {
-        if (!hotKey.tryAdmit(
-            pending.priority, pending.getDeadlineMs() - context.nowMs, context.nowMs)) {
+        if (hotKey.findRefusal(
+                pending.priority, pending.getDeadlineMs() - context.nowMs, context.nowMs)
+            instanceof String refusal) {
           pending.recordQueueRefusal(hotKey);
-          return false;
+          return refusal;
         }
         if (pending.hotKey == null) {
           pending.hotKey =
@@ -344,6 +346,6 @@ public final class LockService {
         }
       }
     }
-    return true;
+    return null;
   }
 }

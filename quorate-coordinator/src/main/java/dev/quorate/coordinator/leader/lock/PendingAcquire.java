@@ -35,6 +35,8 @@ public final class PendingAcquire {
   /** A client whose margin is still too large after that wait asks again. */
   private static final int MAX_AWAITED_HOLDER_COUNT = 64;
 
+  private static final int MAX_COLUMN_NAME_LENGTH = 256;
+
   /** Unique within the leader's term. */
   final long id;
 
@@ -236,6 +238,22 @@ public final class PendingAcquire {
     blocker =
         Blocker.describeBlocker(
             full.key, resource.state.getLocks().getHolders(KeyMode.WRITE, full.hash));
+  }
+
+  /** Returns the column that would spare the request its queue if it were reservable, or null. */
+  public @Nullable String findReservableColumn() {
+    String column = message.getAdditionColumn();
+    return column.isEmpty() || (waiter == null && blocker == null)
+        ? null
+        : column
+            .substring(0, Math.min(column.length(), MAX_COLUMN_NAME_LENGTH))
+            .replaceAll("\\p{Cntrl}", " ");
+  }
+
+  String formatRemedy() {
+    return findReservableColumn() instanceof String column
+        ? "; the statement only adds to " + column + ", so declare that column reservable"
+        : "";
   }
 
   public String describeAwaitedKey() {

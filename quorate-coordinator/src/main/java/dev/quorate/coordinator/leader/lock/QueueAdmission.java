@@ -2,6 +2,7 @@ package dev.quorate.coordinator.leader.lock;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.protocol.LockKey;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
@@ -45,8 +46,11 @@ public final class QueueAdmission {
       this.queuedSinceMs = nowMs;
     }
 
-    /** Returns whether one more request, prepared to wait {@code waitMs}, may queue. */
-    boolean tryAdmit(int priority, long waitMs, long nowMs) {
+    /**
+     * Returns null if one more request, prepared to wait {@code waitMs}, may queue, and otherwise
+     * why not.
+     */
+    @Nullable String findRefusal(int priority, long waitMs, long nowMs) {
       // The prediction omits the later requests that will pass one of a lower priority.
       boolean mayBurst =
           nowMs - queuedSinceMs <= BURST_WAIT_SHARE * waitMs && priority >= maxPriority;
@@ -55,10 +59,25 @@ public final class QueueAdmission {
       int aheadCount =
           Arrays.stream(waiterCountsByPriority, priority, waiterCountsByPriority.length).sum();
       if (aheadCount < ALWAYS_ADMITTED_COUNT || aheadCount * meanHoldMs <= limitMs) {
-        return true;
+        return null;
       }
       refusalCount++;
-      return false;
+      String limit =
+          limitMs < STANDING_WAIT_MS || mayBurst
+              ? "half of the lock wait timeout"
+              : priority < maxPriority
+                  ? "the limit behind transactions with more branches"
+                  : "the limit of a queue that has not emptied for half of the lock wait timeout";
+      return "row "
+          + new LockKey(key)
+          + " has "
+          + aheadCount
+          + " waiters and is held for "
+          + Math.round(meanHoldMs)
+          + " ms on average, so the wait would exceed "
+          + Math.round(limitMs)
+          + " ms, which is "
+          + limit;
     }
 
     /** Averages over one queue length, so a stalled holder adds only its stall to a prediction. */

@@ -87,7 +87,7 @@ public final class WaitMonitor {
 
   /** Replies before the entry commits. If a grant precedes it, the outcome frees the keys. */
   private void cancel(PendingAcquire pending, Status status) {
-    String detail = pending.findCurrentBlocker().formatDetail();
+    String detail = pending.findCurrentBlocker().formatDetail() + pending.formatRemedy();
     if (pending.waiter instanceof Waiter waiter) {
       context
           .proposals

@@ -49,6 +49,11 @@ public final class Debit {
     return plan instanceof ReservationPlan reserving ? reserving.findDebit(parameters) : null;
   }
 
+  /** Returns whether it fires triggers that do more than assign columns. */
+  public boolean firesSafeTriggers() {
+    return !WriteExecutor.returnsFinalRows(plan.getTable());
+  }
+
   public Target getTarget() {
     return target;
   }

@@ -37,6 +37,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
   private final boolean assignsKey;
   private final boolean takesOneRoundTrip;
   private final UpdateClock.@Nullable Target clockTarget;
+  private final String additionColumn;
 
   ModificationPlan(Modification statement, RowSelector selector, Assignments assignments) {
     this.statement = statement;
@@ -46,6 +47,10 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     assignsKey = assignments.getValues().keySet().stream().anyMatch(table.getKey()::contains);
     clockTarget =
         assignments.areImagesComputable() ? UpdateClock.findTarget(table, statement) : null;
+    additionColumn =
+        statement.selection().isJoin()
+            ? ""
+            : ReservationShape.findCandidateColumn(table, assignments);
     takesOneRoundTrip =
         table.getMetadata().validityCondition() != null
             && !statement.selection().isJoin()
@@ -68,6 +73,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
     List<Tuple> keys = selector.computeKeys(parameters);
+    capture.getLocks().setAdditionColumn(additionColumn);
     if (keys != null) {
       for (Tuple key : keys) {
         predictRowLocks(capture, table.createKeyImage(key), parameters);
@@ -83,6 +89,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
   public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
       throws SQLException {
     Session session = capture.getSession();
+    capture.getLocks().setAdditionColumn(additionColumn);
     capture.beginStatement();
     List<Tuple> keys = selector.computeKeys(parameters);
     if (takesOneRoundTrip) {

@@ -62,7 +62,7 @@ final class ReservationPlan implements Plan.Write {
     namesOneRow = table.hasKey() && shape.namesUniqueKey();
     selectsOneRow = namesOneRow && WriteExecutor.returnsFinalRows(table);
     isCombinable =
-        selectsOneRow
+        (selectsOneRow || (namesOneRow && table.getPolicy().hasSafeTriggers()))
             && !needsExactCounters
             && shape.hasStablePredicate()
             && !Versions.isSecondaryTable(table);

@@ -77,6 +77,27 @@ final class ReservationShape {
     }
   }
 
+  /**
+   * Returns a column that is not reservable but could be, if {@code assignments} only add, and
+   * otherwise "".
+   */
+  static String findCandidateColumn(Table table, Assignments assignments) {
+    String name = "";
+    for (Map.Entry<Integer, Operand> value : assignments.getValues().entrySet()) {
+      Column column = table.getColumn(value.getKey());
+      if (value.getKey() == Versions.findOwnColumn(table)
+          || table.getPolicy().isModificationTime(column)) {
+        continue;
+      } else if (!(value.getValue() instanceof Delta)
+          || TablePolicy.findAdditionProblem(table.getMetadata(), column) != null) {
+        return "";
+      } else if (name.isEmpty() && !table.getPolicy().lowerBounds().containsKey(value.getKey())) {
+        name = table.getName().name() + "." + column.name();
+      }
+    }
+    return name;
+  }
+
   boolean addsToReservableColumn() {
     return counters.stream().anyMatch(counter -> counter.bounds != null);
   }

@@ -122,7 +122,7 @@ public record Declarations(
         || declaredName.equalsIgnoreCase(table.toString());
   }
 
-  static boolean containsTable(List<String> declaredNames, TableName table) {
+  public static boolean containsTable(List<String> declaredNames, TableName table) {
     return declaredNames.stream().anyMatch(name -> matchesTable(name, table));
   }
 

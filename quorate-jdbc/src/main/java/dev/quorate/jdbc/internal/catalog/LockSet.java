@@ -16,6 +16,7 @@ public final class LockSet {
   private final Set<LockKey> reservationKeys = new CompactSet<>();
   private final Set<Mark> marks = new CompactSet<>();
   private Set<EscrowEntry> escrowEntries = Set.of();
+  private String additionColumn = "";
 
   public void addWriteKey(LockKey key) {
     writeKeys.add(key);
@@ -43,6 +44,15 @@ public final class LockSet {
     return escrowEntries;
   }
 
+  /** Returns {@link dev.quorate.client.LockRequest#additionColumn}. */
+  public String getAdditionColumn() {
+    return additionColumn;
+  }
+
+  public void setAdditionColumn(String column) {
+    additionColumn = column;
+  }
+
   public void addAll(LockSet other) {
     marks.addAll(other.marks);
     addKeys(other);
@@ -53,6 +63,7 @@ public final class LockSet {
     other.writeKeys.forEach(this::addWriteKey);
     other.reservationKeys.forEach(this::addReservationKey);
     other.escrowEntries.forEach(this::addEscrowEntry);
+    additionColumn = other.additionColumn.isEmpty() ? additionColumn : other.additionColumn;
   }
 
   public Set<LockKey> getWriteKeys() {
@@ -96,6 +107,7 @@ public final class LockSet {
     locks.writeKeys.addAll(writeKeys);
     locks.reservationKeys.addAll(reservationKeys);
     escrowEntries.forEach(locks::addEscrowEntry);
+    locks.additionColumn = additionColumn;
     return locks;
   }
 
@@ -122,6 +134,7 @@ public final class LockSet {
         missing.addEscrowEntry(entry);
       }
     }
+    missing.additionColumn = missing.writeKeys.isEmpty() ? "" : additionColumn;
     return missing;
   }
 }

@@ -368,12 +368,14 @@ record StatementRouter(
     PlannedStatement planned =
         participant.planner().planStatement(holder, holder.getNamespace(), command.sql());
     ReadPlan reads = planReads(command);
-    return reads.readsBeyondTarget()
-            || reads.usesStoredCode()
-            || reads.hasUncapturedWrites()
-            || planned.calls().sessionUse() != SessionUse.NONE
-        ? null
-        : Debit.findDebit(planned.plan(), command.parameters());
+    Debit debit =
+        reads.readsBeyondTarget()
+                || reads.usesStoredCode()
+                || reads.hasUncapturedWrites()
+                || planned.calls().sessionUse() != SessionUse.NONE
+            ? null
+            : Debit.findDebit(planned.plan(), command.parameters());
+    return debit != null && participant.hotRows().mayCombine(debit) ? debit : null;
   }
 
   private DirectRunner createDirectRunner(

@@ -28,7 +28,8 @@ sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
         locks.getEscrowEntries().isEmpty()
             ? List.of()
             : locks.getEscrowEntries().stream().map(EscrowEntry::getAmount).toList(),
-        /* awaitsEarlierAmounts= */ false);
+        /* awaitsEarlierAmounts= */ false,
+        locks.getAdditionColumn());
   }
 
   /**

@@ -1,6 +1,8 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.capture.Debit;
 import dev.quorate.jdbc.internal.capture.Debit.Target;
+import dev.quorate.jdbc.internal.catalog.Declarations;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +14,7 @@ public final class HotRows {
   /** Bounds how long one transaction holds the row's database lock. */
   private static final int MAX_FOLLOWER_COUNT = 256;
 
+  private final List<String> tablesWithCombinableTriggers;
   private final FinalFailures finalFailures = new FinalFailures();
   private final CreditPauseBudget pauseBudget = new CreditPauseBudget();
   private final FailedDebitQueues failedDebitQueues = new FailedDebitQueues();
@@ -20,6 +23,17 @@ public final class HotRows {
 
   /** The groups whose leader has not locked its row yet. */
   private final Map<Target, Group> openGroups = new HashMap<>();
+
+  public HotRows(List<String> tablesWithCombinableTriggers) {
+    this.tablesWithCombinableTriggers = tablesWithCombinableTriggers;
+  }
+
+  /** Returns whether {@code debit} may run on the connection of another transaction. */
+  public boolean mayCombine(Debit debit) {
+    return !debit.firesSafeTriggers()
+        || Declarations.containsTable(
+            tablesWithCombinableTriggers, debit.getTarget().plan().getTable().getName());
+  }
 
   /** Returns null unless the row has another debit. */
   synchronized @Nullable RowPreviews addDebit(Target target) {

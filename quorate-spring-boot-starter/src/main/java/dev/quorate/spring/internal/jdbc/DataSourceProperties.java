@@ -25,6 +25,7 @@ public record DataSourceProperties(
     @DefaultValue List<VersionColumn> versionColumns,
     @DefaultValue List<String> excludedTables,
     @DefaultValue List<String> tablesWithSafeTriggers,
+    @DefaultValue List<String> tablesWithCombinableTriggers,
     @DefaultValue List<String> safeFunctions,
     @DefaultValue List<String> safeChecks,
     @DefaultValue List<ModificationTime> modificationTimes,
@@ -124,6 +125,7 @@ public record DataSourceProperties(
     }
     excludedTables.forEach(builder::excludeTable);
     tablesWithSafeTriggers.forEach(builder::declareTriggersSafe);
+    tablesWithCombinableTriggers.forEach(builder::declareTriggersCombinable);
     builder.requireVersionDeclarations(unversionedTables);
     safeFunctions.forEach(builder::declareFunctionSafe);
     safeChecks.forEach(builder::declareCheckSafe);

@@ -70,14 +70,7 @@ public final class TableLocks {
               Math.max(0, -unitCount),
               Math.max(0, unitCount)));
     }
-    return new LockRequest(
-        List.of(),
-        keys,
-        marks,
-        List.of(),
-        OptionalLong.empty(),
-        amounts,
-        /* awaitsEarlierAmounts= */ false);
+    return new LockRequest(List.of(), keys, marks, List.of(), OptionalLong.empty(), amounts);
   }
 
   private static List<LockKey> createKeys(String namespace, LongList rows) {

@@ -155,6 +155,14 @@ public final class SqlDatabase {
               "quorate_undo",
               ORDER_TABLE_INDEX + ", OLD.transaction_id, NULL, NULL"));
     }
+    if (settings.participant().reservable() && !(product instanceof SqliteProduct)) {
+      statements.addAll(
+          formatAuditTrigger(
+              "record",
+              "INSERT",
+              "quorate_undo",
+              CombinedWrites.RECORD_TABLE_INDEX + ", NEW.transaction_id, NULL, NULL"));
+    }
     for (Table table : catalog.listTables(database)) {
       Map.of(
               "INSERT", "NEW.id, NULL, NEW.amount",
@@ -230,21 +238,28 @@ public final class SqlDatabase {
         """
         SELECT table_index, row_id, term, transaction_id, branch_index, time_us, before_value, after_value
         FROM bench_audit ORDER BY sequence_number""";
+    CombinedWrites combinedWrites = new CombinedWrites(statement);
     try (ResultSet rows = statement.executeQuery(sql)) {
       while (rows.next()) {
         int tableIndex = rows.getInt(1);
         long row = rows.getLong(2);
+        if (tableIndex == CombinedWrites.RECORD_TABLE_INDEX
+            || (tableIndex == ORDER_TABLE_INDEX
+                && combinedWrites.isLeader(rows.getLong(4), rows.getInt(5)))) {
+          continue;
+        }
         writer.writeRecord(
             tableIndex == ORDER_TABLE_INDEX
                 ? new DatabaseEntry.AuditedOrder(row, rows.getLong(3))
-                : new DatabaseEntry.AuditedWrite(
-                    rows.getLong(4),
-                    rows.getInt(5),
-                    rows.getLong(6),
-                    tableIndex,
-                    row,
-                    readValue(rows, 7),
-                    readValue(rows, 8)));
+                : combinedWrites.attributeWrite(
+                    new DatabaseEntry.AuditedWrite(
+                        rows.getLong(4),
+                        rows.getInt(5),
+                        rows.getLong(6),
+                        tableIndex,
+                        row,
+                        readValue(rows, 7),
+                        readValue(rows, 8))));
       }
     }
   }

@@ -176,7 +176,8 @@ final class SqlInstance implements AutoCloseable {
     }
     for (Table table : environment.catalog().listTables(instance.database())) {
       if (isAudited) {
-        options.declareTriggersSafe(table.name());
+        // CombinedWrites finds the transactions whose context the triggers do not see.
+        options.declareTriggersSafe(table.name()).declareTriggersCombinable(table.name());
       }
       if (environment.settings().participant().reservable()
           && environment.catalog().takesDeltas(table.index())) {

@@ -45,8 +45,7 @@ final class EscrowAcquire {
             List.of(),
             List.of(),
             OptionalLong.empty(),
-            change.isExclusive() ? List.of() : List.of(amount),
-            /* awaitsEarlierAmounts= */ false),
+            change.isExclusive() ? List.of() : List.of(amount)),
         onResult);
   }
 

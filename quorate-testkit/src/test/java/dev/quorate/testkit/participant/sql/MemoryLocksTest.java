@@ -168,8 +168,7 @@ class MemoryLocksTest {
             new HashSet<>(),
             new ArrayList<>(),
             OptionalLong.empty(),
-            new ArrayList<>(),
-            false);
+            new ArrayList<>());
     for (LockRequest request : requests) {
       merged.writeKeys().addAll(request.writeKeys());
       merged.reservationKeys().addAll(request.reservationKeys());
