@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 
 /**
  * The sums of the debits and of the credits that are held for each counter of one resource (C1).
@@ -26,11 +25,6 @@ public final class EscrowTable {
 
   private final Long2ObjectOpenHashMap<Counter> counters = new Long2ObjectOpenHashMap<>();
   private final LongSet holderIds = new LongOpenHashSet();
-
-  /** A prototype for the comparison in journal/escrow.md. Its sequences number batches. */
-  private static final boolean ALTERNATES_DIRECTIONS =
-      Boolean.getBoolean("quorate.alternatesDirections");
-
   private long lastSequence;
   private long amountCount;
 
@@ -77,33 +71,12 @@ public final class EscrowTable {
     List<HeldAmount> granted = new ArrayList<>(amounts.size());
     for (Amount amount : amounts) {
       if (!isHeld(transactionId, amount)) {
-        long sequence =
-            ALTERNATES_DIRECTIONS
-                ? findBatch(amount)
-                : Math.max(lastSequence + 1, index << SEQUENCE_SHIFT);
+        long sequence = Math.max(lastSequence + 1, index << SEQUENCE_SHIFT);
         granted.add(new HeldAmount(transactionId, sequence, amount));
         addAmount(granted.getLast());
       }
     }
     return granted.toArray(HeldAmount.NONE);
-  }
-
-  /**
-   * Joins the running batch unless another waits, and otherwise the waiting batch of its direction.
-   */
-  private long findBatch(Amount amount) {
-    Counter counter = counters.get(amount.key());
-    if (counter == null) {
-      return 1;
-    }
-    LongSummaryStatistics batches =
-        counter.amounts.values().stream().mapToLong(HeldAmount::sequence).summaryStatistics();
-    return counter.amounts.values().stream()
-        .filter(held -> (held.amount().credit() > 0) == (amount.credit() > 0))
-        .mapToLong(HeldAmount::sequence)
-        .filter(batch -> batch > batches.getMin() || batch == batches.getMax())
-        .min()
-        .orElse(batches.getMax() + 1);
   }
 
   void addAmount(HeldAmount held) {
@@ -192,7 +165,7 @@ public final class EscrowTable {
     }
     Collection<HeldAmount> amounts = counter.amounts.values();
     Counter sums = counter;
-    if ((omitsLaterAmounts || ALTERNATES_DIRECTIONS) && holdsAll(transactionId, requested)) {
+    if (omitsLaterAmounts && holdsAll(transactionId, requested)) {
       amounts = listEarlierAmounts(transactionId, key);
       sums = new Counter();
       for (HeldAmount held : amounts) {
@@ -209,7 +182,7 @@ public final class EscrowTable {
     }
     return debit == 0 || credit == 0 || !hasOtherHolder(amounts, transactionId)
         ? 0
-        : ALTERNATES_DIRECTIONS ? Long.MAX_VALUE : addSaturated(debit, credit);
+        : addSaturated(debit, credit);
   }
 
   private static boolean hasOtherHolder(Collection<HeldAmount> amounts, long transactionId) {
