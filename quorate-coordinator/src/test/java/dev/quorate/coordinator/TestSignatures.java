@@ -1,8 +1,9 @@
 package dev.quorate.coordinator;
 
 import com.google.protobuf.ByteString;
-import dev.quorate.coordinator.leader.session.MessageSigner;
+import dev.quorate.coordinator.leader.session.TransactionSigner;
 import dev.quorate.coordinator.replica.GroupCoordinator;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.util.function.IntFunction;
@@ -31,6 +32,8 @@ record TestSignatures(int groupCount, IntFunction<GroupCoordinator> coordinators
         groupId < groupCount
             ? coordinators.apply(groupId).getState().getTermHistory().getSigningKey()
             : ByteString.EMPTY;
-    return key.isEmpty() ? 0 : new MessageSigner(key).computeSignature(transactionId);
+    return key.isEmpty()
+        ? 0
+        : new TransactionSigner(key).computeSignature(transactionId, FormatVersions.LATEST);
   }
 }

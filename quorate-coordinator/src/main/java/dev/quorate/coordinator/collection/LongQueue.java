@@ -1,16 +1,22 @@
 package dev.quorate.coordinator.collection;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
  * A queue of {@code long} values with absolute positions, at eight bytes per element. An element
- * never moves or changes, so a copy shares the chunks.
+ * never changes, so a copy shares the chunks.
  */
 public final class LongQueue {
   private static final int CHUNK_LENGTH = 2048;
+
+  /** A sole chunk grows, because every batch of phase two can empty a queue. */
+  private static final int INITIAL_CHUNK_LENGTH = 32;
+
+  private static final int GROWTH_FACTOR = 4;
 
   private final List<long[]> chunks = new ArrayList<>();
   private long firstChunkPosition;
@@ -50,7 +56,9 @@ public final class LongQueue {
   public void add(long element) {
     int index = (int) ((endPosition++ - firstChunkPosition) % CHUNK_LENGTH);
     if (index == 0) {
-      chunks.add(new long[CHUNK_LENGTH]);
+      chunks.add(new long[chunks.isEmpty() ? INITIAL_CHUNK_LENGTH : CHUNK_LENGTH]);
+    } else if (index == chunks.getLast().length) {
+      chunks.set(0, Arrays.copyOf(chunks.getFirst(), GROWTH_FACTOR * index));
     }
     chunks.getLast()[index] = element;
   }
@@ -65,7 +73,9 @@ public final class LongQueue {
   }
 
   public long estimateSizeBytes() {
-    return (long) chunks.size() * CHUNK_LENGTH * Long.BYTES;
+    long length =
+        chunks.size() == 1 ? chunks.getFirst().length : (long) chunks.size() * CHUNK_LENGTH;
+    return length * Long.BYTES;
   }
 
   public long estimateUnusedBytes() {

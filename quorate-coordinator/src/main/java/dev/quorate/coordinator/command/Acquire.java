@@ -75,6 +75,9 @@ public record Acquire(
   }
 
   public Acquire withPriority(int newPriority) {
+    if (newPriority == priority) {
+      return this;
+    }
     return new Acquire(
         resourceId,
         transactionId,
@@ -88,6 +91,9 @@ public record Acquire(
   }
 
   public Acquire withAmounts(List<Amount> newAmounts) {
+    if (newAmounts.isEmpty() && amounts.isEmpty()) {
+      return this;
+    }
     return new Acquire(
         resourceId,
         transactionId,

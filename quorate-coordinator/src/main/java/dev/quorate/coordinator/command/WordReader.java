@@ -8,10 +8,13 @@ import java.util.Objects;
 
 /** Reads what a {@link WordWriter} wrote. Reading past the end throws a runtime exception. */
 public final class WordReader {
+  private static final ByteBuffer NO_WORDS = ByteBuffer.allocate(0).asReadOnlyBuffer();
+
   private final ByteBuffer buffer;
 
   public WordReader(ByteString words) {
-    buffer = words.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    buffer =
+        words.isEmpty() ? NO_WORDS : words.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
   }
 
   public boolean hasNext() {

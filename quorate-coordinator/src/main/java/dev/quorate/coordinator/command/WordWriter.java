@@ -26,6 +26,9 @@ public final class WordWriter {
 
   /** Returns the words written so far, and starts again. */
   public ByteString takeWords() {
+    if (buffer.position() == 0) {
+      return ByteString.EMPTY;
+    }
     ByteString words = ByteString.copyFrom(buffer.flip());
     buffer = buffer.capacity() > MAX_RETAINED_BYTES ? allocate(INITIAL_BYTES) : buffer.clear();
     return words;

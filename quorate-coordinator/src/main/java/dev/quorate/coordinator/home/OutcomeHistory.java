@@ -218,6 +218,9 @@ public final class OutcomeHistory {
   }
 
   private @Nullable Segment findSegment(long sequence) {
+    if (newest != null && sequence >= newest.firstSequence) {
+      return sequence < newest.getEndSequence() ? newest : null;
+    }
     Map.Entry<Long, Segment> floor = segmentsByFirstSequence.floorEntry(sequence);
     return floor != null && sequence < floor.getValue().getEndSequence() ? floor.getValue() : null;
   }

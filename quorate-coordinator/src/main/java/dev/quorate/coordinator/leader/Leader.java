@@ -3,7 +3,6 @@ package dev.quorate.coordinator.leader;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
-import dev.quorate.coordinator.format.Acknowledgement;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.home.HomeObserver;
 import dev.quorate.coordinator.leader.channel.GroupChannel;
@@ -14,8 +13,8 @@ import dev.quorate.coordinator.leader.home.HomeLeader;
 import dev.quorate.coordinator.leader.lock.AttachedResource;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.ClientSessions;
-import dev.quorate.coordinator.leader.session.MessageSigner;
 import dev.quorate.coordinator.leader.session.PositionSigner;
+import dev.quorate.coordinator.leader.session.TransactionSigner;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.state.DeliveryObserver;
@@ -58,7 +57,8 @@ public final class Leader {
             context.runtime::getBatchLevel,
             signer,
             appliedIndex);
-    MessageSigner transactionSigner = new MessageSigner(signer.getTermStart().getSigningKey());
+    TransactionSigner transactionSigner =
+        new TransactionSigner(signer.getTermStart().getSigningKey());
     home = new HomeLeader(context, transactionSigner);
     resource = new ResourceLeader(context);
     deliveries = new DeliveryReceiver(context);
@@ -120,7 +120,9 @@ public final class Leader {
             + handleEach(session, batch.getDeclaresList(), resource::handleDeclare)
             + handleEach(session, batch.getLeaderChecksList(), resource::handleLeaderCheck)
             + handleEach(session, batch.getSignatureChecksList(), signed.signatureCheckHandler);
-    batch.getAcknowledgedTransactionIdsList().forEach(home::handleAcknowledgement);
+    for (int index = 0; index < batch.getAcknowledgedTransactionIdsCount(); index++) {
+      home.handleAcknowledgement(batch.getAcknowledgedTransactionIds(index));
+    }
     if (requestCount + batch.getAcknowledgedTransactionIdsCount() == 0) {
       session.scheduleSend();
     }
@@ -141,10 +143,12 @@ public final class Leader {
     }
     int sourceGroupId = message.getSourceGroupId();
     GroupChannel channel = context.channels.get(sourceGroupId);
-    for (Acknowledgement acknowledgement : message.getAcknowledgementsList()) {
-      channel.handleAcknowledgement(acknowledgement, context.nowMs);
+    for (int index = 0; index < message.getAcknowledgementsCount(); index++) {
+      channel.handleAcknowledgement(message.getAcknowledgements(index), context.nowMs);
     }
-    message.getUrgentTransactionIdsList().forEach(context.contention::addUrgentTransaction);
+    for (int index = 0; index < message.getUrgentTransactionIdsCount(); index++) {
+      context.contention.addUrgentTransaction(message.getUrgentTransactionIds(index));
+    }
     if (message.hasScanReport()) {
       home.getScan().handleReport(sourceGroupId, message.getScanReport());
     }
@@ -156,7 +160,9 @@ public final class Leader {
     // The sender repeats what is dropped here. Before its report, the log could mistake a member's
     // enlistment or vote for that of a non-member (M2).
     if (!context.proposals.isFull() && !home.getScan().isAwaitingReport(sourceGroupId)) {
-      message.getDeliveriesList().forEach(deliveries::handleDelivery);
+      for (int index = 0; index < message.getDeliveriesCount(); index++) {
+        deliveries.handleDelivery(message.getDeliveries(index));
+      }
     }
     resource.handleLockMessages(message);
     authority.handleGroupMessage(message);

@@ -87,9 +87,15 @@ final class ResourceLeader implements ResourceObserver {
     if (message.getScanTransactionIdsCount() > 0) {
       scanResponder.handleScan(message);
     }
-    priorityQueries.handleMessage(message);
-    message.getProbesList().forEach(deadlockDetector::handleProbe);
-    message.getDeadlockVictimsList().forEach(waitMonitor::handleVictim);
+    if (message.getProgressQueriesCount() + message.getProgressReportsCount() > 0) {
+      priorityQueries.handleMessage(message);
+    }
+    for (int index = 0; index < message.getProbesCount(); index++) {
+      deadlockDetector.handleProbe(message.getProbes(index));
+    }
+    for (int index = 0; index < message.getDeadlockVictimsCount(); index++) {
+      waitMonitor.handleVictim(message.getDeadlockVictims(index));
+    }
   }
 
   void resolveConflict(ConflictResolution resolution, Consumer<Boolean> onResult) {

@@ -6,8 +6,8 @@ import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
-import dev.quorate.coordinator.leader.session.MessageSigner;
 import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.leader.session.TransactionSigner;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Status;
@@ -30,7 +30,7 @@ final class TransactionAuthority {
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 24;
 
   private final LeaderContext context;
-  private final @Nullable MessageSigner[] signersByGroupId;
+  private final @Nullable TransactionSigner[] signersByGroupId;
   private final Map<Integer, Queue<DeferredRequest>> deferredByGroupId = new TreeMap<>();
   private long deferredBytes;
   private long nextKeyRequestMs;
@@ -42,9 +42,9 @@ final class TransactionAuthority {
   record SignedFields<T>(
       ToLongFunction<T> requestId, ToLongFunction<T> transactionId, ToLongFunction<T> signature) {}
 
-  TransactionAuthority(LeaderContext context, MessageSigner ownSigner) {
+  TransactionAuthority(LeaderContext context, TransactionSigner ownSigner) {
     this.context = context;
-    signersByGroupId = new MessageSigner[context.groupCount];
+    signersByGroupId = new TransactionSigner[context.groupCount];
     signersByGroupId[context.groupId] = ownSigner;
     for (int groupId = 0; groupId < context.groupCount; groupId++) {
       requestKey(groupId);
@@ -63,7 +63,7 @@ final class TransactionAuthority {
       sendKey(groupId);
     }
     if (!message.getSigningKey().isEmpty() && groupId != context.groupId) {
-      signersByGroupId[groupId] = new MessageSigner(message.getSigningKey());
+      signersByGroupId[groupId] = new TransactionSigner(message.getSigningKey());
       if (deferredByGroupId.remove(groupId) instanceof Queue<DeferredRequest> requests) {
         for (DeferredRequest request : requests) {
           addDeferredBytes(-request.sizeBytes());
@@ -100,7 +100,7 @@ final class TransactionAuthority {
       return;
     }
     int homeGroupId = TransactionIds.getGroupId(transactionId);
-    MessageSigner signer = signersByGroupId[homeGroupId];
+    TransactionSigner signer = signersByGroupId[homeGroupId];
     if (signer == null) {
       deferRequest(
           request,
@@ -109,7 +109,7 @@ final class TransactionAuthority {
               session,
               (long) HEAP_BYTES_PER_ENCODED_BYTE * message.getSerializedSize(),
               () -> verifyRequest(session, message, fields, handler)));
-    } else if (signer.computeSignature(transactionId) == fields.signature().applyAsLong(message)) {
+    } else if (signer.isValidSignature(transactionId, fields.signature().applyAsLong(message))) {
       handler.accept(session, message);
     } else {
       // A forced recovery from a log without a key creates another one.

@@ -48,8 +48,10 @@ final class GrantCandidates {
 
   /** Must follow the removal of a holder or a waiter of {@code keys}. */
   void updateReleasedKeys(long[] keys) {
-    for (int index = 0; index < keys.length && !blockedKeyIndexByWaiterId.isEmpty(); index++) {
-      long key = keys[index];
+    for (long key : keys) {
+      if (!locks.getQueues().isAwaited(key)) {
+        continue;
+      }
       reindexUnblocked(blockedByKey, key);
       reindexUnblocked(
           blockedByTransactionKey, new TransactionKey(locks.getSoleReserver(key), key, true));
@@ -58,7 +60,7 @@ final class GrantCandidates {
 
   /** Must follow the grant of {@code keys}, whose queues the transaction's waiters now pass. */
   void updateGrantedKeys(long transactionId, long[] keys) {
-    if (locks.getQueues().hasWaiterOf(transactionId)) {
+    if (keys.length > 0 && locks.getQueues().hasWaiterOf(transactionId)) {
       for (long key : keys) {
         reindexAll(new TransactionKey(transactionId, key, true));
         reindexAll(new TransactionKey(transactionId, key, false));
@@ -68,7 +70,7 @@ final class GrantCandidates {
 
   /** Returns the first grantable waiter for {@code key}, up to and including the first writer. */
   @Nullable Waiter findGrantableForKey(long key) {
-    if (locks.getWriter(key) != LockTable.NO_TRANSACTION) {
+    if (!locks.getQueues().isAwaited(key) || locks.getWriter(key) != LockTable.NO_TRANSACTION) {
       return null;
     }
     Waiter writer = locks.getQueues().findConflictAhead(key, false, WaitQueues.LAST_POSITION);
@@ -78,7 +80,9 @@ final class GrantCandidates {
 
   /** Returns the transaction's earliest grantable waiter. */
   @Nullable Waiter findGrantableOfTransaction(long transactionId) {
-    return findGrantable(candidatesByTransaction, transactionId, WaitQueues.LAST_POSITION);
+    return locks.getQueues().hasWaiterOf(transactionId)
+        ? findGrantable(candidatesByTransaction, transactionId, WaitQueues.LAST_POSITION)
+        : null;
   }
 
   private @Nullable Waiter findGrantable(WaiterSets<Long> candidates, long id, long maxPosition) {

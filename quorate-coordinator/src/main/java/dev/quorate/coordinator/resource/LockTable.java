@@ -161,23 +161,26 @@ public final class LockTable {
 
   /** Takes write locks, which must be grantable, and returns the keys that were not held yet. */
   long[] lock(long transactionId, long[] keys) {
-    long[] newKeys =
-        LongArraySets.filter(
-            keys,
-            key -> {
-              long previous = writerByKey.put(key, transactionId);
-              if (previous != NO_TRANSACTION && previous != transactionId) {
-                throw new IllegalStateException(
-                    "Key " + key + " was granted to both " + previous + " and " + transactionId);
-              }
-              return previous == NO_TRANSACTION;
-            });
+    long[] newKeys = LongArraySets.filter(keys, key -> lockKey(transactionId, key));
     candidates.updateGrantedKeys(transactionId, newKeys);
     return newKeys;
   }
 
+  /** Returns whether the transaction did not hold {@code key} yet. */
+  private boolean lockKey(long transactionId, long key) {
+    long previous = writerByKey.put(key, transactionId);
+    if (previous != NO_TRANSACTION && previous != transactionId) {
+      throw new IllegalStateException(
+          "Key " + key + " was granted to both " + previous + " and " + transactionId);
+    }
+    return previous == NO_TRANSACTION;
+  }
+
   /** Takes reservations, which must be grantable, and returns the keys that were not held yet. */
   long[] reserve(long transactionId, long[] keys) {
+    if (keys.length == 0) {
+      return keys;
+    }
     long[] newKeys = LongArraySets.filter(keys, key -> reservations.addHolder(key, transactionId));
     candidates.updateGrantedKeys(transactionId, newKeys);
     return newKeys;

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 
 /** Small immutable sets of {@code long} values, stored as arrays that may be shared. */
 public final class LongArraySets {
@@ -50,17 +49,26 @@ public final class LongArraySets {
   }
 
   static long[] intersect(long[] set, long[] other) {
-    return filter(set, element -> contains(other, element));
+    for (long element : set) {
+      if (!contains(other, element)) {
+        return filter(set, each -> contains(other, each));
+      }
+    }
+    return set;
   }
 
   /** Tests each element once, in order. Returns {@code set} itself if all of them match. */
   static long[] filter(long[] set, LongPredicate condition) {
     for (int index = 0; index < set.length; index++) {
       if (!condition.test(set[index])) {
-        return LongStream.concat(
-                Arrays.stream(set, 0, index),
-                Arrays.stream(set, index + 1, set.length).filter(condition))
-            .toArray();
+        long[] matches = Arrays.copyOf(set, set.length - 1);
+        int matchCount = index;
+        for (int laterIndex = index + 1; laterIndex < set.length; laterIndex++) {
+          if (condition.test(set[laterIndex])) {
+            matches[matchCount++] = set[laterIndex];
+          }
+        }
+        return LongArrays.trim(matches, matchCount);
       }
     }
     return set;

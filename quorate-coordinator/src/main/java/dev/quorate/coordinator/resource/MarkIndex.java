@@ -13,7 +13,7 @@ final class MarkIndex {
   private final Int2ObjectMap<long[]> marksByTableId = new Int2ObjectOpenHashMap<>();
 
   void addMark(long mark) {
-    if (MarkHashes.isTable(mark)) {
+    if (MarkHashes.isTable(mark) && !LongArraySets.contains(getTableMarks(mark), mark)) {
       marksByTableId.put(MarkHashes.getTableId(mark), LongArraySets.add(getTableMarks(mark), mark));
     }
   }

@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.resource;
 
 import dev.quorate.coordinator.command.Acquire;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
@@ -22,6 +23,12 @@ public final class WaitQueues {
   private final WaiterSets<Long> reserversByKey = WaiterSets.createInPositionOrder();
 
   private final WaiterSets<BranchKey> waitersByBranch = WaiterSets.createInArrivalOrder();
+
+  /** Most keys and transactions have no waiter, which these find out without boxing. */
+  private final Long2IntOpenHashMap waiterCountsByKey = new Long2IntOpenHashMap();
+
+  private final Long2IntOpenHashMap waiterCountsByTransaction = new Long2IntOpenHashMap();
+  private int waiterCount;
   private long slotCount;
 
   private record BranchKey(long transactionId, long branchId) {
@@ -31,11 +38,11 @@ public final class WaitQueues {
   }
 
   public boolean isEmpty() {
-    return waitersById.isEmpty();
+    return waiterCount == 0;
   }
 
   public int getWaiterCount() {
-    return waitersById.size();
+    return waiterCount;
   }
 
   public @Nullable Waiter find(long waiterId) {
@@ -49,12 +56,12 @@ public final class WaitQueues {
 
   /** Returns a copy, in the order of arrival. */
   public List<Waiter> copyWaitersOf(long transactionId) {
-    return waitersByTransaction.copyWaiters(transactionId);
+    return hasWaiterOf(transactionId) ? waitersByTransaction.copyWaiters(transactionId) : List.of();
   }
 
   /** Returns the waiter of the same branch with the same keys and marks, or null. */
   @Nullable Waiter findEqualWaiter(Acquire request) {
-    return !isEmpty()
+    return hasWaiterOf(request.transactionId())
             && waitersByBranch.findFirst(new BranchKey(request)) instanceof Waiter waiter
             && Arrays.equals(waiter.request().writeKeys(), request.writeKeys())
             && Arrays.equals(waiter.request().reservationKeys(), request.reservationKeys())
@@ -65,7 +72,11 @@ public final class WaitQueues {
   }
 
   boolean hasWaiterOf(long transactionId) {
-    return waitersByTransaction.findFirst(transactionId) != null;
+    return !isEmpty() && waiterCountsByTransaction.containsKey(transactionId);
+  }
+
+  boolean isAwaited(long key) {
+    return !isEmpty() && waiterCountsByKey.containsKey(key);
   }
 
   /**
@@ -83,11 +94,14 @@ public final class WaitQueues {
 
   void add(Waiter waiter) {
     waitersById.put(waiter.id(), waiter);
+    waiterCount++;
+    waiterCountsByTransaction.addTo(waiter.getTransactionId(), 1);
     waitersByTransaction.add(waiter.getTransactionId(), waiter);
     waitersByBranch.add(new BranchKey(waiter.request()), waiter);
     slotCount += waiter.getKeyCount();
     for (int index = 0; index < waiter.getKeyCount(); index++) {
       (waiter.isWriteKey(index) ? writersByKey : reserversByKey).add(waiter.getKey(index), waiter);
+      waiterCountsByKey.addTo(waiter.getKey(index), 1);
     }
   }
 
@@ -95,17 +109,29 @@ public final class WaitQueues {
     if (waitersById.remove(waiter.id()) == null) {
       throw new IllegalStateException(waiter + " is not queued");
     }
+    waiterCount--;
+    decrementCount(waiterCountsByTransaction, waiter.getTransactionId());
     waitersByTransaction.remove(waiter.getTransactionId(), waiter);
     waitersByBranch.remove(new BranchKey(waiter.request()), waiter);
     slotCount -= waiter.getKeyCount();
     for (int index = 0; index < waiter.getKeyCount(); index++) {
       (waiter.isWriteKey(index) ? writersByKey : reserversByKey)
           .remove(waiter.getKey(index), waiter);
+      decrementCount(waiterCountsByKey, waiter.getKey(index));
+    }
+  }
+
+  private static void decrementCount(Long2IntOpenHashMap counts, long id) {
+    if (counts.addTo(id, -1) == 1) {
+      counts.remove(id);
     }
   }
 
   /** Returns the first waiter for {@code key} before {@code position} that conflicts with it. */
   @Nullable Waiter findConflictAhead(long key, boolean isWrite, long position) {
+    if (!isAwaited(key)) {
+      return null;
+    }
     Waiter first = writersByKey.findFirst(key);
     if (isWrite
         && reserversByKey.findFirst(key) instanceof Waiter reserver

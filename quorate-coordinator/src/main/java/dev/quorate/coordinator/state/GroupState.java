@@ -119,8 +119,11 @@ public final class GroupState {
       transactions.skipSequences(commands.getTermStart().getWallTimeMs());
     }
     transactions.startCommands(commands.getFormatVersion());
-    commands.getRetiredResourceIdsList().forEach(this::removeResource);
-    for (String name : commands.getRegisteredResourceNamesList()) {
+    for (int idIndex = 0; idIndex < commands.getRetiredResourceIdsCount(); idIndex++) {
+      removeResource(commands.getRetiredResourceIds(idIndex));
+    }
+    for (int nameIndex = 0; nameIndex < commands.getRegisteredResourceNamesCount(); nameIndex++) {
+      String name = commands.getRegisteredResourceNames(nameIndex);
       Resource resource = prepareResource(new ResourceName(name));
       preparedResources.remove(resource.getId());
       addResource(resource);
@@ -129,7 +132,8 @@ public final class GroupState {
       MemberList list = MemberList.readFrom(lists);
       transactions.addMembers(list.transactionId(), list.members(), list.isComplete());
     }
-    for (Delivery delivery : commands.getDeliveriesList()) {
+    for (int deliveryIndex = 0; deliveryIndex < commands.getDeliveriesCount(); deliveryIndex++) {
+      Delivery delivery = commands.getDeliveries(deliveryIndex);
       applyDelivery(delivery, commands.getFormatVersion());
     }
     applyHomeCommands(commands, callbacks);
@@ -381,11 +385,15 @@ public final class GroupState {
   }
 
   private void applyResourceCommands(CommandBatch commands, CommandCallbacks callbacks) {
-    commands.getHomeTermsList().forEach(this::raiseHomeTerm);
-    for (DatabaseBinding binding : commands.getDatabaseBindingsList()) {
+    for (int index = 0; index < commands.getHomeTermsCount(); index++) {
+      raiseHomeTerm(commands.getHomeTerms(index));
+    }
+    for (int bindingIndex = 0; bindingIndex < commands.getDatabaseBindingsCount(); bindingIndex++) {
+      DatabaseBinding binding = commands.getDatabaseBindings(bindingIndex);
       getResource(binding.getResourceId()).setBinding(binding);
     }
-    for (PhaseTwoDone result : commands.getPhaseTwoResultsList()) {
+    for (int resultIndex = 0; resultIndex < commands.getPhaseTwoResultsCount(); resultIndex++) {
+      PhaseTwoDone result = commands.getPhaseTwoResults(resultIndex);
       completePhaseTwo(result);
     }
     for (int index = 0; index < commands.getConflictResolutionsCount(); index++) {
@@ -398,17 +406,21 @@ public final class GroupState {
       }
       reportResult(callbacks.conflictResolutions(), index, wasParked);
     }
-    for (Branch branch : commands.getDiscardedBranchesList()) {
+    for (int branchIndex = 0; branchIndex < commands.getDiscardedBranchesCount(); branchIndex++) {
+      Branch branch = commands.getDiscardedBranches(branchIndex);
       getResource(branch.getResourceId()).discard(branch.getTransactionId());
     }
-    for (Branch branch : commands.getEndedBranchesList()) {
+    for (int branchIndex = 0; branchIndex < commands.getEndedBranchesCount(); branchIndex++) {
+      Branch branch = commands.getEndedBranches(branchIndex);
       getResource(branch.getResourceId())
           .endBranch(branch.getTransactionId(), branch.getBranchId());
     }
-    for (CancelWait cancel : commands.getCancelledWaitsList()) {
+    for (int cancelIndex = 0; cancelIndex < commands.getCancelledWaitsCount(); cancelIndex++) {
+      CancelWait cancel = commands.getCancelledWaits(cancelIndex);
       getResource(cancel.getResourceId()).cancelWait(cancel.getWaiterId());
     }
-    for (DeclarationChange change : commands.getDeclarationChangesList()) {
+    for (int changeIndex = 0; changeIndex < commands.getDeclarationChangesCount(); changeIndex++) {
+      DeclarationChange change = commands.getDeclarationChanges(changeIndex);
       getResource(change.getResourceId()).changeDeclarations(change);
     }
     WordReader acquires = new WordReader(commands.getAcquires());

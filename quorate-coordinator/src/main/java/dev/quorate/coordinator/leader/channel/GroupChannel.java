@@ -262,28 +262,46 @@ public final class GroupChannel {
   }
 
   private static void runCallbacks(Batch batch, Acknowledgement acknowledgement) {
+    if (!batch.enlistmentCallbacks.isEmpty()) {
+      runEnlistmentCallbacks(batch, acknowledgement);
+    }
+    if (!batch.voteCallbacks.isEmpty()) {
+      runVoteCallbacks(batch, acknowledgement);
+    }
+    for (int index = 0; index < batch.resolveCallbacks.size(); index++) {
+      batch.resolveCallbacks.get(index).run();
+    }
+  }
+
+  private static void runEnlistmentCallbacks(Batch batch, Acknowledgement acknowledgement) {
     EnlistmentResult[] enlistmentResults = new EnlistmentResult[batch.enlistmentCallbacks.size()];
     Arrays.fill(enlistmentResults, EnlistmentResult.ACCEPTED);
-    for (int index : acknowledgement.getRefusedEnlistmentIndexesList()) {
-      enlistmentResults[index] = EnlistmentResult.REFUSED;
+    for (int index = 0; index < acknowledgement.getRefusedEnlistmentIndexesCount(); index++) {
+      enlistmentResults[acknowledgement.getRefusedEnlistmentIndexes(index)] =
+          EnlistmentResult.REFUSED;
     }
-    for (int index : acknowledgement.getNonMemberEnlistmentIndexesList()) {
-      enlistmentResults[index] = EnlistmentResult.NOT_MEMBER;
+    for (int index = 0; index < acknowledgement.getNonMemberEnlistmentIndexesCount(); index++) {
+      enlistmentResults[acknowledgement.getNonMemberEnlistmentIndexes(index)] =
+          EnlistmentResult.NOT_MEMBER;
     }
-    for (int index : acknowledgement.getOverLimitEnlistmentIndexesList()) {
-      enlistmentResults[index] = EnlistmentResult.OVER_LIMIT;
+    for (int index = 0; index < acknowledgement.getOverLimitEnlistmentIndexesCount(); index++) {
+      enlistmentResults[acknowledgement.getOverLimitEnlistmentIndexes(index)] =
+          EnlistmentResult.OVER_LIMIT;
     }
+
+    for (int index = 0; index < enlistmentResults.length; index++) {
+      batch.enlistmentCallbacks.get(index).accept(enlistmentResults[index]);
+    }
+  }
+
+  private static void runVoteCallbacks(Batch batch, Acknowledgement acknowledgement) {
     VoteResult[] voteResults = new VoteResult[batch.voteCallbacks.size()];
     Arrays.fill(voteResults, VoteResult.LOGGED);
     for (int index : acknowledgement.getLateVoteIndexesList()) {
       voteResults[index] = VoteResult.LATE;
     }
-    for (int index = 0; index < enlistmentResults.length; index++) {
-      batch.enlistmentCallbacks.get(index).accept(enlistmentResults[index]);
-    }
     for (int index = 0; index < voteResults.length; index++) {
       batch.voteCallbacks.get(index).accept(voteResults[index]);
     }
-    batch.resolveCallbacks.forEach(Runnable::run);
   }
 }

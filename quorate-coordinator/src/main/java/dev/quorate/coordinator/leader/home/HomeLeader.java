@@ -10,8 +10,8 @@ import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.context.SliceBudget;
 import dev.quorate.coordinator.leader.session.ClientSession;
-import dev.quorate.coordinator.leader.session.MessageSigner;
 import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.leader.session.TransactionSigner;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionIds;
@@ -37,7 +37,7 @@ public final class HomeLeader implements HomeObserver {
   private static final long FIRST_DEADLINE_CHECK_MS = 500;
 
   private final LeaderContext context;
-  private final MessageSigner signer;
+  private final TransactionSigner signer;
   private final TransactionTable table;
   private final OutcomeSender outcomeSender;
   private final MemberScan scan;
@@ -56,7 +56,7 @@ public final class HomeLeader implements HomeObserver {
   private int unappliedBeginCount;
   private long nextRetentionCheckMs;
 
-  public HomeLeader(LeaderContext context, MessageSigner signer) {
+  public HomeLeader(LeaderContext context, TransactionSigner signer) {
     this.signer = signer;
     this.context = context;
     this.table = context.state.getTransactions();
@@ -294,7 +294,8 @@ public final class HomeLeader implements HomeObserver {
     request.reply(
         Reply.newBuilder()
             .setTransactionId(transactionId)
-            .setTransactionSignature(signer.computeSignature(transactionId)));
+            .setTransactionSignature(
+                signer.computeSignature(transactionId, context.state.getFormatVersion())));
   }
 
   private void finishBegin(

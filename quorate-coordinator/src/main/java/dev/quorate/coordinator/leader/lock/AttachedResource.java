@@ -48,8 +48,8 @@ public final class AttachedResource {
 
   /** Returns a copy of the transaction's requests that wait now. */
   public List<PendingAcquire> listWaits(long transactionId) {
-    return waitsByTransaction.getOrDefault(transactionId, List.of()).stream()
-        .filter(PendingAcquire::isWaiting)
-        .toList();
+    List<PendingAcquire> waits =
+        waitsByTransaction.isEmpty() ? null : waitsByTransaction.get(transactionId);
+    return waits == null ? List.of() : waits.stream().filter(PendingAcquire::isWaiting).toList();
   }
 }

@@ -9,10 +9,18 @@ final class AwaitedReplies {
   private int remainingCount;
 
   AwaitedReplies(RequestBatch batch) {
-    batch.getBeginsList().forEach(begin -> addRequest(begin.getRequestId()));
-    batch.getAcquiresList().forEach(acquire -> addRequest(acquire.getRequestId()));
-    batch.getDecidesList().forEach(decide -> addRequest(decide.getRequestId()));
-    batch.getLeaderChecksList().forEach(check -> addRequest(check.getRequestId()));
+    for (int index = 0; index < batch.getBeginsCount(); index++) {
+      addRequest(batch.getBegins(index).getRequestId());
+    }
+    for (int index = 0; index < batch.getAcquiresCount(); index++) {
+      addRequest(batch.getAcquires(index).getRequestId());
+    }
+    for (int index = 0; index < batch.getDecidesCount(); index++) {
+      addRequest(batch.getDecides(index).getRequestId());
+    }
+    for (int index = 0; index < batch.getLeaderChecksCount(); index++) {
+      addRequest(batch.getLeaderChecks(index).getRequestId());
+    }
   }
 
   int getRemainingCount() {

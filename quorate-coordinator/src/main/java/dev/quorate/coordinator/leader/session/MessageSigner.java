@@ -21,7 +21,10 @@ public final class MessageSigner {
     }
   }
 
-  /** Each kind of message has its own number of {@code fields}: a transaction 1, a position 3. */
+  /**
+   * Each kind of message has its own number of {@code fields}: a transaction 1, a derived key 2, a
+   * position 3.
+   */
   public long computeSignature(long... fields) {
     ByteBuffer content = ByteBuffer.allocate(fields.length * Long.BYTES);
     content.asLongBuffer().put(fields);

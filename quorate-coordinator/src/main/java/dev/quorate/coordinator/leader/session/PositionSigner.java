@@ -5,6 +5,7 @@ import dev.quorate.coordinator.format.TermStart;
 import dev.quorate.coordinator.state.TermHistory;
 import dev.quorate.protocol.wire.LogPosition;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signs the positions of one term with a key that only the group's log holds, so that a client can
@@ -16,6 +17,7 @@ public final class PositionSigner {
   private final TermHistory history;
   private final MessageSigner signer;
   private final TermStart start;
+  private @Nullable LogPosition signedPosition;
 
   public PositionSigner(TermHistory history, long term, long firstIndex, RandomGenerator random) {
     this.history = history;
@@ -51,12 +53,18 @@ public final class PositionSigner {
   }
 
   LogPosition createPosition(long index) {
+    if (signedPosition != null && signedPosition.getIndex() == index) {
+      return signedPosition;
+    }
     LogPosition.Builder position =
         LogPosition.newBuilder().setTerm(start.getTerm()).setIndex(index);
     if (history.containsTerm(start.getTerm())) {
-      position
-          .setTermId(start.getTermId())
-          .setSignature(computeSignature(start.getTerm(), start.getTermId(), index));
+      signedPosition =
+          position
+              .setTermId(start.getTermId())
+              .setSignature(computeSignature(start.getTerm(), start.getTermId(), index))
+              .build();
+      return signedPosition;
     }
     return position.build();
   }
