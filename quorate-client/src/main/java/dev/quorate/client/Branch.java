@@ -71,6 +71,17 @@ public interface Branch {
   CompletableFuture<AcquireResult> acquireAsync(LockRequest request, Duration lockWait);
 
   /**
+   * Lets this branch write without an acquire. The caller guarantees that a prepared branch of the
+   * same context and resource holds all its keys and marks, and that its local commit locks the
+   * record of such a branch and fails if that is undone. The branch may still acquire other keys.
+   *
+   * @return false if it must acquire instead: unless its context is the initiator's, after its
+   *     first acquire or a request for the decision, beyond 100 such branches, and at format
+   *     version 3
+   */
+  boolean tryCover();
+
+  /**
    * Like {@link Resource#check} without a wait, but ignores what this transaction holds. It does
    * not make the branch a member, may follow the vote, and its failure does not roll the
    * transaction back. To wait for a dependency, acquire with the reads, which deadlock detection
@@ -86,7 +97,8 @@ public interface Branch {
    *
    * <p>It does not block.
    *
-   * @throws IllegalStateException if the branch has ended, or is prepared without a grant
+   * @throws IllegalStateException if the branch has ended, or is prepared without a grant or {@link
+   *     #tryCover}
    */
   void vote(BranchVote vote);
 

@@ -134,14 +134,12 @@ class ImpliedVoteTest {
   }
 
   @Test
-  void formatVersionThreeLogsNeitherSumNorImpliedVote() {
+  void formatVersionThreeIgnoresTheSumAndRelaysTheVote() {
     TestCluster upgraded = TestCluster.startAtFormatVersion(FormatVersions.V3);
     TestInstance instance = upgraded.connectInstance(1);
     long earlierId = upgraded.begin();
     instance.lock(earlierId, 1);
 
-    assertThat(instance.vote(earlierId, Vote.PREPARED_IMPLIED).getStatus())
-        .isEqualTo(Status.INVALID_REQUEST);
     Call commit =
         upgraded
             .connectToHome()
@@ -151,9 +149,14 @@ class ImpliedVoteTest {
                         .addDecidesBuilder()
                         .setRequestId(id)
                         .setTransactionId(earlierId)
-                        .setReceiptedBranchCount(0)
+                        .setReceiptedBranchCount(
+                            BranchIds.isReceipted(instance.getBranchId()) ? 1 : 0)
                         .setImpliedIdSum(instance.getBranchId()));
     assertThat(commit.isAnswered()).isFalse();
+
+    instance.vote(earlierId, Vote.PREPARED_IMPLIED);
+
+    assertThat(commit.getStatus()).isEqualTo(Status.COMMITTED);
   }
 
   private void acquireKeys(TestInstance instance, long... branchIds) {

@@ -32,6 +32,10 @@ public final class Limits {
   public static final int MAX_EXECUTION_KEY_COUNT = 10_000;
 
   public static final int MAX_BRANCH_COUNT = 1_000;
+
+  /** Branches that a decision request adds to {@link #MAX_BRANCH_COUNT}. Later ones acquire. */
+  public static final int MAX_COVERED_BRANCH_COUNT = 100;
+
   public static final int MAX_TIMEOUT_MS = 3_600_000;
   public static final int MAX_RESOURCE_NAME_LENGTH = 128;
 

@@ -34,7 +34,7 @@ public record Resolve(
         switch (member.vote()) {
           case PREPARED, PREPARED_DEFERRED, PREPARED_IMPLIED ->
               preparedIds = appendId(preparedIds, member.branchId());
-          case VOTE_UNSPECIFIED, UNRECOGNIZED ->
+          case VOTE_UNSPECIFIED, COVERED, UNRECOGNIZED ->
               unvotedIds = appendId(unvotedIds, member.branchId());
           case READ_ONLY, FAILED -> {} // The branch left nothing in the database.
         }

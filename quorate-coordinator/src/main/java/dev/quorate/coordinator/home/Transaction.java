@@ -182,6 +182,17 @@ public final class Transaction {
     return findFirstMemberIn(memberWords[index * WORDS_PER_MEMBER + RESOURCE_ID]) == index;
   }
 
+  /** Returns the index of a branch of the initiator in the resource, or -1. */
+  int findInitiatorMemberIn(long resourceId) {
+    for (int index = 0; index < memberCount; index++) {
+      if (memberWords[index * WORDS_PER_MEMBER + RESOURCE_ID] == resourceId
+          && !BranchIds.isReceipted(getBranchId(index))) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
   /** Returns the index of the member, or -1. */
   int findMember(long branchId) {
     return findFirstMember(BRANCH_ID, branchId);

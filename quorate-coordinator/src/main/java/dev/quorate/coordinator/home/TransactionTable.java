@@ -246,6 +246,29 @@ public final class TransactionTable {
     return false;
   }
 
+  /**
+   * Precedes the {@link #decide} of a request that names a covered branch, which becomes a prepared
+   * member (M5). Only a branch of the initiator shows that it may use the resource.
+   */
+  public void addCoveredBranch(long transactionId, long resourceId, long branchId) {
+    Transaction transaction = findForUpdate(transactionId);
+    if (transaction == null
+        || transaction.getPhase() != Phase.OPEN
+        || transaction.findMember(branchId) >= 0) {
+      return;
+    }
+    int coveringIndex = transaction.findInitiatorMemberIn(resourceId);
+    if (coveringIndex < 0) {
+      rollBack(transaction, RollbackCause.BRANCH_FAILED);
+      return;
+    }
+    transactionBytes -= transaction.estimateSizeBytes();
+    transaction.addMember(
+        new Member(
+            transaction.getMemberGroupId(coveringIndex), resourceId, branchId, Vote.PREPARED));
+    transactionBytes += transaction.estimateSizeBytes();
+  }
+
   /** Precedes the {@link #decide} of a commit request that has a {@code receiptedBranchCount}. */
   public void recordReceipts(
       long transactionId,

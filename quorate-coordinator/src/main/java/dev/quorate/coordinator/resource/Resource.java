@@ -14,6 +14,7 @@ import dev.quorate.coordinator.resource.AcquireOutcome.Answer;
 import dev.quorate.coordinator.resource.Participation.Open;
 import dev.quorate.coordinator.resource.Participation.Pending;
 import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.DeclarationSet;
@@ -192,6 +193,11 @@ public final class Resource {
     // A branch that was never granted anything wrote nothing, and needs no undo or barrier (R3).
     long[] granted = closed.grantedBranchIds();
     long[] preparedIds = LongArraySets.intersect(outcome.preparedBranchIds(), granted);
+    if (preparedIds.length > 0 && formatVersion >= FormatVersions.V4) {
+      // A prepared branch never registers again, so this is no repeated outcome, and the covered
+      // branches count too (M5).
+      preparedIds = outcome.preparedBranchIds();
+    }
     long[] unvotedIds = LongArraySets.intersect(outcome.unvotedBranchIds(), granted);
     boolean namesBranches = formatVersion >= BRANCH_IDS_FORMAT_VERSION;
     if (preparedIds.length == 0 && unvotedIds.length == 0) {

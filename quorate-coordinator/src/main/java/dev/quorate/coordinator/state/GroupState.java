@@ -348,6 +348,12 @@ public final class GroupState {
     }
     for (int index = 0; index < commands.getDecidesCount(); index++) {
       Decide decide = commands.getDecides(index);
+      for (int offset = 0; offset < decide.getCoveredBranchesCount(); offset += 2) {
+        transactions.addCoveredBranch(
+            decide.getTransactionId(),
+            decide.getCoveredBranches(offset),
+            decide.getCoveredBranches(offset + 1));
+      }
       if (decide.hasReceiptedBranchCount()) {
         transactions.recordReceipts(
             decide.getTransactionId(),

@@ -46,6 +46,7 @@ final class BranchHandle implements Branch {
   private volatile boolean isAcquireOutstanding;
   private volatile boolean isAcquireSent;
   private volatile boolean isMember;
+  private volatile boolean isCovered;
   private volatile boolean isRollbackRequested;
   private volatile boolean isEnded;
 
@@ -178,11 +179,32 @@ final class BranchHandle implements Branch {
   }
 
   @Override
+  public boolean tryCover() {
+    if (!isCovered
+        && !isEnded
+        && !hasSentAcquire()
+        && !resource.isClosed()
+        && !context.isRollbackOnly()
+        && dispatcher.getFormatVersion() >= FormatVersions.V4) {
+      isCovered = CoveredBranches.forContext(context).tryStartBranch();
+    }
+    return isCovered;
+  }
+
+  @Override
   public void vote(BranchVote vote) {
-    if (!isMember && (vote == BranchVote.PREPARED || vote == BranchVote.PREPARED_DEFERRED)) {
+    if (!isMember
+        && (vote == BranchVote.PREPARED_DEFERRED || (vote == BranchVote.PREPARED && !isCovered))) {
       throw new IllegalStateException("Vote " + vote + " of " + this + " follows no grant");
     }
     markEnded();
+    if (isCovered && vote == BranchVote.PREPARED && !hasSentAcquire()) {
+      receipts.recordPreparedBranch();
+      if (!CoveredBranches.forContext(context).endBranch(this, /* isPrepared= */ true)) {
+        sendCoveredVote();
+      }
+      return;
+    }
     Vote wireVote = WireConversions.convertVote(vote);
     if (vote == BranchVote.FAILED) {
       context.markRollbackOnly();
@@ -194,16 +216,22 @@ final class BranchHandle implements Branch {
     } else if (vote != BranchVote.READ_ONLY) {
       receipts.recordPreparedBranch();
     }
-    // Read in this order: an acquire is sent before it stops being outstanding.
-    if (isAcquireOutstanding || isAcquireSent) {
+    if (hasSentAcquire()) {
       dispatcher.submit(new VoteCall(dispatcher, this, wireVote));
     }
+    endCoverage();
+  }
+
+  /** Has the barrier deleted that the undo of this prepared, covered branch can leave (R3). */
+  void sendCoveredVote() {
+    dispatcher.submit(new VoteCall(dispatcher, this, Vote.COVERED));
   }
 
   @Override
   public void reportUnknownCommit() {
     markEnded();
     requestRollbackOnce();
+    endCoverage();
   }
 
   boolean isAdmitted() {
@@ -350,6 +378,18 @@ final class BranchHandle implements Branch {
     return call.findLimitViolation();
   }
 
+  private boolean hasSentAcquire() {
+    // Read in this order: an acquire is sent before it stops being outstanding.
+    return isAcquireOutstanding || isAcquireSent;
+  }
+
+  /** Follows the effect of a failure on the context, which a concurrent commit must see. */
+  private void endCoverage() {
+    if (isCovered) {
+      var unused = CoveredBranches.forContext(context).endBranch(this, /* isPrepared= */ false);
+    }
+  }
+
   private void markEnded() {
     if (isEnded) {
       throw new IllegalStateException("Second end of " + this);
@@ -369,8 +409,13 @@ final class BranchHandle implements Branch {
     if (findPendingBegin() != null) {
       return CompletableFuture.allOf(); // No other context exists, so the initiator sees the flag.
     }
+    // The environment's clock keeps a simulation deterministic.
+    long remainingMs =
+        context.findDeferredId() instanceof DeferredBegin begin
+            ? begin.computeRemainingMs(getTimeNanos())
+            : context.getRemainingTime().toMillis();
     return DecideCall.createBackgroundRollback(
-            dispatcher, context, RollbackCause.BRANCH_FAILED, context.getRemainingTime().toMillis())
+            dispatcher, context, RollbackCause.BRANCH_FAILED, remainingMs)
         .setFailure(getResource().id(), context.getRollbackReason())
         .submitTo(dispatcher);
   }

@@ -13,6 +13,7 @@ import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -34,6 +35,7 @@ final class DecideCall extends FutureCall<Void> {
   private String rollbackReason = "";
   private int receiptedBranchCount;
   private long impliedIdSum;
+  private List<BranchHandle> coveredBranches = List.of();
   private boolean isAlwaysAdmitted;
   private Runnable commitListener = () -> {};
 
@@ -75,6 +77,11 @@ final class DecideCall extends FutureCall<Void> {
   void setReceipts(int receiptedBranchCount, long impliedIdSum) {
     this.impliedIdSum = impliedIdSum;
     this.receiptedBranchCount = receiptedBranchCount;
+  }
+
+  /** Names {@code branches} as prepared. They vote unless the reply reports a commit (M5). */
+  void setCoveredBranches(List<BranchHandle> branches) {
+    coveredBranches = branches;
   }
 
   /** Runs {@code commitListener} before the result completes, if the outcome is a commit. */
@@ -145,6 +152,12 @@ final class DecideCall extends FutureCall<Void> {
       // The empty list refuses what a repeated callee of release 0.3 writes without a receipt.
       request.setListsExecutions(true);
     }
+    for (BranchHandle branch : coveredBranches) {
+      request
+          .setInitiatorToken(initiatorToken)
+          .addCoveredBranches(branch.getResource().id())
+          .addCoveredBranches(branch.getBranchId());
+    }
     frame.addRequest(RequestBatch.DECIDES_FIELD_NUMBER, request.build());
   }
 
@@ -157,8 +170,10 @@ final class DecideCall extends FutureCall<Void> {
   @SuppressWarnings("NullAway") // Null is the only value of Void.
   Void convertReply(Reply reply) {
     if (reply.getStatus() == Status.COMMITTED) {
+      coveredBranches = List.of();
       commitListener.run();
     }
+    sendCoveredVotes();
     if (reply.getStatus() == expectedOutcome) {
       return null;
     }
@@ -192,11 +207,18 @@ final class DecideCall extends FutureCall<Void> {
 
   @Override
   void handleRefusal(QuorateException refusal) {
+    sendCoveredVotes();
     super.handleFailure(refusal);
   }
 
   @Override
   public void handleFailure(QuorateException failure) {
+    sendCoveredVotes();
     super.handleFailure(new OutcomeUnknownException(transactionId, failure));
+  }
+
+  private void sendCoveredVotes() {
+    coveredBranches.forEach(BranchHandle::sendCoveredVote);
+    coveredBranches = List.of();
   }
 }

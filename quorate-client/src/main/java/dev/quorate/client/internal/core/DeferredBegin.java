@@ -191,7 +191,7 @@ final class DeferredBegin implements DeferredId {
     }
   }
 
-  private int computeRemainingMs(long nowNanos) {
+  int computeRemainingMs(long nowNanos) {
     return (int) Math.max(1, NANOSECONDS.toMillis(timeoutEndNanos - nowNanos - 1) + 1);
   }
 

@@ -9,7 +9,6 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.CallReceipts;
-import dev.quorate.client.internal.participant.PendingAcquires;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionHandle implements GlobalTransaction {
   private final Dispatcher dispatcher;
   private final TransactionContext context;
-  private final PendingAcquires pendingAcquires;
+  private final CoveredBranches coveredBranches;
   private final CallReceipts receipts;
   private final AtomicBoolean hasBackgroundRollback = new AtomicBoolean();
 
@@ -41,7 +40,7 @@ final class TransactionHandle implements GlobalTransaction {
     this.dispatcher = dispatcher;
     this.context = context;
     context.setReadValidationDeferred(true);
-    pendingAcquires = PendingAcquires.attachToInitiator(context);
+    coveredBranches = CoveredBranches.attachToInitiator(context);
     receipts = CallReceipts.forContext(context);
     receipts.markInitiator();
     this.deadlineNanos = deadlineNanos;
@@ -132,10 +131,8 @@ final class TransactionHandle implements GlobalTransaction {
   }
 
   private CompletableFuture<Void> requestCommit() {
-    CompletableFuture<?> acquires = pendingAcquires.closeForCommit();
-    if (!acquires.isDone()) {
-      endPhaseOne();
-      return dispatcher.trackDelayedCommit(acquires.thenCompose(ignored -> requestCommit()));
+    if (!coveredBranches.closeForCommit()) {
+      context.markRollbackOnly("a local transaction was unfinished at the commit");
     }
     if (receipts.hasOpenCalls()) {
       context.markRollbackOnly("a call to a participant was unfinished at the commit");
@@ -239,6 +236,7 @@ final class TransactionHandle implements GlobalTransaction {
     if (isExpired()) {
       call.markLate();
     }
+    call.setCoveredBranches(coveredBranches.closeForDecision());
     return call.setFailure(/* resourceId= */ 0, context.getRollbackReason()).submitTo(dispatcher);
   }
 

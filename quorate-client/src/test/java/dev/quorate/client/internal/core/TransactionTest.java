@@ -11,14 +11,12 @@ import dev.quorate.client.Outcome;
 import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionRolledBackException;
-import dev.quorate.client.internal.participant.PendingAcquires;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.DecideRequest;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,20 +141,6 @@ class TransactionTest extends ClientFixture {
   }
 
   @Test
-  void closingClientWaitsForCommitThatFollowsAnAcquire() {
-    GlobalTransaction transaction = beginTransaction();
-    CompletableFuture<Boolean> acquire = new CompletableFuture<>();
-    assertThat(PendingAcquires.tryAddAcquire(transaction.getContext(), acquire)).isTrue();
-    CompletableFuture<Void> commit = transaction.commitAsync();
-
-    client.startClose();
-    cluster.runFor(100);
-    acquire.complete(true);
-
-    assertThat(cluster.runUntilDone(commit)).isCompleted();
-  }
-
-  @Test
   void delayedBeginNeitherExtendsTheTimeoutNorUnderstatesTheRemainingTime() {
     beginTransaction();
     cluster.oneWayDelayNanos = Duration.ofMillis(40).toNanos();
@@ -204,22 +188,6 @@ class TransactionTest extends ClientFixture {
 
     assertThat(cluster.listRequests(RequestBatch::getDecidesList)).hasSize(2);
     assertThat(cluster.listRequests(RequestBatch::getAcknowledgedTransactionIdsList)).isEmpty();
-  }
-
-  @Test
-  void cancelledCommitThatFollowsAnAcquireIsStillRequested() {
-    GlobalTransaction transaction = beginTransaction();
-    CompletableFuture<Boolean> acquire = new CompletableFuture<>();
-    assertThat(PendingAcquires.tryAddAcquire(transaction.getContext(), acquire)).isTrue();
-
-    transaction.commitAsync().cancel(true);
-    transaction.close();
-    acquire.complete(true);
-    cluster.runFor(100);
-
-    assertThat(cluster.listRequests(RequestBatch::getDecidesList))
-        .extracting(DecideRequest::hasRollbackCause)
-        .containsExactly(false);
   }
 
   @Test

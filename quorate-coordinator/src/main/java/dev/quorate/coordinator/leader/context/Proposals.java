@@ -121,7 +121,9 @@ public final class Proposals {
   }
 
   public void addDecide(Decide decide, Consumer<Status> onResult) {
-    add(SMALL_COMMAND_BYTES + decide.getReceiptedExecutionKeysCount() * Long.BYTES)
+    add(SMALL_COMMAND_BYTES
+            + (decide.getReceiptedExecutionKeysCount() + decide.getCoveredBranchesCount())
+                * Long.BYTES)
         .addDecides(decide);
     callbacks.decides().add(onResult);
   }

@@ -159,7 +159,8 @@ public final class HomeLeader implements HomeObserver {
     if (!checkIsHome(request, decide.getTransactionId())) {
       return;
     }
-    if (!decide.hasRollbackCause() && !mayCommit(decide)) {
+    if ((!decide.hasRollbackCause() || decide.getCoveredBranchesCount() > 0)
+        && !mayCommit(decide)) {
       request.refuse(
           Status.PERMISSION_DENIED,
           "Only the client that began transaction %s can commit it"
@@ -171,6 +172,9 @@ public final class HomeLeader implements HomeObserver {
           Status.LIMIT_EXCEEDED,
           "%d callees have made a call without a receipt, and the limit is %d"
               .formatted(decide.getReceiptedExecutionKeysCount(), Limits.MAX_EXECUTION_KEY_COUNT));
+      return;
+    }
+    if (!checkCoveredBranches(request, decide.getCoveredBranchesCount())) {
       return;
     }
     if (decide.getIsLate()) {
@@ -194,6 +198,12 @@ public final class HomeLeader implements HomeObserver {
       }
       command.setListsExecutions(decide.getListsExecutions());
       command.addAllReceiptedExecutionKeys(decide.getReceiptedExecutionKeysList());
+    }
+    // At version 3, phase two still applies their records with those of the covering branches.
+    if (context.proposals.getFormatVersion() >= FormatVersions.V4) {
+      for (int index = 0; index < decide.getCoveredBranchesCount(); index++) {
+        command.addCoveredBranches(decide.getCoveredBranches(index));
+      }
     }
     proposeDecide(request, command.build());
   }
@@ -376,6 +386,17 @@ public final class HomeLeader implements HomeObserver {
     return table.find(commit.getTransactionId()) instanceof Transaction transaction
         ? transaction.getInitiatorToken() == commit.getInitiatorToken()
         : TransactionIds.getSequence(commit.getTransactionId()) < table.getNextSequence();
+  }
+
+  private boolean checkCoveredBranches(Request request, int idCount) {
+    boolean isValid = idCount % 2 == 0 && idCount / 2 <= Limits.MAX_COVERED_BRANCH_COUNT;
+    if (!isValid) {
+      request.refuse(
+          Status.INVALID_REQUEST,
+          "covered_branches has %d ids; it must have up to %d pairs"
+              .formatted(idCount, Limits.MAX_COVERED_BRANCH_COUNT));
+    }
+    return isValid;
   }
 
   private boolean checkIsHome(Request request, long transactionId) {

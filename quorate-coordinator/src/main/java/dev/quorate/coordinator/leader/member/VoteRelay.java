@@ -63,15 +63,20 @@ public final class VoteRelay {
         && resource.state.find(vote.getTransactionId()) instanceof Participation.Open holder) {
       context.diagnostics.recordImpliedVote(vote.getResourceId(), holder, context.nowMs);
     }
-    if (vote.getVote() == Vote.PREPARED_IMPLIED
-        && context.proposals.getFormatVersion() < FormatVersions.V4) {
-      request.refuse(Status.INVALID_REQUEST, "The vote PREPARED_IMPLIED needs format version 4");
-    } else if (vote.getVote() != Vote.PREPARED_IMPLIED || !tryHoldVote(request, vote)) {
-      relayVote(
-          request,
-          vote.getResourceId(),
-          new BranchVote(vote.getTransactionId(), vote.getBranchId(), vote.getVote()));
+    BranchVote relayed =
+        new BranchVote(vote.getTransactionId(), vote.getBranchId(), convertVote(vote.getVote()));
+    if (relayed.vote() == Vote.COVERED) {
+      endBranch(request, vote.getResourceId(), relayed);
+    } else if (relayed.vote() != Vote.PREPARED_IMPLIED || !tryHoldVote(request, vote)) {
+      relayVote(request, vote.getResourceId(), relayed);
     }
+  }
+
+  /** A forced recovery can leave a cluster at version 3, while its clients remember version 4. */
+  private Vote convertVote(Vote vote) {
+    return vote == Vote.PREPARED_IMPLIED && context.proposals.getFormatVersion() < FormatVersions.V4
+        ? Vote.PREPARED
+        : vote;
   }
 
   /** Relays the held votes that no outcome has ended in time. */

@@ -65,8 +65,14 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   /** The locks of new rows that no undo can affect; see {@link #recordInsertedRows}. */
   private final LockSet privateLocks = new LockSet();
 
-  private boolean mayOverlapAcquire;
-  private @Nullable OverlappedAcquire overlappedAcquire;
+  private boolean mayBeCovered;
+
+  /**
+   * Present if this branch has sent no request for locks that earlier branches hold (M5). Its
+   * commit locks that branch's undo record instead: the record proves that the locks are still
+   * held, and its undo reverts this branch too (R7).
+   */
+  private OptionalLong coveringBranchId = OptionalLong.empty();
 
   BranchLocks(Participant participant, TransactionContext context) {
     this.context = context;
@@ -116,7 +122,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   public AcquireResult confirmLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion) {
     earlyMarks.recordReads(reads);
-    if (reads.isEmpty() && tryOverlapAcquire(missing)) {
+    if (reads.isEmpty() && tryCoverLocks(missing)) {
       return new AcquireResult(true, List.of());
     }
     return CommitConditions.isEmpty(missing)
@@ -128,9 +134,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   public AcquireResult awaitLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout) {
     earlyMarks.recordReads(reads);
-    if (overlappedAcquire != null) {
-      overlappedAcquire.awaitGrant();
-    }
+
     AcquireResult result =
         branch.acquire(
             GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)),
@@ -212,31 +216,23 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     return privateLocks.getWriteKeys().contains(writeKey) || findGrantNanos(writeKey) != null;
   }
 
-  /** Permits an {@link OverlappedAcquire}, whose commit must see the latest undo records. */
-  void allowOverlappedAcquire() {
-    mayOverlapAcquire = true;
+  /** Permits a {@link #coveringBranchId}, for which the commit must see the latest undo records. */
+  void allowCoverage() {
+    mayBeCovered = true;
   }
 
   /** A request without marks precedes a result, and not the commit. */
-  private boolean tryOverlapAcquire(LockSet missing) {
-    if (!mayOverlapAcquire || !CommitConditions.isEmpty(held) || missing.getMarks().isEmpty()) {
+  private boolean tryCoverLocks(LockSet missing) {
+    if (!mayBeCovered || !CommitConditions.isEmpty(held) || missing.getMarks().isEmpty()) {
       return false;
     }
-    contextReads
-        .getEarlierBranches()
-        .findCoveringBranch(missing)
-        .ifPresent(
-            branchId ->
-                overlappedAcquire =
-                    OverlappedAcquire.tryStartAcquire(
-                        context,
-                        branch,
-                        GlobalLocks.createRequest(missing, List.of(), OptionalLong.empty()),
-                        branchId));
-    if (overlappedAcquire != null) {
-      held.addAll(missing);
+    OptionalLong earlierBranchId = contextReads.getEarlierBranches().findCoveringBranch(missing);
+    if (earlierBranchId.isEmpty() || !branch.tryCover()) {
+      return false;
     }
-    return overlappedAcquire != null;
+    coveringBranchId = earlierBranchId;
+    held.addAll(missing);
+    return true;
   }
 
   private @Nullable Long findGrantNanos(LockKey key) {
@@ -273,8 +269,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   void writeUndoRecord(Session session, CommitPreconditions preconditions) throws SQLException {
     try {
-      if (overlappedAcquire != null) {
-        overlappedAcquire.guardCommit(session, undoTable);
+      if (coveringBranchId.isPresent()) {
+        undoTable.scheduleRecordLock(session, getTransactionId(), coveringBranchId.getAsLong());
       }
       undoTable.insertRecord(session, createUndoRow(undoRecord), preconditions);
     } catch (SQLException failure) {
@@ -302,11 +298,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
       contextReads.getEarlierBranches().addTables(undoRecord.listTables());
       contextReads.recordWrites(held);
     }
-    if (overlappedAcquire == null || vote == BranchVote.FAILED) {
-      branch.vote(vote);
-    } else {
-      overlappedAcquire.sendVote(vote);
-    }
+    branch.vote(vote);
   }
 
   @Override

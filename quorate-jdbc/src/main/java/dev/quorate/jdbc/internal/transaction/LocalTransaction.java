@@ -523,7 +523,7 @@ public final class LocalTransaction {
       if (branch != null
           && participant.sessions().getDialect().canLockRecordWithCommit()
           && holder.hasStatementSnapshots()) {
-        branch.allowOverlappedAcquire();
+        branch.allowCoverage();
       }
       conditions = new CommitConditions(participant.catalog(), locks, reads);
     }

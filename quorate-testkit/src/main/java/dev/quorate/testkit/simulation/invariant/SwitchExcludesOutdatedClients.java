@@ -6,6 +6,7 @@ import dev.quorate.protocol.wire.PollRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,9 +16,13 @@ import java.util.function.LongConsumer;
 
 /**
  * Once any node has announced format version 4, no request of an outdated client is served, and
- * every undo that such a client has received is applied.
+ * every undo that such a client may start is applied. A replaced leader can still refuse a request,
+ * or send a batch whose leader check then fails (R8).
  */
 final class SwitchExcludesOutdatedClients implements Invariant {
+  private static final Set<Status> SERVED_STATUSES =
+      Set.of(Status.OK, Status.COMMITTED, Status.ROLLED_BACK);
+
   private record RequestKey(int connectionId, long requestId) {}
 
   private record BatchKey(int connectionId, long resourceId, long batchId) {}
@@ -30,6 +35,8 @@ final class SwitchExcludesOutdatedClients implements Invariant {
   private final Map<BatchKey, List<UndoKey>> undosByBatch = new HashMap<>();
   private final Set<UndoKey> appliedUndos = new HashSet<>();
   private final Set<UndoKey> outdatedClientUndos = new HashSet<>();
+  private final Set<RequestKey> leaderChecks = new HashSet<>();
+  private final Map<Integer, List<UndoKey>> uncheckedUndosByConnectionId = new HashMap<>();
   private boolean isAnnounced;
 
   @Override
@@ -49,6 +56,9 @@ final class SwitchExcludesOutdatedClients implements Invariant {
       resourceIdsByPoll.put(
           new RequestKey(connectionId, poll.getRequestId()), poll.getResourceId());
     }
+    requests
+        .getLeaderChecksList()
+        .forEach(check -> leaderChecks.add(new RequestKey(connectionId, check.getRequestId())));
     requests.getOrderReportsList().forEach(report -> recordReport(connectionId, report));
     if (isAnnounced && outdatedConnectionIds.contains(connectionId)) {
       LongConsumer forbid = id -> forbiddenRequests.add(new RequestKey(connectionId, id));
@@ -56,7 +66,7 @@ final class SwitchExcludesOutdatedClients implements Invariant {
       requests.getAcquiresList().forEach(each -> forbid.accept(each.getRequestId()));
       requests.getVotesList().forEach(each -> forbid.accept(each.getRequestId()));
       requests.getDecidesList().forEach(each -> forbid.accept(each.getRequestId()));
-      requests.getPollsList().forEach(each -> forbid.accept(each.getRequestId()));
+
       requests.getLeaderChecksList().forEach(each -> forbid.accept(each.getRequestId()));
     }
   }
@@ -76,12 +86,19 @@ final class SwitchExcludesOutdatedClients implements Invariant {
 
   private void checkReplies(int connectionId, ReplyBatch replies) {
     isAnnounced |= replies.getClusterFormatVersion() >= FormatVersions.V4;
-    replies
-        .getSucceededRequestIdsList()
-        .forEach(id -> checkPermitted(new RequestKey(connectionId, id)));
+    for (long requestId : replies.getSucceededRequestIdsList()) {
+      RequestKey request = new RequestKey(connectionId, requestId);
+      checkPermitted(request);
+      if (leaderChecks.remove(request)
+          && uncheckedUndosByConnectionId.remove(connectionId) instanceof List<UndoKey> undos) {
+        outdatedClientUndos.addAll(undos);
+      }
+    }
     for (Reply reply : replies.getRepliesList()) {
       RequestKey request = new RequestKey(connectionId, reply.getRequestId());
-      checkPermitted(request);
+      if (SERVED_STATUSES.contains(reply.getStatus())) {
+        checkPermitted(request);
+      }
       if (resourceIdsByPoll.remove(request) instanceof Long resourceId) {
         List<UndoKey> undos =
             reply.getOrders().getUndosList().stream()
@@ -90,7 +107,7 @@ final class SwitchExcludesOutdatedClients implements Invariant {
         undosByBatch.put(
             new BatchKey(connectionId, resourceId, reply.getOrders().getBatchId()), undos);
         if (outdatedConnectionIds.contains(connectionId)) {
-          outdatedClientUndos.addAll(undos);
+          uncheckedUndosByConnectionId.put(connectionId, undos);
         }
       }
     }

@@ -15,6 +15,7 @@ import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,13 @@ final class BranchRun {
   private @Nullable LoggedDeclarations declarations;
 
   private @Nullable EscrowAcquire escrow;
+
+  /** The branch whose record the local commit locks, if this one is covered. */
+  private @Nullable Branch coveringBranch;
+
+  private final List<BranchRun> coveredRuns = new ArrayList<>();
+  private boolean isAbandoned;
+  private boolean isPrepared;
   private boolean isMember;
   private boolean isReadOnly;
 
@@ -103,6 +111,43 @@ final class BranchRun {
       tryAcquireAll();
     } else {
       acquire(changes, this::runLocalTransaction);
+    }
+  }
+
+  /**
+   * Starts a later branch of the initiator that overwrites this one's rows, if it has prepared any.
+   */
+  boolean tryStartCoveredBranch(Consumer<Response> nextResponder) {
+    List<Change> overwrites =
+        changes.stream()
+            .filter(Change::isExclusive)
+            .map(change -> new Change(change.kind(), change.row(), change.amount() + 1))
+            .toList();
+    if (!isPrepared || overwrites.isEmpty()) {
+      return false;
+    }
+    BranchRun next =
+        new BranchRun(session, scheduler, history, context, overwrites, isRequired, nextResponder);
+    if (!next.branch.tryCover()) {
+      next.start();
+      return true;
+    }
+    coveredRuns.add(next);
+    next.coveringBranch = branch;
+    next.declarations = declarations;
+    if (scheduler.drawChance(0.1)) {
+      next.acquire(overwrites, next::runLocalTransaction);
+    } else {
+      next.runLocalTransaction();
+    }
+    return true;
+  }
+
+  /** A covered branch votes only after its initiator has ended the transaction (M5). */
+  void abandonCoveredBranches() {
+    for (BranchRun covered : coveredRuns) {
+      covered.isAbandoned = true;
+      session.votedBranches().remove(covered.branch);
     }
   }
 
@@ -209,8 +254,8 @@ final class BranchRun {
   }
 
   private void runLocalTransaction() {
-    if (scheduler.drawChance(0.05)) {
-      // The caller proceeds, so its commit request has to wait for the vote.
+    if (scheduler.drawChance(
+        0.05)) { // The caller proceeds, so its commit request has to wait for the vote.
       responder.accept(new Response(true, false));
     }
     long delayNanos = scheduler.drawDelayNanos(0.1, scheduler.drawChance(0.05) ? 3_000 : 5);
@@ -239,6 +284,10 @@ final class BranchRun {
   }
 
   private boolean commitLocally() {
+    if (coveringBranch != null
+        && !session.database().hasRecord(branch.getTransactionId(), coveringBranch.getBranchId())) {
+      return false;
+    }
     boolean isCommitted =
         (escrow == null || escrow.mayApply())
             && session
@@ -268,8 +317,9 @@ final class BranchRun {
 
   private void endBranch(BranchVote vote) {
     isReadOnly = vote == BranchVote.READ_ONLY;
+    isPrepared = vote == BranchVote.PREPARED || vote == BranchVote.PREPARED_DEFERRED;
     branch.vote(vote);
-    if (context.hasId()) {
+    if (context.hasId() && !isAbandoned) {
       session.votedBranches().add(branch);
     }
     responder.accept(new Response(vote != BranchVote.FAILED, context.isRollbackOnly()));

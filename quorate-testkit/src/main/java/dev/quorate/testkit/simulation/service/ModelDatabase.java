@@ -128,6 +128,11 @@ public final class ModelDatabase {
     return store.getTerm();
   }
 
+  boolean hasRecord(long transactionId, long branchId) {
+    return store.getRecords(transactionId).stream()
+        .anyMatch(record -> record.branchId() == branchId);
+  }
+
   /** Returns whether the branch has a barrier that no order has tried to delete. */
   boolean hasUncollectedBarrier(long transactionId, long branchId) {
 

@@ -127,7 +127,7 @@ public final class Services {
   }
 
   /** Starts a branch of the initiator, in its own instance. */
-  void startOwnBranch(
+  BranchRun startOwnBranch(
       ServiceInstance.Session session,
       TransactionContext context,
       Consumer<BranchRun.Response> responder) {
@@ -143,6 +143,7 @@ public final class Services {
     session
         .process()
         .execute(scheduler.drawChance(readerShare) ? branch::startWithRead : branch::start);
+    return branch;
   }
 
   /**

@@ -12,6 +12,8 @@ import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ final class TransactionRun {
   private final int timeoutMs;
   private final int branchCount;
   private int startedBranchCount;
+  private @Nullable BranchRun ownBranch;
   private boolean hasOwnResponse;
 
   private TransactionRun(
@@ -76,7 +79,8 @@ final class TransactionRun {
             id -> services.getHistory().recordObservation(new Observation.Began(id, timeoutMs)));
     TransactionRun run = new TransactionRun(services, session, transaction, timeoutMs);
     run.startedBranchCount++;
-    services.startOwnBranch(session, transaction.getContext(), run::handleOwnResponse);
+    run.ownBranch =
+        services.startOwnBranch(session, transaction.getContext(), run::handleOwnResponse);
     if (run.scheduler.drawChance(0.03)) {
       session.process().schedule(run.scheduler.drawDelayNanos(0.01, 10), run::abandonOwnBranch);
     }
@@ -93,12 +97,31 @@ final class TransactionRun {
     }
   }
 
+  /** A branch that responds before its local commit responds twice, and only the first counts. */
+  private Consumer<BranchRun.Response> createOwnResponder() {
+    AtomicBoolean hasResponse = new AtomicBoolean();
+    return response -> {
+      if (hasResponse.getAndSet(true)) {
+        return;
+      }
+      if (response.isSucceeded() || scheduler.drawChance(0.5)) {
+        scheduleNextStep();
+      } else {
+        transaction.close();
+      }
+    };
+  }
+
   private void abandonOwnBranch() {
     handleOwnResponse(new BranchRun.Response(false, true));
   }
 
   private void scheduleNextStep() {
-    if (!scheduler.drawChance(0.01)) {
+    if (scheduler.drawChance(0.01)) {
+      if (ownBranch != null) {
+        ownBranch.abandonCoveredBranches();
+      }
+    } else {
       long thinkTimeNanos =
           scheduler.drawChance(0.06)
               ? scheduler.getRandom().nextLong(MILLISECONDS.toNanos(timeoutMs + 400L))
@@ -112,6 +135,11 @@ final class TransactionRun {
 
   private void callBranch() {
     startedBranchCount++;
+    if (ownBranch != null
+        && scheduler.drawChance(0.6)
+        && ownBranch.tryStartCoveredBranch(createOwnResponder())) {
+      return;
+    }
     BranchCall call = new BranchCall();
     call.branch =
         services.callBranch(

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.simulation.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -10,6 +11,8 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.internal.core.ClientCore;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.command.Resolve;
@@ -42,7 +45,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Pins what one checkout costs the coordinator, without phase two. Production clients send the
- * requests of the Spring example in release 0.3 to simulated nodes: 13 acquires in four branches.
+ * requests of the Spring example to simulated nodes: 6 acquires in three branches, and a covered
+ * one.
  */
 class CheckoutCostTest {
   private static final int GROUP_COUNT = 3;
@@ -72,14 +76,14 @@ class CheckoutCostTest {
     scheduler.runFor(2_000);
 
     assertThat(requestCounts)
-        .isEqualTo(Map.of("begin", 1, "acquire", 13, "vote", 4, "decide", 1, "acknowledgement", 1));
+        .isEqualTo(Map.of("begin", 1, "acquire", 6, "vote", 3, "decide", 1, "acknowledgement", 1));
     assertThat(recordCounts)
         .isEqualTo(
             Map.of(
                 "begin",
                 1,
                 "acquire",
-                13,
+                6,
                 "enlistment",
                 2,
                 "decide",
@@ -93,6 +97,44 @@ class CheckoutCostTest {
                 "acknowledgement",
                 1));
     assertThat(leaderMessageCount).isEqualTo(8);
+  }
+
+  @Test
+  void closingClientDeliversACommitWithACoveredBranch() {
+    ServiceInstance.Session order = startServices().getFirst();
+    GlobalTransaction transaction = beginWithBranch(order);
+    commitBranch(order, openCoveredBranch(order, transaction));
+    history.recordObservation(new Observation.CommitRequested(transaction.getId(), 0));
+
+    awaitResult(
+        order,
+        () -> {
+          CompletableFuture<Void> commit = transaction.commitAsync();
+          ((ClientCore) order.client()).startClose();
+          return commit;
+        });
+
+    assertThat(order.resource().openBranch(transaction.getContext()).tryCover()).isFalse();
+  }
+
+  @Test
+  void unfinishedCoveredBranchRollsTheCommitBack() {
+    ServiceInstance.Session order = startServices().getFirst();
+    GlobalTransaction transaction = beginWithBranch(order);
+    openCoveredBranch(order, transaction);
+
+    assertThatThrownBy(() -> awaitResult(order, transaction::commitAsync))
+        .hasCauseInstanceOf(TransactionRolledBackException.class)
+        .hasMessageContaining("a local transaction was unfinished");
+  }
+
+  @Test
+  void participantCannotCoverABranch() {
+    ServiceInstance.Session order = startServices().getFirst();
+    String header = beginWithBranch(order).getContext().beginCall().getHeaderValue();
+
+    assertThat(order.resource().openBranch(TransactionContext.fromHeader(header)).tryCover())
+        .isFalse();
   }
 
   /** Names that end in consecutive numbers have different groups. */
@@ -118,15 +160,27 @@ class CheckoutCostTest {
       ServiceInstance.Session order,
       ServiceInstance.Session stock,
       ServiceInstance.Session wallet) {
+    GlobalTransaction transaction = beginWithBranch(order);
+    callService(stock, transaction, /* acquireCount= */ 3);
+    callService(wallet, transaction, /* acquireCount= */ 2);
+    commitBranch(order, openCoveredBranch(order, transaction));
+    history.recordObservation(new Observation.CommitRequested(transaction.getId(), 0));
+    awaitResult(order, transaction::commitAsync);
+  }
+
+  private GlobalTransaction beginWithBranch(ServiceInstance.Session order) {
     GlobalTransaction transaction =
         awaitResult(order, () -> order.client().beginAsync(Duration.ofSeconds(30)));
     history.recordObservation(new Observation.Began(transaction.getId(), 30_000));
-    runBranch(order, transaction.getContext(), /* acquireCount= */ 5);
-    callService(stock, transaction, /* acquireCount= */ 4);
-    callService(wallet, transaction, /* acquireCount= */ 3);
     runBranch(order, transaction.getContext(), /* acquireCount= */ 1);
-    history.recordObservation(new Observation.CommitRequested(transaction.getId(), 0));
-    awaitResult(order, transaction::commitAsync);
+    return transaction;
+  }
+
+  private static Branch openCoveredBranch(
+      ServiceInstance.Session order, GlobalTransaction transaction) {
+    Branch covered = order.resource().openBranch(transaction.getContext());
+    assertThat(covered.tryCover()).isTrue();
+    return covered;
   }
 
   private void callService(

@@ -20,9 +20,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** An initiator's branch whose locks and marks are held commits locally before it is a member. */
+/** An initiator's branch whose locks and marks are held sends no request (M5). */
 @MethodSource("listEngines")
-final class OverlappedAcquireTest extends EngineTest {
+final class CoveredBranchTest extends EngineTest {
   private static final ConnectionAction INCREMENT =
       connection -> {
         connection.setAutoCommit(false);
@@ -40,7 +40,7 @@ final class OverlappedAcquireTest extends EngineTest {
   }
 
   @Test
-  void commitRequestFollowsEveryAcquire() throws SQLException {
+  void commitIncludesEveryBranch() throws SQLException {
     for (int index = 0; index < 20; index++) {
       GlobalTransaction transaction = wrapped.beginTransaction();
       for (int branchIndex = 0; branchIndex < 3; branchIndex++) {
