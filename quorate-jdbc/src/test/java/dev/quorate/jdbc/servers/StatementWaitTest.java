@@ -98,6 +98,20 @@ final class StatementWaitTest extends UndecidedWriteTest {
         .containsExactly(false, true);
   }
 
+  /** Under the REPEATABLE READ of MySQL, the first query takes the snapshot before the grant. */
+  @Test
+  void lockingReadAfterQueryWaitsOnce() throws Exception {
+    ConnectionAction action =
+        connection -> {
+          queryString(connection, "SELECT quantity FROM stock WHERE id = 2");
+          assertThat(queryString(connection, "SELECT quantity FROM stock WHERE id = 1 FOR UPDATE"))
+              .isEqualTo("10");
+        };
+
+    assertThat(runBranch(action)).containsExactly(false);
+    runAfterUndo("UPDATE stock SET quantity = 0 WHERE id = 1", Scope.GLOBAL, inTransaction(action));
+  }
+
   @Test
   void insertWithExplicitUniqueValueWaitsForItsUndecidedDelete() throws Exception {
     assertInsertFailsAfterUndo(

@@ -29,6 +29,7 @@ public final class LockingReadPlan implements Plan {
   private final boolean isConfined;
   private final List<LockingReadPlan> nestedPlans;
   private final @Nullable String refusal;
+  private final boolean selectsColumnsOfOneTable;
 
   LockingReadPlan(
       LockingRead statement,
@@ -43,6 +44,12 @@ public final class LockingReadPlan implements Plan {
     this.isConfined = isConfined;
     this.nestedPlans = nestedPlans;
     this.refusal = refusal;
+    selectsColumnsOfOneTable =
+        selectors.size() == 1
+            && nestedPlans.isEmpty()
+            && !statement.selection().isJoin()
+            && !statement.selectList().text().contains("(")
+            && SUBQUERY.matcher(statement.query().text()).results().count() == 1;
   }
 
   /** Returns why some rows of the query cannot get global locks, or null. */
@@ -52,13 +59,7 @@ public final class LockingReadPlan implements Plan {
 
   /** Returns whether it selects from one table by its key, and returns no row for an absent one. */
   public boolean selectsOneRowByKey(Parameters parameters) throws SQLException {
-    if (selectors.size() != 1
-        || !nestedPlans.isEmpty()
-        || statement.selection().isJoin()
-        || statement.selectList().text().contains("(")) {
-      return false;
-    }
-    List<Tuple> keys = selectors.get(0).computeKeys(parameters);
+    List<Tuple> keys = selectsColumnsOfOneTable ? selectors.get(0).computeKeys(parameters) : null;
     return keys != null && keys.size() == 1;
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.LockingReadPlan;
 import dev.quorate.jdbc.internal.capture.Planner;
@@ -64,6 +65,7 @@ final class LockingReadStep implements Step {
   @Override
   public boolean locksOneRow(Capture capture) throws SQLException {
     return query.getPlan().readsOnlyLockedRows()
+        && !query.getPlan().readsThroughStoredCode()
         && getPlan(capture).selectsOneRowByKey(command.parameters());
   }
 
@@ -133,7 +135,25 @@ final class LockingReadStep implements Step {
       }
     }
     query.getTracker().recordLockingRead(capture.getLocks().getWriteKeys());
+    acceptHeldRow(capture);
     return isSame;
+  }
+
+  /**
+   * InnoDB's locking read sees the latest version of its row. So a lock that precedes the query
+   * validates it, even if the transaction's snapshot is older.
+   */
+  private void acceptHeldRow(Capture capture) throws SQLException {
+    Capture.BranchState branch = capture.getBranch();
+    if (branch != null
+        && capture.getSession().getDialect().locksBeyondSnapshot()
+        && locksOneRow(capture)) {
+      for (LockKey key : capture.getLocks().getWriteKeys()) {
+        if (branch.holdsWriteLock(key)) {
+          getRead().recordValidKeys(Set.of(ReadKey.ofLock(key)));
+        }
+      }
+    }
   }
 
   private LockingReadPlan getPlan(Capture capture) throws SQLException {

@@ -264,7 +264,7 @@ public final class RecordedRead {
    * Notes that another request has validated {@code keys}. The other keys need a new answer,
    * because the previous one may have been caused by {@code keys}.
    */
-  synchronized void recordValidKeys(Set<ReadKey> keys) {
+  public synchronized void recordValidKeys(Set<ReadKey> keys) {
     if (!validatedKeys.containsAll(keys)) {
       validatedKeys = new CompactSet<>(validatedKeys);
       validatedKeys.addAll(keys);
