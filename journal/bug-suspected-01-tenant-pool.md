@@ -1,5 +1,7 @@
 # Another tenant paid
 
+The round trips were later [removed](predicted-namespace.md).
+
 **Found by.** A model, testing the running system.
 
 **Symptom.** With a pool that selects a schema on each borrow, combined debits, and undos (suspected/02), changed another tenant's row.

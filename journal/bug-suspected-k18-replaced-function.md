@@ -1,5 +1,7 @@
 # A replaced PostgreSQL function wrote without an undo
 
+Most statements now have a [code guard](code-guard.md) instead.
+
 A model found it in the documents, where it was a caveat, and reproduced it on the released programs. For 10 s after `CREATE OR
 REPLACE FUNCTION`, `lo_put`, `dblink_exec` and writes beside safe code survived a rollback.
 

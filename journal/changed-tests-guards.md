@@ -9,3 +9,4 @@
 | `LeastPrivilegeTest#checkWithColumnPrivilegeLocksTableBeforeWrite` | It pauses one call earlier, which is still before the write | The check of the stored code is no call of its own |
 | `PausePoint` | It ignores the thread that refreshes the definitions | Its calls belong to no statement |
 | `RoundTripTest` | Lower counts. Each local query borrows its own connection | The checks travel with the statements |
+| `LostConnectionTest` | Phase two gets no batch until the test holds the pool's next connection | Phase two sometimes opened it first, which ended the outage, so that the expected failure did not occur |

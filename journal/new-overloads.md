@@ -38,3 +38,5 @@ So the fingerprint now follows each local query, in its round trip (`LocalCodeCh
 The fingerprint no longer hashes 22 built-in functions. `pg_depend` has no rows for them, so only their renaming by a superuser changed that sum.
 
 **Test.** `NewOverloadTest`.
+
+A statement without stored code now has a [code guard](code-guard.md) instead of either check. The fallback also compares the row-security policies, since a new one can make a read of its table read others.

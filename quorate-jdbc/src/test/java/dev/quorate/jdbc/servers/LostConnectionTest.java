@@ -52,6 +52,8 @@ final class LostConnectionTest {
       HikariDataSource pool = wrapped.getInstance().getPool();
       List<GlobalTransaction> transactions = new ArrayList<>();
       List<CompletableFuture<Void>> branches = new ArrayList<>();
+      // Phase two would end the outage if it opened the next connection.
+      wrapped.getInstance().stopClusterDeliveries();
       try (Connection lost = wrapped.getInstance().getDataSource().getConnection()) {
         boolean isMysql = engine.isMysqlFamily();
         String sessionId =
@@ -76,6 +78,7 @@ final class LostConnectionTest {
         var unused = catchThrowable(lost::close);
       }
       try (Connection unused = pool.getConnection()) {
+        wrapped.getInstance().resumeClusterDeliveries();
         for (int id : List.of(1, 2)) {
           GlobalTransaction transaction = wrapped.beginTransaction();
           CompletableFuture<Thread> thread = new CompletableFuture<>();

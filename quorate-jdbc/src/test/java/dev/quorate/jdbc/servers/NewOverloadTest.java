@@ -118,6 +118,51 @@ final class NewOverloadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void queryNoticesANewPolicy() throws Exception {
+    String role = database.getName() + "_reader";
+    String query = "SELECT 7 * count(*) FROM label WHERE id = 1";
+    database.execute(
+        "CREATE ROLE " + role,
+        "GRANT USAGE ON SCHEMA " + database.getName() + " TO " + role,
+        "GRANT SELECT ON label, stock TO " + role);
+    CatalogReader.CatalogQuery<String> read =
+        connection -> {
+          executeSql(connection, "SET ROLE " + role);
+          try {
+            return queryString(connection, query);
+          } finally {
+            executeSql(connection, "RESET ROLE");
+          }
+        };
+    try {
+      startReader(Scope.LOCAL, read::runQuery).join();
+      GlobalTransaction writer = beginWriter(WRITE_SQL);
+      database.execute(
+          "ALTER TABLE label ENABLE ROW LEVEL SECURITY",
+          "CREATE POLICY stocked ON label USING (7 = (SELECT quantity FROM stock WHERE id = 1))");
+
+      assertUndoneValueIsNotStored(writer, read);
+    } finally {
+      database.execute("DROP OWNED BY " + role, "DROP ROLE " + role);
+    }
+  }
+
+  @Test
+  void localWriteNoticesTheFirstOverload() throws Exception {
+    String copySql = "INSERT INTO saved SELECT ascii(name) FROM label WHERE id = 1";
+    startReader(Scope.LOCAL, connection -> executeSql(connection, copySql)).join();
+    GlobalTransaction writer = beginWriter(WRITE_SQL);
+    database.execute("CREATE FUNCTION ascii(n VARCHAR) RETURNS INT" + BODY);
+
+    CompletableFuture<Void> copy =
+        startWaiter(Scope.LOCAL, connection -> executeSql(connection, copySql));
+    writer.rollback();
+
+    copy.join();
+    assertThat(database.queryRows("SELECT quantity FROM saved")).doesNotContain("7");
+  }
+
+  @Test
   void queryNoticesAnOverloadThatIsNewerThanItsSnapshot() throws Exception {
     String query = "SELECT ascii(name) FROM label WHERE id = 1";
     startCopy(Scope.LOCAL, query).join();

@@ -109,6 +109,11 @@ public final class ServiceInstance implements AutoCloseable {
     clusterDelivery.join();
   }
 
+  /** The leader repeats the batches that were left unanswered. */
+  synchronized void resumeClusterDeliveries() {
+    ignoresCluster = false;
+  }
+
   /** Delivers {@code batch} as a leader would, without the cluster's knowledge. */
   public CompletableFuture<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
     return handler.applyBatch(batch).toCompletableFuture();

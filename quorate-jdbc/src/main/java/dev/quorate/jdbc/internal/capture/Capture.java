@@ -88,7 +88,7 @@ public final class Capture implements SessionSupplier {
     this.isReplayable = isReplayable;
   }
 
-  boolean isReplayable() {
+  public boolean isReplayable() {
     return isReplayable;
   }
 

@@ -36,6 +36,7 @@ public final class RoutineVersions {
   private final @Nullable StoredCode storedCode;
   private final Map<String, Set<String>> versionsByName = new ConcurrentHashMap<>();
   private volatile String verifiedCodeVersion = CONSTANT_VERSION;
+  private volatile String policyVersion = "";
   private volatile boolean isOutdated;
 
   RoutineVersions(@Nullable StoredCode storedCode) {
@@ -46,8 +47,10 @@ public final class RoutineVersions {
   void prepareLoad(Connection connection) throws SQLException {
     if (storedCode != null && verifiedCodeVersion.equals(CONSTANT_VERSION)) {
       String codeVersion = storedCode.readCodeVersion(connection);
+      String policies = storedCode.readPolicyVersion(connection);
       synchronized (this) {
         if (verifiedCodeVersion.equals(CONSTANT_VERSION)) {
+          policyVersion = policies;
           verifiedCodeVersion = codeVersion;
         }
       }
@@ -135,9 +138,12 @@ public final class RoutineVersions {
     return storedCode != null && !hasSameRoutines(connection, storedCode, recorded);
   }
 
-  private static boolean hasSameRoutines(
+  private boolean hasSameRoutines(
       Connection connection, StoredCode storedCode, Map<String, Set<String>> recorded)
       throws SQLException {
+    if (!policyVersion.equals(storedCode.readPolicyVersion(connection))) {
+      return false; // A new policy can make a read of its table read others.
+    }
     List<StoredCode.Function> routines =
         recorded.isEmpty()
             ? List.of()

@@ -220,7 +220,11 @@ public final class Schema {
       cached = tables.get(name);
       return cached != null
           ? Optional.of(cached)
-          : session.readDefinitions(connection -> loadTable(connection, name));
+          : session.readDefinitions(
+              connection -> {
+                routineVersions.prepareLoad(connection);
+                return loadTable(connection, name);
+              });
     } finally {
       if (isLocked) {
         loadLock.unlock();
@@ -238,6 +242,7 @@ public final class Schema {
    */
   void loadDefinitionsOf(Schema predecessor, Session session) throws SQLException {
     SessionSupplier sessions = () -> session;
+    routineVersions.prepareLoad(session.getConnection());
     for (TableName name : predecessor.usedTables) {
       try {
         loadTable(session.getConnection(), name);

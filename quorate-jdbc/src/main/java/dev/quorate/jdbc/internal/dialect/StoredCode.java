@@ -78,6 +78,11 @@ public interface StoredCode {
     throw new UnsupportedOperationException("The dialect has no version of its stored code");
   }
 
+  /** Returns a text that changes with any row-security policy. */
+  default String readPolicyVersion(Connection connection) throws SQLException {
+    return "";
+  }
+
   /** Returns the last result of {@link #readCodeVersion}, without a round trip. */
   default String getCodeVersion() {
     throw new UnsupportedOperationException("The dialect has no version of its stored code");

@@ -13,8 +13,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices that DDL has added an overload, an operator or a cast through which a transaction outside
- * global ones may have read any table. Its query travels with a write, so queries pay nothing. See
+ * Notices that DDL has added an overload, an operator or a cast through which a local write without
+ * a code guard may have read any table. Its query travels with that write. See
  * journal/new-overloads.md.
  */
 final class OverloadCheck {

@@ -283,9 +283,6 @@ final class StepRunner {
     if (cancellation != null) {
       throw cancellation;
     }
-    if (branch == null && step instanceof WriteStep) {
-      reads.scheduleOverloadCheck(schema);
-    }
     try {
       step.execute(capture);
     } catch (SQLException failure) {

@@ -286,6 +286,9 @@ public final class WriteStep implements Step {
     List<WriteResult> newResults = new ArrayList<>(1);
     session.setQueryTimeout(queryTimeoutSeconds);
     try {
+      if (capture.getBranch() == null) {
+        prepareLocalCodeCheck(capture, session);
+      }
       for (Group group : groups) {
         PlannedStatement planned = planGroup(capture, group);
         Plan.Write plan = getPlan(capture, planned);
@@ -332,6 +335,7 @@ public final class WriteStep implements Step {
       }
     } finally {
       session.getDefinitionLocks().endStatement();
+      session.setCodeGuard(null);
       session.setQueryTimeout(0);
     }
     LockSet locks = capture.getLocks();
@@ -346,6 +350,17 @@ public final class WriteStep implements Step {
       read.keepValidation();
     }
     return newResults;
+  }
+
+  /** In a branch, {@link CallCheckingStep} has done that. */
+  private void prepareLocalCodeCheck(Capture capture, Session session) throws SQLException {
+    boolean mayUseGuard =
+        groups.size() == 1 && groups.get(0).entries.size() == 1 && capture.isReplayable();
+    session.setCodeGuard(
+        mayUseGuard ? holder.findCodeGuard(groups.get(0).sql, /* isGlobal= */ false) : null);
+    if (!session.hasCodeGuard()) {
+      tracker.scheduleOverloadCheck(capture.getSchema());
+    }
   }
 
   /** {@code previous} has the results that a replay must repeat, and is otherwise empty. */

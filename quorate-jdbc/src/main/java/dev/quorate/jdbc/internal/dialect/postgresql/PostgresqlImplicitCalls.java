@@ -33,16 +33,24 @@ record PostgresqlImplicitCalls(
     Set<String> readerVersions,
     String conditionSql,
     boolean recognizesParseTrees) {
+  /** Also changes when row security is enabled for a table with a policy. */
+  static final String POLICY_HASH_SQL =
+      """
+      (SELECT coalesce(sum(hashtext(concat(xmin,
+        (SELECT (relrowsecurity, relforcerowsecurity) FROM pg_catalog.pg_class c WHERE c.oid = polrelid)))), 0)
+        FROM pg_catalog.pg_policy)\
+      """;
+
   /** A further use of the same function, as by a temporary table, does not change it. */
   private static final String FINGERPRINT_SQL =
       """
       %s + (SELECT coalesce(sum(DISTINCT hashoid(refobjid)), 0) %s)
         + (SELECT coalesce(sum(hashtext(concat(xmin, (SELECT (relname, relnamespace) FROM pg_catalog.pg_class c WHERE c.oid = ev_class)))), 0)
           FROM pg_catalog.pg_rewrite WHERE oid >= 16384)
-        + (SELECT coalesce(sum(hashtext(CAST(xmin AS text))), 0) FROM pg_catalog.pg_policy)
+        + %s
         + (SELECT coalesce(sum(hashoid(oid)), 0) FROM pg_catalog.pg_constraint WHERE conrelid = 0)\
       """
-          .formatted(CallGraph.FINGERPRINT_SQL, CallGraph.USES_SQL);
+          .formatted(CallGraph.FINGERPRINT_SQL, CallGraph.USES_SQL, POLICY_HASH_SQL);
 
   private static final String SCHEMA_NAME_SQL =
       """

@@ -203,6 +203,11 @@ final class PostgresqlStoredCode implements StoredCode {
   }
 
   @Override
+  public String readPolicyVersion(Connection connection) throws SQLException {
+    return Queries.queryString(connection, "SELECT " + PostgresqlImplicitCalls.POLICY_HASH_SQL);
+  }
+
+  @Override
   public String getCodeVersion() {
     return getCachedCalls().conditionSql();
   }
