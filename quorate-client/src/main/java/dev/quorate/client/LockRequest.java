@@ -13,9 +13,6 @@ import java.util.OptionalLong;
  *     computed. If present, the request is declined under any other version, even with a wait, and
  *     may be declined during a change if it has no wait
  * @param amounts granted with the keys; see {@link AcquireResult#getMargin}
- * @param awaitsEarlierAmounts for one amount that is held already: wait for holders of opposite
- *     amounts that were granted earlier, and omit later amounts from its margin. Repeat that until
- *     the margin is small enough
  * @param additionColumn empty, or a column to which the write only adds. If the request waits,
  *     operators are told that it could be reservable
  */
@@ -26,8 +23,20 @@ public record LockRequest(
     List<ReadSet> reads,
     OptionalLong declarationsVersion,
     List<EscrowAmount> amounts,
-    boolean awaitsEarlierAmounts,
+    WaitKind waitKind,
     String additionColumn) {
+  /** How a request with a lock wait behaves. */
+  public enum WaitKind {
+    ORDINARY,
+    /**
+     * For one amount that is held already: waits for holders of opposite amounts that were granted
+     * earlier, and omits later amounts from its margin. Repeat it until the margin is small enough.
+     */
+    EARLIER_AMOUNTS,
+    /** In a deadlock, it fails instead of any other request. */
+    PREFERRED_VICTIM
+  }
+
   /** Creates a request with {@code amounts} that it does not hold yet. */
   public LockRequest(
       Collection<LockKey> writeKeys,
@@ -36,7 +45,15 @@ public record LockRequest(
       List<ReadSet> reads,
       OptionalLong declarationsVersion,
       List<EscrowAmount> amounts) {
-    this(writeKeys, reservationKeys, marks, reads, declarationsVersion, amounts, false, "");
+    this(
+        writeKeys,
+        reservationKeys,
+        marks,
+        reads,
+        declarationsVersion,
+        amounts,
+        WaitKind.ORDINARY,
+        "");
   }
 
   /** Creates a request without amounts. */
@@ -58,7 +75,10 @@ public record LockRequest(
     this(writeKeys, reservationKeys, marks, reads, OptionalLong.empty());
   }
 
-  /** Returns the request that {@link #awaitsEarlierAmounts} for the granted {@code amount}. */
+  /**
+   * Returns the request that waits for {@link WaitKind#EARLIER_AMOUNTS} for the granted {@code
+   * amount}.
+   */
   public static LockRequest forEarlierAmounts(EscrowAmount amount) {
     return new LockRequest(
         List.of(),
@@ -67,7 +87,7 @@ public record LockRequest(
         List.of(),
         OptionalLong.empty(),
         List.of(amount),
-        true,
+        WaitKind.EARLIER_AMOUNTS,
         "");
   }
 }

@@ -256,6 +256,26 @@ class LockWaitTest {
   }
 
   @Test
+  void preferredVictimFailsEvenIfItIsOlder() {
+    long older = cluster.begin();
+    cluster.runFor(2_000);
+    long younger = cluster.begin();
+    stock.reserve(younger, 1);
+
+    Call pause =
+        stock.acquire(
+            stock
+                .createAcquire(older)
+                .addAllWriteKeys(TestInstance.createKeys(1, 2))
+                .setIsPreferredVictim(true));
+    Call reservation = stock.reserve(younger, 2);
+    assertThat(pause.getStatus()).isEqualTo(Status.DEADLOCK_VICTIM);
+
+    stock.vote(older, Vote.FAILED);
+    assertThat(reservation.getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
   void youngerUpgraderIsTheVictim() {
     long older = cluster.begin();
     stock.reserve(older, 1);

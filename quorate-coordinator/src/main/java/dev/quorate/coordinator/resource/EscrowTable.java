@@ -129,20 +129,20 @@ public final class EscrowTable {
   }
 
   /**
-   * Returns up to {@code maxCount} transactions with an amount of {@code key} that was granted
+   * Returns the latest {@code maxCount} transactions with an amount of {@code key} that was granted
    * before one of {@code transactionId}, and is opposite to one. Their waits form no cycle unless a
    * transaction has several amounts.
    */
   public LongSet findEarlierHolders(long transactionId, long key, int maxCount) {
     LongSet earlierIds = new LongOpenHashSet();
-    Collection<HeldAmount> amounts = listEarlierAmounts(transactionId, key);
+    List<HeldAmount> amounts = listEarlierAmounts(transactionId, key);
     boolean hasDebit = false;
     boolean hasCredit = false;
     for (HeldAmount held : amounts) {
       hasDebit |= held.transactionId() == transactionId && held.amount().debit() > 0;
       hasCredit |= held.transactionId() == transactionId && held.amount().credit() > 0;
     }
-    for (HeldAmount held : amounts) {
+    for (HeldAmount held : amounts.reversed()) {
       if (earlierIds.size() < maxCount
           && held.transactionId() != transactionId
           && ((hasDebit && held.amount().credit() > 0)
@@ -194,8 +194,11 @@ public final class EscrowTable {
     return false;
   }
 
-  /** Returns the amounts of {@code key} up to the last one of {@code transactionId}. */
-  private Collection<HeldAmount> listEarlierAmounts(long transactionId, long key) {
+  /**
+   * Returns the amounts of {@code key} up to the last one of {@code transactionId}, in the order of
+   * their grants unless a snapshot has restored them.
+   */
+  private List<HeldAmount> listEarlierAmounts(long transactionId, long key) {
     Counter counter = counters.get(key);
     Collection<HeldAmount> amounts = counter == null ? List.of() : counter.amounts.values();
     long endSequence =

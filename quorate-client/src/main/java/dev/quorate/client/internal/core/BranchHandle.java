@@ -333,7 +333,8 @@ final class BranchHandle implements Branch {
     request.declarationsVersion().ifPresent(message::setDeclarationsVersion);
     request.amounts().forEach(amount -> message.addAmounts(LockConversions.convertAmount(amount)));
     message
-        .setAwaitsEarlierAmounts(request.awaitsEarlierAmounts())
+        .setAwaitsEarlierAmounts(request.waitKind() == LockRequest.WaitKind.EARLIER_AMOUNTS)
+        .setIsPreferredVictim(request.waitKind() == LockRequest.WaitKind.PREFERRED_VICTIM)
         .setAdditionColumn(request.additionColumn());
     request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
     return message;

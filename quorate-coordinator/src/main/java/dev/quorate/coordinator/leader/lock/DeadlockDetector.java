@@ -124,7 +124,8 @@ public final class DeadlockDetector {
                     .setAgeMs(probe.getTargetAgeMs())
                     .setGroupId(context.groupId)
                     .setResourceId(waiter.resource.id)
-                    .setWaiterId(waiter.id));
+                    .setWaiterId(waiter.id)
+                    .setIsPreferredVictim(waiter.message.getIsPreferredVictim()));
     if (probe.getTargetTransactionId() == probe.getOriginTransactionId()) {
       long lowestId =
           extended.getPathList().stream().mapToLong(WaitStep::getTransactionId).min().orElseThrow();
@@ -140,6 +141,11 @@ public final class DeadlockDetector {
         cycle.stream()
             .filter(step -> recentVictimIds.contains(step.getTransactionId()))
             .findFirst()
+            .or(
+                () ->
+                    cycle.stream()
+                        .filter(WaitStep::getIsPreferredVictim)
+                        .min(Comparator.comparingLong(WaitStep::getTransactionId)))
             .orElseGet(() -> selectVictim(cycle));
     if (recentVictimIds.add(victim.getTransactionId())
         && recentVictimIds.size() > MAX_VICTIM_COUNT) {

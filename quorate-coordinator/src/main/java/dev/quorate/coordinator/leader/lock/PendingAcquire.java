@@ -32,8 +32,10 @@ public final class PendingAcquire {
   /** The rate at which deadlock probes may scan the keys and dependencies of one request. */
   private static final int PROBED_KEYS_PER_MS = 100;
 
-  /** A client whose margin is still too large after that wait asks again. */
-  private static final int MAX_AWAITED_HOLDER_COUNT = 64;
+  /**
+   * Each costs a deadlock probe. A client whose margin is still too large afterwards asks again.
+   */
+  private static final int MAX_AWAITED_HOLDER_COUNT = 4;
 
   private static final int MAX_COLUMN_NAME_LENGTH = 256;
 

@@ -88,7 +88,8 @@ final class ReservationShape {
       if (value.getKey() == Versions.findOwnColumn(table)
           || table.getPolicy().isModificationTime(column)) {
         continue;
-      } else if (!(value.getValue() instanceof Delta)
+      }
+      if (!(value.getValue() instanceof Delta)
           || TablePolicy.findAdditionProblem(table.getMetadata(), column) != null) {
         return "";
       } else if (name.isEmpty() && !table.getPolicy().lowerBounds().containsKey(value.getKey())) {

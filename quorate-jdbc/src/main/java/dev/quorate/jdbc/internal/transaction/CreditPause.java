@@ -13,6 +13,7 @@ import dev.quorate.protocol.LockKey;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +76,17 @@ public final class CreditPause implements AutoCloseable {
     Branch opened = participant.resource().openBranch(begun.getContext());
     branch = opened;
     startNanos = System.nanoTime();
-    isGranted =
-        opened.acquire(new LockRequest(keys, List.of(), List.of(), List.of()), maxWait).isGranted();
+    LockRequest request =
+        new LockRequest(
+            keys,
+            List.of(),
+            List.of(),
+            List.of(),
+            OptionalLong.empty(),
+            List.of(),
+            LockRequest.WaitKind.PREFERRED_VICTIM,
+            /* additionColumn= */ "");
+    isGranted = opened.acquire(request, maxWait).isGranted();
   }
 
   @Override

@@ -28,7 +28,7 @@ sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
         locks.getEscrowEntries().isEmpty()
             ? List.of()
             : locks.getEscrowEntries().stream().map(EscrowEntry::getAmount).toList(),
-        /* awaitsEarlierAmounts= */ false,
+        LockRequest.WaitKind.ORDINARY,
         locks.getAdditionColumn());
   }
 
