@@ -53,6 +53,8 @@ That needs the event trigger of the DDL guard. Without it the checks run each ti
 
 ## Results
 
+The first and the last row are measured, and the others follow from the trace of release 0.3.
+
 | PostgreSQL's part of one checkout | Round trips |
 |---|---|
 | Release 0.3 | 31 |
@@ -62,7 +64,12 @@ That needs the event trigger of the DDL guard. Without it the checks run each ti
 
 `CheckoutDatabaseCostTest` pins those 12 and the buffer accesses. `CodeGuardTest` applies 21 kinds of DDL to a warm statement.
 
+## Under REPEATABLE READ
+
+No function sees the current catalog there, so another connection must verify a local query. That is the connection of phase two, which all threads share.
+The prefix therefore only marks the transaction when the query is planned (`PlanMarker`), and a run of a cached plan needs no verification. A run that fails may leave an unverified plan,
+so the marker, which is a part of the text, is then replaced.
+
 ## Not done
 
-Statements with stored code still pay a round trip and the fingerprint. Under REPEATABLE READ no function sees the current catalog, so each query is verified on another connection.
-A guard could instead report that it was planned, and only such a run would need that.
+Statements with stored code still pay a round trip and the fingerprint. So do all statements of a branch under REPEATABLE READ.

@@ -163,6 +163,31 @@ final class NewOverloadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void preparedQueryUnderAFixedSnapshotIsVerifiedWhenItIsPlannedAgain() throws Exception {
+    CatalogReader.CatalogQuery<String> read =
+        connection -> {
+          connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+          connection.setAutoCommit(false);
+          String value = queryString(connection, "SELECT ascii(name) FROM label WHERE id = 1");
+          connection.setAutoCommit(true);
+          return value;
+        };
+    GlobalTransaction writer = beginWriter(WRITE_SQL);
+
+    assertUndoneValueIsNotStored(
+        writer,
+        connection -> {
+          for (int index = 0; index < 12; index++) {
+            read.runQuery(connection);
+          }
+          database.execute(
+              "CREATE FUNCTION ascii(n VARCHAR) RETURNS INT" + BODY,
+              "ALTER TABLE label ADD note INT");
+          return read.runQuery(connection);
+        });
+  }
+
+  @Test
   void queryNoticesAnOverloadThatIsNewerThanItsSnapshot() throws Exception {
     String query = "SELECT ascii(name) FROM label WHERE id = 1";
     startCopy(Scope.LOCAL, query).join();

@@ -117,6 +117,36 @@ class RoundTripTest {
     }
   }
 
+  /** The counter includes the connection of phase two, which would verify the query. */
+  @Test
+  void preparedQueryUnderAFixedSnapshotNeedsNoOtherConnection() throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
+    database.execute(
+        "CREATE TABLE stock (id BIGINT PRIMARY KEY, quantity INT)",
+        "INSERT INTO stock VALUES (1, 1)");
+    int port = Engine.POSTGRESQL.getServer().getPort();
+    try (RoundTripCounter counter = new RoundTripCounter(port);
+        WrappedDatabase wrapped =
+            new WrappedDatabase(
+                database,
+                pool ->
+                    pool.setJdbcUrl(database.getUrl().replace(":" + port, ":" + counter.getPort())),
+                DataSourceOptions.builder());
+        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      wrapped.getInstance().stopClusterDeliveries();
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      connection.setAutoCommit(false);
+      List<Integer> counts = new ArrayList<>();
+      for (int index = 0; index < 2 * WARMUP_COUNT; index++) {
+        Queries.queryString(connection, READ);
+        connection.commit();
+        counts.add(counter.takeCount());
+      }
+
+      assertThat(Collections.min(counts)).isEqualTo(2);
+    }
+  }
+
   /** The first branch on a table also checks the migration keys. */
   @ParameterizedTest
   @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")

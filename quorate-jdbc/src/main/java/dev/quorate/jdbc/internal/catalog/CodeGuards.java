@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.PlanMarker;
 import dev.quorate.jdbc.internal.dialect.StatementNames;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.session.Session;
@@ -27,6 +28,8 @@ public final class CodeGuards {
   private final Cache<String, Optional<StatementNames>> namesBySql = StatementCaches.createCache();
   private final Cache<Key, Optional<CodeGuard>> lookups =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_LOOKUP_COUNT).build();
+  private final Cache<String, Optional<PlanMarker>> markers =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_LOOKUP_COUNT).build();
 
   CodeGuards(Dialect dialect) {
     this.dialect = dialect;
@@ -40,6 +43,47 @@ public final class CodeGuards {
    */
   public @Nullable CodeGuard findGuard(
       Session session, String namespace, String sql, boolean isGlobal) throws SQLException {
+    StatementNames names = findNames(sql);
+    if (storedCode == null || names == null) {
+      return null;
+    }
+    Key key = new Key(namespace, names, isGlobal);
+    Optional<CodeGuard> guard = lookups.getIfPresent(key);
+    if (guard == null) {
+      guard = Optional.ofNullable(storedCode.findGuard(session.getConnection(), names, isGlobal));
+      lookups.put(key, guard);
+    }
+    return guard.orElse(null);
+  }
+
+  /**
+   * Returns null if {@code sql} cannot be marked. The caller must verify the stored code after a
+   * marked run, or else call {@link #discardMarker}.
+   */
+  public @Nullable PlanMarker findMarker(Session session, String namespace, String sql)
+      throws SQLException {
+    if (storedCode == null || findNames(sql) == null) {
+      return null;
+    }
+    Optional<PlanMarker> marker = markers.getIfPresent(namespace);
+    if (marker == null) {
+      marker = Optional.ofNullable(storedCode.createPlanMarker(session.getConnection()));
+      markers.put(namespace, marker);
+    }
+    return marker.orElse(null);
+  }
+
+  /** Returns whether each cached plan with {@code marker} has passed its verification. */
+  public boolean isCurrent(String namespace, PlanMarker marker) {
+    return Optional.of(marker).equals(markers.getIfPresent(namespace));
+  }
+
+  /** Makes the server plan the marked queries again. */
+  public void discardMarker(String namespace) {
+    markers.invalidate(namespace);
+  }
+
+  private @Nullable StatementNames findNames(String sql) throws SQLException {
     if (storedCode == null) {
       return null;
     }
@@ -50,17 +94,7 @@ public final class CodeGuards {
               .filter(found -> storedCode.canGuard(sql, found));
       namesBySql.put(sql, names);
     }
-    if (names.isEmpty()) {
-      return null;
-    }
-    Key key = new Key(namespace, names.get(), isGlobal);
-    Optional<CodeGuard> guard = lookups.getIfPresent(key);
-    if (guard == null) {
-      guard =
-          Optional.ofNullable(storedCode.findGuard(session.getConnection(), key.names, isGlobal));
-      lookups.put(key, guard);
-    }
-    return guard.orElse(null);
+    return names.orElse(null);
   }
 
   /** Follows DDL that may have happened, which can make a guard possible or faster. */
@@ -70,5 +104,6 @@ public final class CodeGuards {
 
   void invalidateGuards() {
     lookups.invalidateAll();
+    markers.invalidateAll();
   }
 }

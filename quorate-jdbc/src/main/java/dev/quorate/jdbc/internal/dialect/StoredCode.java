@@ -119,6 +119,11 @@ public interface StoredCode {
     return null;
   }
 
+  /** Returns a new marker for the statements that {@link #canGuard} accepts, if one is possible. */
+  default @Nullable PlanMarker createPlanMarker(Connection connection) throws SQLException {
+    return null;
+  }
+
   /** Returns whether the query {@code sql}, which names no relation, can have an implicit call. */
   default boolean mayCallImplicitly(String sql) {
     return false;

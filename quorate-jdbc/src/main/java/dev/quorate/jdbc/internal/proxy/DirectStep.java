@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
 import dev.quorate.jdbc.internal.capture.WriteResult;
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
+import dev.quorate.jdbc.internal.dialect.PlanMarker;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.LeadingStatements;
 import dev.quorate.jdbc.internal.session.NewCodeException;
@@ -58,6 +59,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   private @Nullable Statement statement;
   private String sentSql = "";
   private @Nullable String codeCondition;
+  private @Nullable PlanMarker planMarker;
   private boolean isConditionUnconfirmed;
   private boolean mayHaveFurtherResults;
   private boolean hasUnrecordedResult;
@@ -149,6 +151,15 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   /** Returns whether the latest run has had neither a guard nor a true condition. */
   boolean isConditionUnconfirmed() {
     return isConditionUnconfirmed;
+  }
+
+  /** Makes only the next run use {@code marker} instead of that condition. */
+  void setPlanMarker(PlanMarker marker) {
+    planMarker = marker;
+  }
+
+  boolean hasCodeCondition() {
+    return codeCondition != null;
   }
 
   /** Runs {@code listener} after each successful execution. */
@@ -313,20 +324,29 @@ final class DirectStep implements Step, SessionHolder.Cursor {
                 && (log.isRecording() || !session.isInTransaction())
             ? holder.findCodeGuard(request.sql, /* isGlobal= */ false)
             : null;
-    if (guard == null) {
-      sendStatement(session, codeCondition);
+    PlanMarker marker = guard == null ? planMarker : null;
+    planMarker = null;
+    if (marker != null) {
+      sendGuarded(session, marker.prefix(), marker.isUnmarkedSql());
+    } else if (guard != null) {
+      sendGuarded(session, guard, null);
     } else {
-      session.setCodeGuard(guard);
-      try {
-        sendStatement(session, null);
-      } catch (NewCodeException failure) {
-        throw session.isInTransaction() ? failure : new ReplanException(failure);
-      } finally {
-        session.setCodeGuard(null);
-      }
+      sendStatement(session, codeCondition);
     }
     if (runListener != null) {
       runListener.runAction();
+    }
+  }
+
+  private void sendGuarded(Session session, CodeGuard guard, @Nullable String trailingCondition)
+      throws SQLException {
+    session.setCodeGuard(guard);
+    try {
+      sendStatement(session, trailingCondition);
+    } catch (NewCodeException failure) {
+      throw session.isInTransaction() ? failure : new ReplanException(failure);
+    } finally {
+      session.setCodeGuard(null);
     }
   }
 

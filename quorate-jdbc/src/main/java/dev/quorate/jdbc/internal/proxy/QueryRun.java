@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
+import dev.quorate.jdbc.internal.dialect.PlanMarker;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.reads.RowKeys;
@@ -72,6 +73,10 @@ final class QueryRun {
   private final boolean isStreamedRange;
   private final boolean readsRowKeys;
   private QueryKeys keys;
+
+  /** Null once the run with it has been verified. */
+  private @Nullable PlanMarker planMarker;
+
   private boolean hasRunUnknownCode;
   private boolean isAccepted;
   private boolean isDecided;
@@ -136,7 +141,14 @@ final class QueryRun {
       step.beginRun();
       statement.runStatement();
     } else {
-      connection.runStep(step);
+      planMarker = LocalCodeCheck.markQuery(connection, step);
+      try {
+        connection.runStep(step);
+      } finally {
+        if (planMarker != null) {
+          LocalCodeCheck.discardMarker(connection);
+        }
+      }
     }
   }
 
@@ -238,7 +250,8 @@ final class QueryRun {
               : step.getPlan().computeRedefinitionKeys(connection.getHolder()).getKeys());
       keys = new QueryKeys(extended, parameterKeys.coverage(), false);
     }
-    hasRunUnknownCode = LocalCodeCheck.hasRunUnknownCode(connection, step);
+    hasRunUnknownCode = LocalCodeCheck.hasRunUnknownCode(connection, step, planMarker);
+    planMarker = null;
     if (hasRunUnknownCode) {
       Set<ReadKey> extended = new HashSet<>(keys.keys());
       extended.add(ReadKey.EVERY_WRITER);

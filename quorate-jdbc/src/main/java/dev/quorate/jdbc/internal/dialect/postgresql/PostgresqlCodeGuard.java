@@ -1,8 +1,10 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
+import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.PlanMarker;
 import dev.quorate.jdbc.internal.dialect.StatementNames;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -13,6 +15,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class PostgresqlCodeGuard implements CodeGuard {
   private static final String FIND_FUNCTION = "quorate_find_code";
   private static final String CHECK_FUNCTION = "quorate_check_code";
-  static final List<String> FUNCTION_NAMES = List.of(FIND_FUNCTION, CHECK_FUNCTION);
+  private static final String MARK_FUNCTION = "quorate_mark_plan";
+  static final List<String> FUNCTION_NAMES = List.of(FIND_FUNCTION, CHECK_FUNCTION, MARK_FUNCTION);
 
   /** A condition on {@code pg_proc routine}. Languages 12 and 13 are internal and C. */
   private static final String IS_STORED_CODE_SQL =
@@ -97,12 +101,20 @@ final class PostgresqlCodeGuard implements CodeGuard {
         includes_domains) THEN 'quorate_check_code_failed' ELSE 'true' END AS boolean)\
       """;
 
-  static final List<String> DEFINITIONS = List.of(FIND_CODE_SQL, CHECK_CODE_SQL);
+  /** The planner evaluates it. The setting ends with the transaction. */
+  private static final String MARK_PLAN_SQL =
+      """
+      CREATE OR REPLACE FUNCTION quorate_mark_plan(marker_id bigint) RETURNS text
+      LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE
+      AS $$ BEGIN RETURN pg_catalog.set_config('quorate.has_planned', 'on', true); END $$\
+      """;
+
+  static final List<String> DEFINITIONS = List.of(FIND_CODE_SQL, CHECK_CODE_SQL, MARK_PLAN_SQL);
 
   private static final String IS_CALLABLE_SQL =
       """
-      SELECT count(*) = 2 FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
-      WHERE nspname = CAST(? AS name) AND proname IN ('quorate_find_code', 'quorate_check_code')
+      SELECT count(*) = 3 FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
+      WHERE nspname = CAST(? AS name) AND proname IN ('quorate_find_code', 'quorate_check_code', 'quorate_mark_plan')
         AND has_schema_privilege(n.oid, 'USAGE') AND has_function_privilege(p.oid, 'EXECUTE')
       """;
 
@@ -128,26 +140,15 @@ final class PostgresqlCodeGuard implements CodeGuard {
   private final boolean needsRenewal;
 
   private PostgresqlCodeGuard(
-      Dialect dialect,
-      @Nullable String epoch,
-      String arguments,
-      boolean readsOnlyWrittenTable,
-      boolean needsRenewal) {
-    this.needsRenewal = needsRenewal;
-    this.readsOnlyWrittenTable = readsOnlyWrittenTable;
-    // The planner skips an expression without a reference, even if only an unused one has that.
+      String checkSql, String assertion, boolean readsOnlyWrittenTable, boolean needsRenewal) {
+    // The planner skips an expression without a reference, but counts one from an unused
+    // expression.
     expressions =
         "quorate_check AS MATERIALIZED (SELECT %s), quorate_use AS (TABLE quorate_check)"
-            .formatted(
-                SchemaEpoch.formatShortcut(
-                    epoch, quoteFunction(dialect, CHECK_FUNCTION) + arguments));
-    assertion =
-        "SELECT "
-            + dialect
-                .getAssertion()
-                .replaceFailureText(CHECK_FUNCTION + "_failed")
-                .template()
-                .formatSql("NOT " + quoteFunction(dialect, FIND_FUNCTION) + arguments);
+            .formatted(checkSql);
+    this.assertion = assertion;
+    this.readsOnlyWrittenTable = readsOnlyWrittenTable;
+    this.needsRenewal = needsRenewal;
   }
 
   /** Returns whether a guard is possible for {@code sql}, which has {@code names}. */
@@ -193,19 +194,43 @@ final class PostgresqlCodeGuard implements CodeGuard {
                 names.symbols().replaceAll("[=<>!~*]", ""),
                 includesDomains);
     String epoch = schemaEpoch.readEpoch(connection);
-    boolean isPossible =
-        Queries.queryRows(
-                    connection, IS_CALLABLE_SQL, row -> row.getBoolean(1), dialect.getHomeSchema())
-                .get(0)
-            && Queries.queryRows(
-                    connection,
-                    "SELECT NOT " + quoteFunction(dialect, FIND_FUNCTION) + arguments,
-                    row -> row.getBoolean(1))
-                .get(0);
-    return isPossible
-        ? new PostgresqlCodeGuard(
-            dialect, epoch, arguments, names.readRelations().isEmpty(), schemaEpoch.isEnabled())
+    String hasNoCodeSql = "NOT " + quoteFunction(dialect, FIND_FUNCTION) + arguments;
+    if (!areFunctionsCallable(connection, dialect)
+        || !Queries.queryRows(connection, "SELECT " + hasNoCodeSql, row -> row.getBoolean(1))
+            .get(0)) {
+      return null;
+    }
+    Assertion assertion = dialect.getAssertion().replaceFailureText(CHECK_FUNCTION + "_failed");
+    return new PostgresqlCodeGuard(
+        SchemaEpoch.formatShortcut(epoch, quoteFunction(dialect, CHECK_FUNCTION) + arguments),
+        "SELECT " + assertion.template().formatSql(hasNoCodeSql),
+        names.readRelations().isEmpty(),
+        schemaEpoch.isEnabled());
+  }
+
+  /** The random argument keeps a pooler from sharing the plans of another instance. */
+  static @Nullable PlanMarker createPlanMarker(Connection connection, Dialect dialect)
+      throws SQLException {
+    String markSql =
+        "%s('%s')"
+            .formatted(
+                quoteFunction(dialect, MARK_FUNCTION), UUID.randomUUID().getLeastSignificantBits());
+    return areFunctionsCallable(connection, dialect)
+        ? new PlanMarker(
+            new PostgresqlCodeGuard(
+                markSql,
+                "SELECT pg_catalog.set_config('quorate.has_planned', 'on', true)",
+                /* readsOnlyWrittenTable= */ false,
+                /* needsRenewal= */ false),
+            "pg_catalog.current_setting('quorate.has_planned', true) IS DISTINCT FROM 'on'")
         : null;
+  }
+
+  private static boolean areFunctionsCallable(Connection connection, Dialect dialect)
+      throws SQLException {
+    return Queries.queryRows(
+            connection, IS_CALLABLE_SQL, row -> row.getBoolean(1), dialect.getHomeSchema())
+        .get(0);
   }
 
   @Override

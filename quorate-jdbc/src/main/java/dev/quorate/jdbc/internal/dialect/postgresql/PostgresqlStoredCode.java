@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
+import dev.quorate.jdbc.internal.dialect.PlanMarker;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.StatementNames;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
@@ -247,6 +248,11 @@ final class PostgresqlStoredCode implements StoredCode {
             parameters.toArray(String[]::new))
         ? version
         : null;
+  }
+
+  @Override
+  public @Nullable PlanMarker createPlanMarker(Connection connection) throws SQLException {
+    return epoch.isEnabled() ? null : PostgresqlCodeGuard.createPlanMarker(connection, dialect);
   }
 
   SchemaEpoch getEpoch() {
