@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -186,6 +187,35 @@ final class CombinedDebitTest {
     List<Buyer> buyers = runGroup(List.of(new Buyer(2, STOCK), new Buyer(4, 0)), () -> {});
 
     assertFailsAlone(buyers, "40001");
+  }
+
+  /** Each guard holds for the row that the leader leaves, but not after the other follower. */
+  @Test
+  void sumOfTheFollowersMustLeaveRoomForEachGuard() throws Exception {
+    List<Buyer> buyers = runGroup(List.of(new Buyer(4, 0), new Buyer(2, STOCK - 5)), () -> {});
+
+    commitOthers(buyers, 3);
+    assertThatThrownBy(buyers.get(3).work::join).cause().extracting("SQLState").isEqualTo("40001");
+    assertSold(1 + 1 + 4);
+  }
+
+  @Test
+  void followersShareOneUpdateUnlessTheVersionWrapsAround() throws Exception {
+    List<String> updates = new CopyOnWriteArrayList<>();
+    wrapped.getInstance().getPausePoint().setExecutionListener(updates::add);
+    for (int version : List.of(0, Integer.MAX_VALUE - 3)) {
+      updates.clear();
+      database.execute("UPDATE stock SET version = " + version);
+      commitOthers(
+          runGroup(List.of(new Buyer(2, 5), new Buyer(4, 9), new Buyer(8, 0)), () -> {}), -1);
+      assertThat(database.queryRows("SELECT version FROM stock"))
+          .containsExactly(String.valueOf(version + 5));
+      // PostgreSQL sends single updates as one batch.
+      assertThat(updates)
+          .filteredOn(sql -> sql.contains("quantity = quantity - ?"))
+          .hasSize(version == 0 ? 2 : engine.isMysqlFamily() ? 5 : 3);
+    }
+    assertSold(32);
   }
 
   @Test
@@ -368,7 +398,7 @@ final class CombinedDebitTest {
 
   private void commitOthers(List<Buyer> buyers, int excludedIndex) {
     for (Buyer buyer : buyers) {
-      if (!buyer.equals(buyers.get(excludedIndex))) {
+      if (buyers.indexOf(buyer) != excludedIndex) {
         buyer.work.join();
         buyer.transaction.commit();
       }

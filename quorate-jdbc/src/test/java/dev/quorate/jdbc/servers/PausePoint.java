@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import javax.sql.DataSource;
 
@@ -27,12 +28,18 @@ final class PausePoint {
   private volatile CompletableFuture<Void> resumed = new CompletableFuture<>();
 
   private volatile boolean countsOnlyCommits;
+  private volatile Consumer<String> executionListener = sql -> {};
 
   @SuppressWarnings("ThreadLocalUsage") // A condition applies to one instance.
   private final ThreadLocal<Callable<Boolean>> replyLossCondition = new ThreadLocal<>();
 
   DataSource wrapDataSource(DataSource pool) {
-    return wrapObject(DataSource.class, pool);
+    return wrapObject(DataSource.class, pool, "");
+  }
+
+  /** Passes the SQL of each later execution of a prepared statement to {@code listener}. */
+  void setExecutionListener(Consumer<String> listener) {
+    executionListener = listener;
   }
 
   /** Lets {@code callCount} statements and commits pass, and pauses before the next. */
@@ -80,7 +87,7 @@ final class PausePoint {
     resumption.complete(null);
   }
 
-  private <T> T wrapObject(Class<T> type, Object target) {
+  private <T> T wrapObject(Class<T> type, Object target, String preparedSql) {
     AtomicBoolean hasStatement = new AtomicBoolean(); // Before one, there is nothing to commit.
     return Interceptors.createProxy(
         type,
@@ -93,6 +100,9 @@ final class PausePoint {
             return invocation.call();
           }
           String name = method.getName();
+          if (name.startsWith("execute")) {
+            executionListener.accept(preparedSql);
+          }
           boolean reachesDatabase =
               (name.startsWith("execute") && !countsOnlyCommits)
                   || name.equals("commit")
@@ -114,7 +124,8 @@ final class PausePoint {
           Class<?> resultType = method.getReturnType();
           hasStatement.compareAndSet(false, Statement.class.isAssignableFrom(resultType));
           return resultType == Connection.class || Statement.class.isAssignableFrom(resultType)
-              ? wrapObject(resultType, result)
+              ? wrapObject(
+                  resultType, result, name.equals("prepareStatement") ? (String) arguments[0] : "")
               : result;
         });
   }

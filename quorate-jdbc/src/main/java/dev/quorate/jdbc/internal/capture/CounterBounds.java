@@ -140,8 +140,17 @@ final class CounterBounds {
       sql.appendText(" AND 1 = 0");
       return;
     }
-    BigDecimal rise = convertFromUnits(margin - own.debit());
-    appendComparison(sql, ">=", floor.add(convertFromUnits(margin - own.credit())));
+    appendFallGuard(sql, margin - own.credit());
+    appendRiseGuards(sql, margin - own.debit());
+  }
+
+  /** Appends the condition that the value may fall by {@code unitCount} escrow units. */
+  void appendFallGuard(SqlBuilder sql, long unitCount) {
+    appendComparison(sql, ">=", floor.add(convertFromUnits(unitCount)));
+  }
+
+  void appendRiseGuards(SqlBuilder sql, long unitCount) {
+    BigDecimal rise = convertFromUnits(unitCount);
     if (ceiling != null) {
       appendComparison(sql, "<=", ceiling.subtract(rise));
     }

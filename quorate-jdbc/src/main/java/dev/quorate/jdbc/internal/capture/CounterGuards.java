@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +57,17 @@ final class CounterGuards {
     static final Limit UNKNOWN = new Limit(false, BigDecimal.ZERO, -1);
   }
 
-  /** {@code operand} is null if it is a column, or more than a number. */
+  /**
+   * {@code operand} is null if it is a column, or more than a number. The positions delimit its
+   * parameters among those of the predicate.
+   */
   private record Guard(
-      Operand addend, boolean isStrict, @Nullable Operand operand, int columnIndex) {}
+      Operand addend,
+      boolean isStrict,
+      @Nullable Operand operand,
+      int columnIndex,
+      int startPosition,
+      int endPosition) {}
 
   private final boolean isMinimum;
   private final List<Guard> guards;
@@ -71,7 +80,7 @@ final class CounterGuards {
   /** Returns null if {@code predicate} uses the column {@code columnIndex} in any other way. */
   static @Nullable CounterGuards findGuards(
       Table table, int columnIndex, SqlFragment predicate, SqlSyntax syntax) {
-    String text = Scripts.maskCommentsAndStrings(predicate.text(), syntax);
+    String text = Scripts.maskCommentsAndStrings(predicate.text(), syntax, "''");
     String name = "\\b" + Pattern.quote(table.getColumn(columnIndex).name()) + "\\b";
     for (String suffix : List.of(MINIMUM_SUFFIX, MAXIMUM_SUFFIX)) {
       Matcher matcher = Pattern.compile(GUARD_PREFIX + name + suffix).matcher(text);
@@ -89,6 +98,12 @@ final class CounterGuards {
       }
     }
     return null;
+  }
+
+  /** Returns the positions of the guards' parameters among those of the predicate. */
+  IntStream streamPositions() {
+    return guards.stream()
+        .flatMapToInt(guard -> IntStream.range(guard.startPosition, guard.endPosition));
   }
 
   boolean isMinimum() {
@@ -124,13 +139,21 @@ final class CounterGuards {
         match.group(1) == null ? new Operand.Literal(0L) : parseNumber(predicate, text, match);
     boolean isStrict = match.group(2).isEmpty();
     Matcher operand = SIMPLE_OPERAND.matcher(text).region(match.end(), text.length());
-    if (!operand.lookingAt()) {
-      return new Guard(addend, isStrict, null, -1);
+    if (!operand.lookingAt() || countPlaceholders(text) != predicate.parameterIndexes().size()) {
+      return new Guard(addend, isStrict, null, -1, 0, 0);
     }
+    int startPosition = countPlaceholders(text.substring(0, match.start()));
+    int endPosition = countPlaceholders(text.substring(0, operand.end()));
     return operand.group(1) != null
-        ? new Guard(addend, isStrict, parseNumber(predicate, text, operand), -1)
+        ? new Guard(
+            addend, isStrict, parseNumber(predicate, text, operand), -1, startPosition, endPosition)
         : new Guard(
-            addend, isStrict, null, table.findColumn(new Identifier(operand.group(2), false)));
+            addend,
+            isStrict,
+            null,
+            table.findColumn(new Identifier(operand.group(2), false)),
+            startPosition,
+            endPosition);
   }
 
   /** Parses group 1 of {@code match}. */

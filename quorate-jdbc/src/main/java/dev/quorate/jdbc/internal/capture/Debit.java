@@ -100,6 +100,18 @@ public final class Debit {
     return reservation.fitsMargins(image);
   }
 
+  ReservationPlan getPlan() {
+    return plan;
+  }
+
+  Reservation getReservation() {
+    return requireNonNull(reservation);
+  }
+
+  @Nullable List<@Nullable Object> listUnguardedValues() throws SQLException {
+    return plan.listUnguardedValues(parameters);
+  }
+
   public SqlBuilder composeWrite() throws SQLException {
     SqlBuilder sql = plan.composeWrite(parameters, amounts, null);
     requireNonNull(reservation).appendMarginGuards(sql);

@@ -85,6 +85,14 @@ final class Reservation {
         .allMatch(part -> part.entry.hasMargin() && part.fitsMargin(row, part.entry.getMargin()));
   }
 
+  long getMargin(Amount amount) {
+    return parts.stream()
+        .filter(part -> part.amount.equals(amount))
+        .mapToLong(part -> part.entry.getMargin())
+        .max()
+        .orElse(0);
+  }
+
   boolean hasMarginGuards() {
     return parts.stream().anyMatch(part -> part.entry.getMargin() != 0);
   }

@@ -21,6 +21,7 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Equality;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.sql.Volatility;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.Change.VersionChange;
 import dev.quorate.jdbc.internal.undo.Counters;
@@ -45,6 +46,8 @@ final class ReservationPlan implements Plan.Write {
   private final boolean namesOneRow;
   private final boolean selectsOneRow;
   private final boolean isCombinable;
+  private final boolean isSummable;
+
   private final ModificationPlan exclusivePlan;
 
   /** Whether the last transaction that wrote first by this statement committed right after it. */
@@ -66,6 +69,10 @@ final class ReservationPlan implements Plan.Write {
             && !needsExactCounters
             && shape.hasStablePredicate()
             && !Versions.isSecondaryTable(table);
+    isSummable =
+        !table.hasTriggers()
+            && !selector.getTraits().getVolatility().isAtLeast(Volatility.RANDOM)
+            && shape.hasOnlyAmountParameters();
     exclusivePlan = createExclusivePlan(statement, selector);
   }
 
@@ -289,6 +296,18 @@ final class ReservationPlan implements Plan.Write {
     return values.contains(Parameters.UNKNOWN_VALUE) ? null : values;
   }
 
+  /**
+   * Like {@link #listPredicateValues}, without those of guards. Returns null if no {@link
+   * SummedWrite} can replace the statement.
+   */
+  @Nullable List<@Nullable Object> listUnguardedValues(Parameters parameters) throws SQLException {
+    List<@Nullable Object> values = isSummable ? listPredicateValues(parameters) : null;
+    if (values != null) {
+      shape.streamGuardPositions().forEach(position -> values.set(position, null));
+    }
+    return values;
+  }
+
   /** Like {@link #predictLocks}, for a result of {@link #previewRow}. */
   @Nullable Reservation predictReservation(
       Capture capture, Parameters parameters, List<Amount> amounts, Tuple image)
@@ -314,6 +333,10 @@ final class ReservationPlan implements Plan.Write {
     } else {
       table.getKey().bindValues(sql.appendText(" WHERE " + table.getKeyPredicate()), key);
     }
+    return appendBoundGuards(sql, amounts);
+  }
+
+  SqlBuilder appendBoundGuards(SqlBuilder sql, List<Amount> amounts) {
     for (Amount amount : amounts) {
       CounterBounds bounds = amount.counter().bounds();
       if (bounds != null) {

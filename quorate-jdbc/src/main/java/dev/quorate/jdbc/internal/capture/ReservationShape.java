@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -101,6 +102,36 @@ final class ReservationShape {
 
   boolean addsToReservableColumn() {
     return counters.stream().anyMatch(counter -> counter.bounds != null);
+  }
+
+  /**
+   * Returns whether two executions assign the same, apart from their amounts and one version each.
+   */
+  boolean hasOnlyAmountParameters() {
+    int versionIndex = Versions.findOwnColumn(table);
+    return statement.head().parameterIndexes().size()
+            == counters.stream()
+                .filter(counter -> counter.delta.amount() instanceof Operand.Parameter)
+                .count()
+        && statement.assignments().stream()
+            .allMatch(
+                each ->
+                    versionIndex < 0
+                        || table.findColumn(each.column().name()) != versionIndex
+                        || (each.value() instanceof Delta delta
+                            && !delta.isSubtraction()
+                            && delta.amount().equals(new Operand.Literal(1L))));
+  }
+
+  /**
+   * Returns the positions, among the predicate's parameters, of those that the amounts' demands
+   * cover.
+   */
+  IntStream streamGuardPositions() {
+    return counters.stream()
+        .map(counter -> guards.get(counter.columnIndex))
+        .filter(Objects::nonNull)
+        .flatMapToInt(CounterGuards::streamPositions);
   }
 
   /** Returns the columns that it adds to and that are not reservable. */

@@ -76,6 +76,10 @@ public final class Scripts {
 
   /** Returns {@code sql} with a space for comments, and {@code ?} for each single-quoted string. */
   public static String maskCommentsAndStrings(String sql, SqlSyntax syntax) {
+    return maskCommentsAndStrings(sql, syntax, "?");
+  }
+
+  public static String maskCommentsAndStrings(String sql, SqlSyntax syntax, String stringMask) {
     Tokens tokens;
     try {
       tokens = Lexer.tokenize(sql, syntax);
@@ -89,7 +93,7 @@ public final class Scripts {
         text.append(' ');
       }
       String source = sql.substring(token.startOffset(), token.endOffset());
-      text.append(source.startsWith("'") ? "?" : source);
+      text.append(source.startsWith("'") ? stringMask : source);
     }
     return text.toString();
   }

@@ -6,6 +6,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.Debit;
+import dev.quorate.jdbc.internal.capture.SummedWrite;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -195,6 +196,14 @@ public final class HotDebit {
                 .map(each -> each.getBranch().createUndoRow(each.debit.createUndoRecord()))
                 .toList());
     retainFollowers(follower -> insertedIds.contains(follower.getBranch().getBranchId()));
+    SqlBuilder sum =
+        followers.size() < 2
+            ? null
+            : SummedWrite.composeWrite(debit, followers.stream().map(each -> each.debit).toList());
+    if (sum != null && session.executeUpdate(sum) == 1) {
+      session.getWriteCounter().addExpectedRows(followers.size() + 1L);
+      return;
+    }
     List<SqlBuilder> writes = new ArrayList<>();
     for (HotDebit follower : followers) {
       writes.add(follower.debit.composeWrite());

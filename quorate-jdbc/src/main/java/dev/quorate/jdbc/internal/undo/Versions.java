@@ -94,6 +94,14 @@ public final class Versions {
         + " + 1 END";
   }
 
+  /** Returns the value after which {@link #formatIncrement} wraps around. */
+  public static long getMaxVersion(Table table, int columnIndex) {
+    return getRange(table.getColumn(columnIndex).codec())
+        .max
+        .min(BigInteger.valueOf(Long.MAX_VALUE))
+        .longValue();
+  }
+
   /**
    * Returns the image value that follows the highest of {@code versions}, or null if none is a
    * number. A version is higher than another if it follows it by less than half of the range.
