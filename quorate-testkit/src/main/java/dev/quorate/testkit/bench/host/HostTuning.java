@@ -47,11 +47,11 @@ public record HostTuning(
   }
 
   /**
-   * With memory participants, each event loop of the load process allocates up to 200 MB/s. It gets
-   * a young generation that lasts about a second, in huge pages that are touched before the load
-   * starts. See journal/load-process-cpu.md.
+   * An event loop that runs SQLite or memory participants allocates up to 200 MB/s. It gets a young
+   * generation that lasts about a second, in huge pages that are touched before the load starts.
+   * See journal/load-process-cpu.md.
    */
-  static List<String> listMemoryLoadHeapOptions(int loopCount) {
+  static List<String> listBusyLoopHeapOptions(int loopCount) {
     int threadCount = Math.min(loopCount, countProcessors());
     return List.of(
         "-Xms" + (256 + 512 * threadCount) + "m",

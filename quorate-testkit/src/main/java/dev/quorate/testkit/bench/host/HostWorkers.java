@@ -143,7 +143,7 @@ final class HostWorkers {
               LoadMain.class,
               LoadProcessControl.class,
               clockOffsetUs,
-              usesMemory ? HostTuning.listMemoryLoadHeapOptions(loopCount) : List.of());
+              usesMemory ? HostTuning.listBusyLoopHeapOptions(loopCount) : List.of());
       process
           .startProcess()
           .startWorker(

@@ -48,7 +48,7 @@ final class ServiceProcess {
         "service-" + context.catalog().getInstance(instanceIndexes.getFirst()).formatName();
     process =
         context.createWorkerProcess(
-            name, ServiceMain.class, ServiceControl.class, clockOffsetUs, List.of());
+            name, ServiceMain.class, ServiceControl.class, clockOffsetUs, listHeapOptions());
   }
 
   /** Distributes the machine's instances over processes, which it does not start. */
@@ -116,9 +116,21 @@ final class ServiceProcess {
     return newAddresses;
   }
 
+  /** A process with one loop is a fault's target, which must restart quickly. */
+  private List<String> listHeapOptions() {
+    int loopCount = computeEventLoopCount();
+    return runsBranchesOnLoops() && loopCount > 1 && new WorkerLoops(context).hasHighRate()
+        ? HostTuning.listBusyLoopHeapOptions(loopCount)
+        : List.of();
+  }
+
+  private boolean runsBranchesOnLoops() {
+    return context.spec().participants() == ParticipantKind.SQLITE
+        && context.spec().settings().sync() == DatabaseSync.NORMAL;
+  }
+
   private int computeEventLoopCount() {
-    if (context.spec().participants() != ParticipantKind.SQLITE
-        || context.spec().settings().sync() != DatabaseSync.NORMAL) {
+    if (!runsBranchesOnLoops()) {
       return context.tuning().computeClientLoopCount(instanceIndexes.size());
     }
     long databaseCount =

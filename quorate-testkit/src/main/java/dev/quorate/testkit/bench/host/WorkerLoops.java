@@ -3,6 +3,7 @@ package dev.quorate.testkit.bench.host;
 import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.workload.Phase;
 import dev.quorate.testkit.workload.Workload;
+import java.util.List;
 
 /**
  * Sizes the event loops of the service and load processes. A loop that is mostly idle pays a
@@ -14,13 +15,20 @@ record WorkerLoops(HostContext context) {
   private static final int SQLITE_RATE_PER_LOOP = 1_000;
   private static final int MEMORY_RATE_PER_LOOP = 7_000;
 
+  private static final int MIN_HIGH_RATE_PER_S = 4_000;
+
   /** Returns the loops of a service process that also run its SQLite branches. */
   int computeDatabaseLoopCount(int databaseCount) {
     int loopCount =
         context.plan().nodeIds().isEmpty() && !context.plan().hasLoadWorker()
             ? HostTuning.countProcessors() * 3 / 4
-            : limitByRate(HostTuning.countProcessors() * 15 / 32, SQLITE_RATE_PER_LOOP);
+            : limitByRate(HostTuning.countProcessors() * 20 / 32, SQLITE_RATE_PER_LOOP);
     return Math.clamp(loopCount / context.tuning().computeServiceProcessCount(), 1, databaseCount);
+  }
+
+  /** Returns whether the run can offer enough load for a heap that is sized in advance. */
+  boolean hasHighRate() {
+    return context.tuning().saturates() || computePeakRatePerS() >= MIN_HIGH_RATE_PER_S;
   }
 
   /** With memory participants, the load process also does the work of all services. */
@@ -49,9 +57,14 @@ record WorkerLoops(HostContext context) {
     if (context.tuning().saturates() || !workload.faults().isEmpty()) {
       return maxLoopCount;
     }
-    double peakRatePerS =
-        workload.phases().stream().mapToDouble(Phase::getRatePerS).max().orElse(0);
     return Math.clamp(
-        Math.round(peakRatePerS / ratePerLoop), Math.ceilDiv(maxLoopCount, 2), maxLoopCount);
+        Math.round(computePeakRatePerS() / ratePerLoop),
+        Math.ceilDiv(maxLoopCount, 2),
+        maxLoopCount);
+  }
+
+  private double computePeakRatePerS() {
+    List<Phase> phases = context.catalog().getWorkload().phases();
+    return phases.stream().mapToDouble(Phase::getRatePerS).max().orElse(0);
   }
 }

@@ -20,11 +20,12 @@ public final class BranchServer implements AutoCloseable {
     void startBranch(int instanceIndex, BranchCall call, BranchCallback callback);
   }
 
-  private final EventLoopGroup eventLoops = Transport.startEventLoops("branch-server", 1);
+  private final EventLoopGroup eventLoops;
   private final InetSocketAddress address;
 
   /** Listens on {@code bindAddress}, whose port may be 0 for a free one. */
-  public BranchServer(InetSocketAddress bindAddress, Handler handler) {
+  public BranchServer(InetSocketAddress bindAddress, int threadCount, Handler handler) {
+    eventLoops = Transport.startEventLoops("branch-server", threadCount);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)

@@ -14,13 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the instances of {@link BranchServer}s. An instance without an address is unreachable. */
 public final class SocketBranchCaller implements BranchCaller, AutoCloseable {
+  /** A host has one connection for each thread. */
+  private record ConnectionKey(InetSocketAddress address, int threadIndex) {}
+
+  private final int threadCount;
   private final EventLoopGroup eventLoops;
-  private final Map<InetSocketAddress, HostConnection> connectionsByAddress =
-      new ConcurrentHashMap<>();
+  private final Map<ConnectionKey, HostConnection> connectionsByKey = new ConcurrentHashMap<>();
   private final AtomicReferenceArray<@Nullable HostConnection> connectionsByInstance;
 
   /** One thread carries about 100,000 calls per second. */
   public SocketBranchCaller(Catalog catalog, int threadCount) {
+    this.threadCount = threadCount;
     eventLoops = Transport.startEventLoops("branch-caller", threadCount);
     connectionsByInstance = new AtomicReferenceArray<>(catalog.listInstances().size());
   }
@@ -31,8 +35,9 @@ public final class SocketBranchCaller implements BranchCaller, AutoCloseable {
    */
   public void setAddress(int instanceIndex, InetSocketAddress address) {
     HostConnection connection =
-        connectionsByAddress.computeIfAbsent(
-            address, _ -> new HostConnection(eventLoops.next(), address));
+        connectionsByKey.computeIfAbsent(
+            new ConnectionKey(address, instanceIndex % threadCount),
+            _ -> new HostConnection(eventLoops.next(), address));
     connection.awaitFirstAttempt();
     connectionsByInstance.set(instanceIndex, connection);
   }

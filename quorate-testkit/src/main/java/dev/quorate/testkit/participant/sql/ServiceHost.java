@@ -44,6 +44,7 @@ public final class ServiceHost implements ParticipantHost {
   private static final long CONNECT_TIMEOUT_MS = 5_000;
   private static final long RECONNECT_INTERVAL_NS = 100_000_000;
   private static final int CHECKPOINT_THREAD_COUNT = 3;
+  private static final int LOOPS_PER_SERVER_THREAD = 10;
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<HikariDataSource> pools = new ArrayList<>();
@@ -96,7 +97,9 @@ public final class ServiceHost implements ParticipantHost {
     }
     server =
         new BranchServer(
-            new InetSocketAddress(spec.bindHost(), spec.bindPort()), this::startBranch);
+            new InetSocketAddress(spec.bindHost(), spec.bindPort()),
+            Math.ceilDiv(clientFactories.size(), LOOPS_PER_SERVER_THREAD),
+            this::startBranch);
   }
 
   public InetSocketAddress getAddress() {

@@ -38,7 +38,7 @@ class HostConnectionTest {
   private final EventLoopGroup eventLoops = Transport.startEventLoops("test", 1);
   private final BranchServer server =
       new BranchServer(
-          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), this::startBranch);
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, this::startBranch);
   private final HostConnection connection =
       new HostConnection(eventLoops.next(), server.getAddress());
 
