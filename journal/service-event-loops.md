@@ -113,6 +113,8 @@ limit on open branches would also count lock waits and failovers, and refuse wor
 
 ## Sharing 32 cores
 
+`peak-rate.md` supersedes this section's loop count, and the heap without huge pages.
+
 A process has one loop per database, up to 15/32 of the processors. One loop per six instances, the
 first rule, left a small topology with a single thread.
 

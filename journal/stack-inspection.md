@@ -28,6 +28,7 @@ One walk per write and call is the floor: application code can complete a future
 | The first write of a branch is verified only by `openBranch` | One walk less per branch |
 
 A Spring checkout now walks once for its begin, and once per write and call, over the frames inside the filter or the annotated method. No detection is lost.
+The gain in the Spring checkout was not measured by itself. With SQLite the walks fell from 9% to 1.5% of the services' CPU.
 
 ## Rejected
 

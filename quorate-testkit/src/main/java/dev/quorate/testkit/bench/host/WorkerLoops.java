@@ -17,7 +17,10 @@ record WorkerLoops(HostContext context) {
 
   private static final int MIN_HIGH_RATE_PER_S = 4_000;
 
-  /** Returns the loops of a service process that also run its SQLite branches. */
+  /**
+   * Returns the loops of a service process that also run its SQLite branches. They take about two
+   * thirds of a checkout's processor time; see journal/peak-rate.md.
+   */
   int computeDatabaseLoopCount(int databaseCount) {
     int loopCount =
         context.plan().nodeIds().isEmpty() && !context.plan().hasLoadWorker()
