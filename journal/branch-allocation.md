@@ -24,4 +24,4 @@ The second profile shows 118 KB. It also contains other changes of that day, whi
 ## What remains
 
 No site has more than 5%. Most are the objects of one local transaction: `LockSet`, `Capture` and `StepRunner` for each step and again for the commit,
-`Session` and its eight helpers for each borrow, `ReadTracker` and `ContextReads`. The payload of a branch is about 300 bytes.
+`Session` and its eight helpers for each borrow, `ReadTracker` and `ContextReads`.

@@ -29,7 +29,7 @@ One warm thread, 1 KiB pages, no sync, in µs of CPU.
 | The schema version query; three plain pragmas instead | 2.5; 2.2 |
 | The checkpoint query from the statement cache | 1 |
 
-So the SQL of a checkout has a floor of about 110 µs, and its frames one of about 80. Under load, SQLite's native code takes two to three times its floor,
+So the SQL of a checkout has a floor of about 110 µs, and its frames, at 10 µs per send, one of about 80. Under load, SQLite's native code takes two to three times its floor,
 because each branch finds the caches cold. A branch makes 8.9 `write` calls and writes 4.8 KB, with phase two and checkpoints.
 `SqliteStatementCountTest` pins its statements: seven for an update and six for an insert, none of them prepared anew.
 
@@ -66,7 +66,7 @@ They change no workload and no check. Their gains were not separated, and the fi
 | Change | Reason |
 |---|---|
 | The service process gets a young generation by its loop count, in huge pages that are touched in advance | G1 kept it small to meet its pause goal, and under overload spent up to 3.5 cores on collections. It took at most 0.3 in the second series |
-| 20 of 32 processors are service loops, not 15 | 15 loops were 96% busy below 20,000/s |
+| 20 of 32 processors are service loops, not 15 | The busiest of 15 loops was 96% busy below 20,000/s |
 | One connection for branch calls per load thread, and a server thread per ten loops | One thread received all calls, and was 44% busy at 13,000/s |
 
 ## Draining a backlog under load
