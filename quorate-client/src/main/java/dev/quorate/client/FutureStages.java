@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +28,24 @@ final class FutureStages {
   private static final StackWalker WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
-  /** A walk allocates this many frames at once. They cover a JDBC call without a framework. */
-  private static final int ESTIMATED_FRAME_COUNT = 20;
+  static final int UNKNOWN_SITE = 0;
 
-  private static final StackWalker CLASS_WALKER = createClassWalker();
+  private static final int FRAMES_PER_STEP = 4;
+
+  /** The frames of a first batch that a walk does not show, and room for a deeper caller. */
+  private static final int SPARE_FRAME_COUNT = 4;
+
+  /**
+   * The JVM allocates and decodes frames in batches, of which the first has the estimated depth and
+   * later ones have 32. So there is a walker for each depth, in steps.
+   */
+  private static final StackWalker[] CLASS_WALKERS =
+      IntStream.rangeClosed(1, 48)
+          .mapToObj(stepCount -> createClassWalker(stepCount * FRAMES_PER_STEP))
+          .toArray(StackWalker[]::new);
+
+  /** The index of the walker that suited each site last. Races and collisions cost only time. */
+  private static final byte[] WALKER_INDEXES = new byte[1_024];
 
   private static final String REACTOR_PACKAGE = "reactor.core.publisher.";
   private static final Pattern SHARED_EMITTER =
@@ -91,34 +106,52 @@ final class FutureStages {
    * endsAtAnchor}, it counts only those that the innermost {@link Anchor} encloses.
    */
   static int countEnclosingStages(boolean endsAtAnchor) {
+    return countEnclosingStages(endsAtAnchor, UNKNOWN_SITE);
+  }
+
+  /** Calls with the same {@code siteHash} are expected at the same depth. */
+  static int countEnclosingStages(boolean endsAtAnchor, int siteHash) {
     Class<?> lastClass = endsAtAnchor ? Anchor.class : null;
-    return CLASS_WALKER.walk(frames -> hasRunnerClass(frames.iterator(), lastClass))
-        ? WALKER.walk(frames -> countStages(frames.iterator(), lastClass))
-        : 0;
+    int slot = (2 * siteHash + (endsAtAnchor ? 1 : 0)) & (WALKER_INDEXES.length - 1);
+    int walkerIndex = WALKER_INDEXES[slot];
+    int frameCount =
+        CLASS_WALKERS[walkerIndex].walk(frames -> countFrames(frames.iterator(), lastClass));
+    if (frameCount < 0) {
+      return WALKER.walk(frames -> countStages(frames.iterator(), lastClass));
+    }
+    int bestIndex =
+        Math.min((frameCount + SPARE_FRAME_COUNT) / FRAMES_PER_STEP, CLASS_WALKERS.length - 1);
+    if (bestIndex != walkerIndex) {
+      WALKER_INDEXES[slot] = (byte) bestIndex;
+    }
+    return 0;
   }
 
   /** Java 22 added the option that omits methods, which are most of the cost of a frame. */
-  private static StackWalker createClassWalker() {
+  private static StackWalker createClassWalker(int estimatedDepth) {
     Set<StackWalker.Option> options =
         EnumSet.of(
             StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.SHOW_REFLECT_FRAMES);
     Arrays.stream(StackWalker.Option.values())
         .filter(option -> option.name().equals("DROP_METHOD_INFO"))
         .forEach(options::add);
-    return StackWalker.getInstance(options, ESTIMATED_FRAME_COUNT);
+    return StackWalker.getInstance(options, estimatedDepth);
   }
 
-  private static boolean hasRunnerClass(
+  /** Returns the number of frames up to {@code lastClass}, or -1 if one of them may run stages. */
+  private static int countFrames(
       Iterator<StackWalker.StackFrame> frames, @Nullable Class<?> lastClass) {
+    int frameCount = 0;
     while (frames.hasNext()) {
       Class<?> type = frames.next().getDeclaringClass();
+      frameCount++;
       if (type == lastClass) {
-        return false;
+        break;
       } else if (RUNNER_FLAGS.get(type)) {
-        return true;
+        return -1;
       }
     }
-    return false;
+    return frameCount;
   }
 
   private static int countStages(

@@ -308,15 +308,17 @@ public final class TransactionContext {
   /**
    * For participants: inspects the stack at once, where it is shorter than at each {@link
    * #verifyBinding} of {@code action}. That must be one write, and not the application's own code.
+   *
+   * @param site is equal for writes that probably have the same callers, such as their SQL
    */
   public static <T extends @Nullable Object, E extends Throwable> T callWrite(
-      LocalCallable<T, E> action) throws E {
+      Object site, LocalCallable<T, E> action) throws E {
     Scope scope = findOpenScope();
     if (scope == null || scope.context == null) {
       return action.call();
     }
     boolean wasVerified = scope.isVerified;
-    scope.isVerified = !scope.hasInnerStage();
+    scope.isVerified = !scope.hasInnerStage(site.hashCode());
     try {
       return action.call();
     } finally {
@@ -650,7 +652,11 @@ public final class TransactionContext {
     }
 
     private boolean hasInnerStage() {
-      return FutureStages.countEnclosingStages(position != Position.COUNTED) > stageDepth;
+      return hasInnerStage(FutureStages.UNKNOWN_SITE);
+    }
+
+    private boolean hasInnerStage(int siteHash) {
+      return FutureStages.countEnclosingStages(position != Position.COUNTED, siteHash) > stageDepth;
     }
 
     private static void unlinkClosedScopes() {

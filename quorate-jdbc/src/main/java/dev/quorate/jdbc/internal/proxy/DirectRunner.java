@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.LockingReadPlan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.catalog.UsedNames;
@@ -171,12 +170,11 @@ record DirectRunner(
       throws SQLException {
     LogicalConnection connection = getConnection();
     boolean isCall = query.construct().equals("CALL");
-    boolean isLocalCall = isCall && TransactionContext.getCurrent() == null;
+    boolean isLocalCall = isCall && router.context() == null;
     if (isLocalCall) {
       checkCannotCommit(commands.get(0).sql());
     }
-    boolean needsTransaction =
-        isInTransaction() || (!plan.isEmpty() && TransactionContext.getCurrent() != null);
+    boolean needsTransaction = isInTransaction() || (!plan.isEmpty() && router.context() != null);
     if (connection.isAutoCommit() && (needsTransaction || plan.hasUncapturedWrites())) {
       router.recordSessionEffects(planned, planned.calls().sessionEffects());
     }
@@ -240,7 +238,7 @@ record DirectRunner(
   }
 
   private boolean needsDecidedResult(ReadPlan plan) {
-    return TransactionContext.getCurrent() == null
+    return router.context() == null
         && !plan.isEmpty()
         && !isBatch
         && plan.getValidationLevel() != ValidationLevel.PROVISIONAL

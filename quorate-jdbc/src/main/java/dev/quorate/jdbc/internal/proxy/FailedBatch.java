@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.session.Session;
@@ -95,7 +94,7 @@ record FailedBatch(StatementRouter router, List<Command> commands) {
     FailureKind kind = dialect.classifyFailure(failure);
     return commands.size() > 1
         && connection.isAutoCommit()
-        && TransactionContext.getCurrent() == null
+        && router.context() == null
         && (kind == FailureKind.DUPLICATE_KEY
             || kind == FailureKind.CONSTRAINT
             || (failure.getErrorCode() > 0

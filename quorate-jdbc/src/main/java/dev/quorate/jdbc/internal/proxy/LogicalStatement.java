@@ -558,12 +558,14 @@ public sealed class LogicalStatement extends JdbcWrapper implements Statement
     isExecuting = true;
     try {
       CallRunner runner = createRunner(keyRequest, methodName);
+      String sql = commands.get(0).sql();
       if (methodName.equals("executeBatch")) {
-        results.add(TransactionContext.callWrite(() -> runner.runBatch(commands)));
-      } else if (methodName.equals("executeQuery") || isSelect(commands.get(0).sql())) {
+        results.add(TransactionContext.callWrite(sql, () -> runner.runBatch(commands)));
+      } else if (runner.router().context() == null || !mayLockRows(sql)) {
         runner.runCommand(commands.get(0), results);
       } else {
         TransactionContext.callWrite(
+            sql,
             () -> {
               runner.runCommand(commands.get(0), results);
               return results;
@@ -578,18 +580,24 @@ public sealed class LogicalStatement extends JdbcWrapper implements Statement
   }
 
   /** A wrong answer costs only time: a write is then verified deeper in the stack. */
-  private static boolean isSelect(String sql) {
+  private static boolean mayLockRows(String sql) {
     int index = 0;
     while (index < sql.length() && Character.isWhitespace(sql.charAt(index))) {
       index++;
     }
-    return sql.regionMatches(/* ignoreCase= */ true, index, "SELECT", 0, "SELECT".length());
+    return !startsWith(sql, index, "SELECT")
+        || startsWith(sql, sql.length() - " UPDATE".length(), " UPDATE");
+  }
+
+  private static boolean startsWith(String sql, int index, String text) {
+    return sql.regionMatches(/* ignoreCase= */ true, index, text, 0, text.length());
   }
 
   private CallRunner createRunner(KeyRequest keyRequest, String methodName) {
     return new CallRunner(
         new StatementRouter(
             connection,
+            TransactionContext.getCurrent(),
             visibleStatement,
             this instanceof PreparedStatement,
             options,

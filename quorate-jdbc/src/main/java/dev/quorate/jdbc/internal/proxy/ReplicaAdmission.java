@@ -6,17 +6,17 @@ import dev.quorate.jdbc.internal.capture.Plan;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.PoolServers.Routing;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses the statements that cannot be validated on a read replica's connection. */
 final class ReplicaAdmission {
   private ReplicaAdmission() {}
 
   /** Precedes the planning of a statement. */
-  static void checkContext(LogicalConnection connection) throws SQLException {
+  static void checkContext(LogicalConnection connection, @Nullable TransactionContext context)
+      throws SQLException {
     Routing routing = connection.getParticipant().queryValidator().getRouting();
-    TransactionContext context =
-        routing == Routing.PRIMARY ? null : TransactionContext.getCurrent();
-    if (context != null) {
+    if (context != null && routing != Routing.PRIMARY) {
       context.markRollbackOnly("it used a read replica's connection");
       throw SqlErrors.createRefusal(
           "a statement of a global transaction on a read replica's connection. Obtain the connection inside the transaction; with Spring, set spring.jpa.open-in-view to false");

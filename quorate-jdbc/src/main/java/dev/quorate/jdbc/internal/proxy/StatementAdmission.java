@@ -45,13 +45,15 @@ final class StatementAdmission {
   private StatementAdmission() {}
 
   /** Plans {@code sql}, or refuses it and accounts for that in the connection's transaction. */
-  static Admission admitStatement(LogicalConnection connection, String sql) throws SQLException {
+  static Admission admitStatement(
+      LogicalConnection connection, @Nullable TransactionContext context, String sql)
+      throws SQLException {
     Participant participant = connection.getParticipant();
     SessionHolder holder = connection.getHolder();
-    ReplicaAdmission.checkContext(connection);
+    ReplicaAdmission.checkContext(connection, context);
     if (holder.needsNamespace()) {
-      resolveNamespace(connection, sql);
-    } else if (holder.hasOpenPrediction() && startsBranch(connection, sql)) {
+      resolveNamespace(connection, context, sql);
+    } else if (holder.hasOpenPrediction() && startsBranch(connection, context, sql)) {
       try {
         holder.checkBranchCanBorrow(); // Planning may borrow a connection.
       } catch (SQLException failure) {
@@ -59,7 +61,7 @@ final class StatementAdmission {
       }
     }
     try {
-      if (TransactionContext.getCurrent() == null) {
+      if (context == null) {
         return admitLocalStatement(participant, holder, sql);
       }
       PlannedStatement planned =
@@ -83,21 +85,23 @@ final class StatementAdmission {
       connection.getTransaction().getAdmittedStatements().addStatement(sql);
       CallInspector inspector = participant.catalog().getSchema().getCallInspector();
       return new Admission(
-          admitStoredCode(participant, holder, planned, sql),
+          admitStoredCode(participant, holder, context, planned, sql),
           inspector.findUsedNames(
               holder.getNamespace(), sql, planned.calls(), planned.findWrittenTable()),
           null);
     } catch (SQLException refusal) {
       if (holder.hasOpenPrediction() && isRefusal(refusal)) {
-        resolveNamespace(connection, sql); // Another namespace may permit the statement.
+        resolveNamespace(connection, context, sql); // Another namespace may permit the statement.
       }
       throw connection.recordRefusal(preferParseError(holder, sql, refusal));
     }
   }
 
   /** A query that gets no connection does not fail its global transaction. */
-  static void resolveNamespace(LogicalConnection connection, String sql) throws SQLException {
-    boolean startsBranch = startsBranch(connection, sql);
+  static void resolveNamespace(
+      LogicalConnection connection, @Nullable TransactionContext context, String sql)
+      throws SQLException {
+    boolean startsBranch = startsBranch(connection, context, sql);
     try {
       connection.getHolder().confirmPrediction(startsBranch);
       connection.getHolder().resolveNamespace(startsBranch);
@@ -106,13 +110,17 @@ final class StatementAdmission {
     }
   }
 
-  private static boolean startsBranch(LogicalConnection connection, String sql) {
-    return TransactionContext.getCurrent() != null
-        && connection.getParticipant().planner().mayLockRows(sql);
+  private static boolean startsBranch(
+      LogicalConnection connection, @Nullable TransactionContext context, String sql) {
+    return context != null && connection.getParticipant().planner().mayLockRows(sql);
   }
 
   private static PlannedStatement admitStoredCode(
-      Participant participant, SessionHolder holder, PlannedStatement planned, String sql)
+      Participant participant,
+      SessionHolder holder,
+      @Nullable TransactionContext context,
+      PlannedStatement planned,
+      String sql)
       throws SQLException {
     FunctionCalls calls = planned.calls();
     boolean mayRunStoredCode =
@@ -128,7 +136,7 @@ final class StatementAdmission {
     ReadPlan reads = participant.readAnalyzer().planReads(holder, holder.getNamespace(), sql);
     if (reads.callsWritingRoutine()
         && !(planned.plan() instanceof Plan.Uncaptured)
-        && TransactionContext.getCurrent() == null) {
+        && context == null) {
       WriteScopes.checkLocalWrite(
           participant.isStrict(), () -> "a call of a routine that may write");
     }
@@ -210,7 +218,7 @@ final class StatementAdmission {
       checkLocalStatement(planned.plan(), participant.isStrict());
     }
     return new Admission(
-        control == null ? admitStoredCode(participant, holder, planned, sql) : planned,
+        control == null ? admitStoredCode(participant, holder, null, planned, sql) : planned,
         null,
         control);
   }

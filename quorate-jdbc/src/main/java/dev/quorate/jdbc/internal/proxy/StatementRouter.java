@@ -35,9 +35,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decides how one call of {@code execute} or {@code executeBatch} runs, or refuses it. */
+/**
+ * Decides how one call of {@code execute} or {@code executeBatch} runs, or refuses it.
+ *
+ * @param context the global transaction in which the call began, if any
+ */
 record StatementRouter(
     LogicalConnection connection,
+    @Nullable TransactionContext context,
     Statement statement,
     boolean isPrepared,
     StatementOptions options,
@@ -109,10 +114,10 @@ record StatementRouter(
     boolean areAllCaptured = true;
     boolean runsSeparately = false;
     for (Command command : isPrepared ? commands.subList(0, 1) : commands) {
-      Admission admission = StatementAdmission.admitStatement(connection, command.sql());
+      Admission admission = StatementAdmission.admitStatement(connection, context, command.sql());
       TransactionControl control = admission.control();
       if (!canVerifyNamespace(admission)) {
-        StatementAdmission.resolveNamespace(connection, command.sql());
+        StatementAdmission.resolveNamespace(connection, context, command.sql());
       }
       if (control != null && commands.size() == 1) {
         return executeControl(control, command);
@@ -136,11 +141,10 @@ record StatementRouter(
     }
     SessionHolder holder = connection.getHolder();
     PlannedStatement first = statements.get(0);
-    SessionEffects effects =
-        statements.stream()
-            .map(planned -> planned.calls().sessionEffects())
-            .reduce(SessionEffects::addEffects)
-            .orElseThrow();
+    SessionEffects effects = first.calls().sessionEffects();
+    for (int index = 1; index < statements.size(); index++) {
+      effects = effects.addEffects(statements.get(index).calls().sessionEffects());
+    }
     boolean isQuery = first.plan() instanceof Plan.Unmodified;
     // A replay could change the value of a variable.
     boolean isEarlyRelease =
@@ -304,7 +308,7 @@ record StatementRouter(
         return new Execution(List.of(1L), null, null, null);
       }
     } catch (SQLFeatureNotSupportedException refusal) {
-      if (TransactionContext.getCurrent() != null || !step.isRefused()) {
+      if (context != null || !step.isRefused()) {
         throw refusal;
       }
       return isPrepared || commands.size() == 1
@@ -358,7 +362,7 @@ record StatementRouter(
     Participant participant = connection.getParticipant();
     if (!participant.catalog().hasReservableColumns()
         || !RecordBatch.isSupported(participant.sessions().getDialect())
-        || TransactionContext.getCurrent() == null
+        || context == null
         || keyRequest.isRequested()
         || options.getQueryTimeoutSeconds() > 0
         || !connection.isInterchangeable()) {
