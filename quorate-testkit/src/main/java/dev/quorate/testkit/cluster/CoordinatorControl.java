@@ -24,6 +24,8 @@ public interface CoordinatorControl {
 
   void setFsyncDelayMs(long delayMs);
 
+  void setUplinkDelayMs(long delayMs);
+
   /** Blocks all traffic and discards unsynced writes. The parent must then kill the process. */
   void losePower();
 

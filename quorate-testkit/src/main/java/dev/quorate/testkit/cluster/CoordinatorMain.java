@@ -49,6 +49,11 @@ public final class CoordinatorMain implements CoordinatorControl {
   }
 
   @Override
+  public void setUplinkDelayMs(long delayMs) {
+    network.setUplinkDelayMs(delayMs);
+  }
+
+  @Override
   public int resetClientConnections(double share, Set<String> clientNames, long seed) {
     return network.resetClientConnections(share, clientNames, seed);
   }

@@ -50,6 +50,7 @@ public final class FaultyNode {
             .anyMatch(
                 fault ->
                     fault.kind() == FaultKind.RESET_CONNECTIONS
+ || fault.kind() == FaultKind.SLOW_UPLINK
                         || getNetworkFault(fault) != NetworkFault.NONE));
   }
 
@@ -123,12 +124,17 @@ public final class FaultyNode {
             .map(FaultyNode::getNetworkFault)
             .max(Comparator.naturalOrder())
             .orElse(NetworkFault.NONE));
-    control.setFsyncDelayMs(activeFaults.stream().mapToLong(Fault::delayMs).sum());
+    control.setFsyncDelayMs(sumDelaysMs(FaultKind.SLOW_FSYNC));
+    control.setUplinkDelayMs(sumDelaysMs(FaultKind.SLOW_UPLINK));
     long newOffsetMs = activeFaults.stream().mapToLong(Fault::offsetMs).sum();
     if (newOffsetMs != clockOffsetMs) {
       control.stepClock(newOffsetMs);
       clockOffsetMs = newOffsetMs;
     }
+  }
+
+  private long sumDelaysMs(FaultKind kind) {
+    return activeFaults.stream().filter(fault -> fault.kind() == kind).mapToLong(Fault::delayMs).sum();
   }
 
   private void replaceDisk(Fault fault) {

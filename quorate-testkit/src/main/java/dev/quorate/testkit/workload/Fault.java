@@ -8,7 +8,7 @@ import dev.quorate.client.internal.toml.TomlTable;
  * @param atMs offset from the start of the load
  * @param backlogCount applies to {@link FaultKind#KILL_WITH_BACKLOG}
  * @param offsetMs applies to {@link FaultKind#CLOCK_STEP}
- * @param delayMs applies to {@link FaultKind#SLOW_FSYNC}
+ * @param delayMs applies to {@link FaultKind#SLOW_FSYNC} and {@link FaultKind#SLOW_UPLINK}
  */
 public record Fault(
     int index,

@@ -42,7 +42,7 @@ final class FaultParser {
               kind == FaultKind.CLOCK_STEP
                   ? RangeFields.drawTimeMs(entry, "offset_ms", MIN_OFFSET_MS, random)
                   : 0,
-              kind == FaultKind.SLOW_FSYNC
+              kind == FaultKind.SLOW_FSYNC || kind == FaultKind.SLOW_UPLINK
                   ? RangeFields.drawTimeMs(entry, "delay_ms", 0, random)
                   : 0));
     }
@@ -51,7 +51,7 @@ final class FaultParser {
 
   private static boolean needsCoordinatorTarget(FaultKind kind) {
     return switch (kind) {
-      case PARTITION_FROM_PEERS, DROP_INBOUND, KILL_WITH_BACKLOG, EMPTY_DISK, OLD_DISK -> true;
+      case PARTITION_FROM_PEERS, DROP_INBOUND, SLOW_UPLINK, KILL_WITH_BACKLOG, EMPTY_DISK, OLD_DISK -> true;
       default -> false;
     };
   }

@@ -16,10 +16,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Blocks or resets the connections of one coordinator process.
+ * Blocks, delays or resets the connections of one coordinator process.
  *
  * <p>Dropped packets never leave a gap in a TCP stream: the bytes arrive late, or the connection
  * ends first. So blocked bytes are queued, and delivered when the fault ends if the connection is
@@ -28,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class FaultyNetwork implements ChannelCustomizer {
   private final Set<TrafficFilter> filters = ConcurrentHashMap.newKeySet();
   private volatile NetworkFault fault = NetworkFault.NONE;
+  private volatile long uplinkDelayNanos;
 
   @Override
   public void customizeChannel(Channel channel) {
@@ -38,6 +41,11 @@ public final class FaultyNetwork implements ChannelCustomizer {
   public void setFault(NetworkFault newFault) {
     fault = newFault;
     filters.forEach(TrafficFilter::scheduleDelivery);
+  }
+
+  /** Delays every later write, as the queue of a congested link does. */
+  public void setUplinkDelayMs(long delayMs) {
+    uplinkDelayNanos = TimeUnit.MILLISECONDS.toNanos(delayMs);
   }
 
   /**
@@ -59,7 +67,7 @@ public final class FaultyNetwork implements ChannelCustomizer {
     return resetCount;
   }
 
-  private record BlockedWrite(Object message, ChannelPromise promise) {}
+  private record BlockedWrite(Object message, ChannelPromise promise, long dueNanos) {}
 
   // Netty reports the result of a write or a close through the promise.
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -83,8 +91,12 @@ public final class FaultyNetwork implements ChannelCustomizer {
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-      if (isOutboundBlocked() || !blockedWrites.isEmpty()) {
-        blockedWrites.add(new BlockedWrite(message, promise));
+      long delayNanos = uplinkDelayNanos;
+      if (isOutboundBlocked() || delayNanos > 0 || !blockedWrites.isEmpty()) {
+        blockedWrites.add(new BlockedWrite(message, promise, System.nanoTime() + delayNanos));
+        if (delayNanos > 0) {
+          CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run).execute(this::scheduleDelivery);
+        }
       } else {
         context.write(message, promise);
       }
@@ -139,7 +151,7 @@ public final class FaultyNetwork implements ChannelCustomizer {
       if (context == null) {
         return;
       }
-      while (!blockedWrites.isEmpty() && !isOutboundBlocked()) {
+      while (!blockedWrites.isEmpty() && !isOutboundBlocked() && blockedWrites.element().dueNanos() - System.nanoTime() <= 0) {
         BlockedWrite write = blockedWrites.remove();
         context.writeAndFlush(write.message(), write.promise());
       }

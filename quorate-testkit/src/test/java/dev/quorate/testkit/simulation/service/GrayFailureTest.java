@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that fail partly, under 100 checkouts per second. */
@@ -18,13 +19,13 @@ class GrayFailureTest {
   private static final int BRANCH_COUNT = 3;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void leadershipLeavesANodeWithHalfOfItsBandwidth(long seed) {
+  @CsvSource({"1, 2", "2, 2", "1, 4", "1, 16"})
+  void leadershipLeavesANodeWithAFractionOfItsBandwidth(long seed, int divisor) {
     CheckoutTrial trial = startTrial(seed, 3);
     long packetCount = trial.network.getSentPacketCount(1);
     List<Checkout> healthy = trial.offerLoad(RATE_PER_S, 2_000);
     long packetsPerS = (trial.network.getSentPacketCount(1) - packetCount) / 2;
-    trial.network.limitUplink(1, packetsPerS / 2);
+    trial.network.limitUplink(1, packetsPerS / divisor);
 
     checkRecovery(trial, healthy);
   }
