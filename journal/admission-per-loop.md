@@ -27,6 +27,20 @@ They are single runs, and the capacity varied by a factor of three. The simulate
 
 **The first sample sets the mean size.** An average that started at four branches had reached only 19 of 50 when the step came, because each loop had seen seven commits.
 
+## Many branches
+
+The fourth and the last step estimated a branch's duration from the queueing delay and from the log. Both estimates were too high on a starved machine. With `overload_fifty_branches.toml` at scale 0.04 and 96 groups, the windows sat at their minimum while commits took only 1.5 of their 5 s.
+The home leader sees the real time between a transaction's branches, so that replaced both. The estimate only caps it, to exclude think time.
+
+| Rule | Real: commits/s in each 5 s of the step, at load averages near 50 | Simulated share of the capacity in the first 4 s; over 20 s (four layouts) |
+|---|---|---|
+| The two estimates | 67, 36, 19, 13 | 0.58 to 0.90; 0.64 to 0.87 |
+| The same with twice the delay target | | 0.06 to 0.88; 0.71 to 0.88 |
+| The measured time per branch | 110, 205, 106, 213, with up to 392 timeouts a second | 0.04 to 0.54; 0.65 to 0.87 |
+| **The same, and growth divided by the square root of the size** | 136, 205, 252, 274 | 0.28 to 0.71; 0.71 to 0.86 |
+
+The last real run still lost about 900 transactions to one overshoot at the end of its step.
+
 ## Rejected
 
 | Option | Verdict |
@@ -34,11 +48,23 @@ They are single runs, and the capacity varied by a factor of three. The simulate
 | One window per node | Needs a lock or a hand-over between threads for each begin. The loops follow the processor count, as the capacity does |
 | Slots that a group keeps for its own begins | The group that flushes first would starve the others. One queue serves all groups in order |
 | A minimum of 16, or of 1 with a target that keeps rising | In the simulator, 16 lowered the worst latency from 5.3 to 1.7 s at 55 transactions per second and loop, and did not raise the goodput. A starved machine has delays at any load, and would refuse more |
-| The duration of running transactions, projected to their end | Includes think time, so it would refuse long transactions on an idle cluster |
 | One rule in place of the completion meter, the backlog count and the clients' windows | Not built. Each is the only one that passes a case of `AdmissionTest` or `OverloadTrial`, as [overload.md](overload.md) records |
 
 ## Costs
 
 A burst of over 128 begins at a loop that has never had as many waits for the earlier ones, or for the window to double. That took 512 before, and still does on a node with one loop.
 
-With few groups and 50 branches, the simulated nodes reach only half of their capacity, because the target of 12 ms holds the duration near half of the timeout.
+With one loop per node and 50 branches, the simulated nodes reach only 70% of their capacity, because the window holds the duration near half of the timeout.
+
+## The workloads
+
+`overload.toml` with phases of 30, 20, 3 and 15 s at scale 0.05, so 2,000/s and then 20,000/s, with `memory` participants on loopback and the log on a RAM disk. The eleven cores were shared, at load averages of 70 to 125.
+No run collapsed, and none passed: each missed the commit share of the cold start and the p99 of 100 ms afterwards. The capacity followed the other load, so the share of the peak is unknown.
+
+| Groups | Commits/s before the step | In each 5 s of the step |
+|---|---|---|
+| 12 | 1,943 | 5,432; 8,396; 10,714; 12,894 |
+| 96 | 1,986 | 2,795; 2,937; 2,403; 2,878 |
+| 192 | 2,049 | 2,948; 4,016; 6,252; 4,907 |
+
+The unchanged file passed at scale 0.02 with 96 groups, where its step of 8,000/s was near the capacity.

@@ -8,3 +8,4 @@
 | `GrayFailureTest#oneBusyNodeKeepsItsGroups` | A request costs the node 4 ms instead of 3 | With shorter batching waits, its check that the node is busy (a p99 over 100 ms) no longer held. The load is now higher |
 | `ClientBacklogsTest`, `CompletionMeterTest` | Moved to the package `admission`, unchanged | Their classes moved |
 | `ReplicaPlanTest` | Moved to the package `config`; it asserts the result of `tryRestoreReplicaCount` instead of the absence of an exception | `init` now uses the plan too |
+| `GrayFailureTest#leadershipLeavesANodeWithHalfOfItsBandwidth` | Now `...WithAFractionOfItsBandwidth`. Its third seed became two cases with a quarter and a sixteenth | Only a lower bandwidth needs the followers' election |

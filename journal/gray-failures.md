@@ -34,6 +34,8 @@ Every node judges by itself, and all honor the union of the verdicts. Otherwise 
 
 A transfer needs a round trip and then one more message through the congested link. In the first real run none had completed after 250 ms, and the followers' election moved all four groups. With packet loss, the transfers took 60 to 170 ms.
 
+Without the followers' election, `GrayFailureTest` loses transactions at a quarter of the bandwidth and below. Without the subtraction of the loops' waits, its busy node loses its groups.
+
 ## Relays
 
 Relaying through the target group's members fails if none is reachable, and also if the reachable ones are on the sender's side of the cut. Every peer now relays.

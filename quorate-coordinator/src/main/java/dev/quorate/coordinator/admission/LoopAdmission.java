@@ -84,14 +84,12 @@ public final class LoopAdmission implements AdmissionWindow.Listener<LoopAdmissi
   /**
    * The target falls with the square root of the window, as in Swift. A delay at a small window is
    * more often a busy machine than a queue of transactions, and a large window lengthens collection
-   * pauses. The target is lower if transactions would not finish in time with it.
+   * pauses.
    */
   public int computeTargetDelayMs() {
     double scale = Math.sqrt(4.0 * window.getMinLimit() / window.getLimit());
     return Math.clamp(
-        Math.round(Math.min(scale * MAX_TARGET_DELAY_MS, size.computeAffordableDelayMs())),
-        MIN_TARGET_DELAY_MS,
-        MAX_TARGET_DELAY_MS);
+        Math.round(scale * MAX_TARGET_DELAY_MS), MIN_TARGET_DELAY_MS, MAX_TARGET_DELAY_MS);
   }
 
   /**
@@ -149,6 +147,11 @@ public final class LoopAdmission implements AdmissionWindow.Listener<LoopAdmissi
     size.recordPartialBranchCount(branchCount);
   }
 
+  /** Records the mean time between the latest branches of a running transaction. */
+  public void recordBranchDuration(double durationMs) {
+    size.recordBranchDuration(durationMs);
+  }
+
   public void recordLateDecision() {
     completionMeter.recordLateDecision();
   }
@@ -172,10 +175,14 @@ public final class LoopAdmission implements AdmissionWindow.Listener<LoopAdmissi
       peakEntryLatencyMs = -1;
     }
     double queueLevel = Math.max(beginMeter.takeLevel(), branchMeter.takeLevel());
+    double waitMs =
+        logLatencyMs + computeTargetDelayMs() * queueLevel / CongestionMeter.TARGET_LEVEL;
     beginMeter.setTargetDelayMs(computeTargetDelayMs());
     double durationLevel =
-        Math.max(size.computeLogLevel(logLatencyMs), completionMeter.takeLevel(logLatencyMs));
-    return Math.max(queueLevel, durationLevel);
+        Math.max(size.computeDurationLevel(waitMs), completionMeter.takeLevel(logLatencyMs));
+    double headroom = CongestionMeter.TARGET_LEVEL - Math.max(queueLevel, durationLevel);
+    // Long transactions show the effect of a larger window late, so it grows more slowly for them.
+    return CongestionMeter.TARGET_LEVEL - Math.min(headroom, headroom / Math.sqrt(weight));
   }
 
   @Override

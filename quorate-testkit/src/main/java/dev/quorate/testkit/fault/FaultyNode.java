@@ -50,7 +50,7 @@ public final class FaultyNode {
             .anyMatch(
                 fault ->
                     fault.kind() == FaultKind.RESET_CONNECTIONS
- || fault.kind() == FaultKind.SLOW_UPLINK
+                        || fault.kind() == FaultKind.SLOW_UPLINK
                         || getNetworkFault(fault) != NetworkFault.NONE));
   }
 
@@ -134,7 +134,10 @@ public final class FaultyNode {
   }
 
   private long sumDelaysMs(FaultKind kind) {
-    return activeFaults.stream().filter(fault -> fault.kind() == kind).mapToLong(Fault::delayMs).sum();
+    return activeFaults.stream()
+        .filter(fault -> fault.kind() == kind)
+        .mapToLong(Fault::delayMs)
+        .sum();
   }
 
   private void replaceDisk(Fault fault) {

@@ -51,7 +51,13 @@ final class FaultParser {
 
   private static boolean needsCoordinatorTarget(FaultKind kind) {
     return switch (kind) {
-      case PARTITION_FROM_PEERS, DROP_INBOUND, SLOW_UPLINK, KILL_WITH_BACKLOG, EMPTY_DISK, OLD_DISK -> true;
+      case PARTITION_FROM_PEERS,
+          DROP_INBOUND,
+          SLOW_UPLINK,
+          KILL_WITH_BACKLOG,
+          EMPTY_DISK,
+          OLD_DISK ->
+          true;
       default -> false;
     };
   }

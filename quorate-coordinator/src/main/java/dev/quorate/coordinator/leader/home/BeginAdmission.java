@@ -10,8 +10,8 @@ import dev.quorate.protocol.AdmissionWindow;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 
@@ -22,6 +22,9 @@ public final class BeginAdmission {
   /** See {@link HomeLeader#handleBegin} for {@code idListener}. */
   record PendingBegin(Request request, BeginRequest message, LongConsumer idListener) {}
 
+  /** The group time from which the window counts a transaction, and its branches until then. */
+  private record Renewal(long timeMs, int branchCount) {}
+
   private final LeaderContext context;
   private final ObjLongConsumer<PendingBegin> beginHandler;
   private final LoopAdmission loop;
@@ -29,10 +32,8 @@ public final class BeginAdmission {
   /** The loop's time minus the group time, which is constant during a term. */
   private final long clockOffsetMs;
 
-  /**
-   * By transaction id, the group time from which the window counts it, unless that is its begin.
-   */
-  private final Long2LongMap renewalTimesMs = new Long2LongOpenHashMap();
+  /** By transaction id. The window counts any other transaction from its begin. */
+  private final Long2ObjectMap<Renewal> renewals = new Long2ObjectOpenHashMap<>();
 
   private int waitingCount;
   private boolean isClosed;
@@ -116,21 +117,21 @@ public final class BeginAdmission {
       return;
     }
     loop.recordPartialBranchCount(transaction.getMemberCount());
-    long startMs = renewalTimesMs.getOrDefault(transaction.getId(), transaction.getBeginMs());
+    Renewal previous = renewals.get(transaction.getId());
+    long startMs = previous == null ? transaction.getBeginMs() : previous.timeMs();
     long ageMs = context.nowMs - startMs;
-    if (ageMs >= RENEWAL_AGE_MS && ageMs < AdmissionWindow.HISTORY_MS) {
-      renewalTimesMs.put(transaction.getId(), context.nowMs);
+    int addedCount = transaction.getMemberCount() - (previous == null ? 0 : previous.branchCount());
+    if (addedCount > 0 && ageMs >= RENEWAL_AGE_MS && ageMs < AdmissionWindow.HISTORY_MS) {
+      renewals.put(transaction.getId(), new Renewal(context.nowMs, transaction.getMemberCount()));
       loop.recordEnd(startMs + clockOffsetMs);
       loop.recordStart(context.nowMs + clockOffsetMs);
+      loop.recordBranchDuration((double) ageMs / addedCount);
     }
   }
 
   void recordDecision(Transaction transaction) {
-    long startMs =
-        renewalTimesMs.containsKey(transaction.getId())
-            ? renewalTimesMs.remove(transaction.getId())
-            : transaction.getBeginMs();
-    loop.recordEnd(startMs + clockOffsetMs);
+    Renewal renewal = renewals.remove(transaction.getId());
+    loop.recordEnd((renewal == null ? transaction.getBeginMs() : renewal.timeMs()) + clockOffsetMs);
     if (transaction.getPhase() == Transaction.Phase.COMMITTED) {
       loop.recordCommit(
           context.nowMs - transaction.getBeginMs(),

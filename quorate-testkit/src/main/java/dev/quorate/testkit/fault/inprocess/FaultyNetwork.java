@@ -17,8 +17,8 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Blocks, delays or resets the connections of one coordinator process.
@@ -95,7 +95,8 @@ public final class FaultyNetwork implements ChannelCustomizer {
       if (isOutboundBlocked() || delayNanos > 0 || !blockedWrites.isEmpty()) {
         blockedWrites.add(new BlockedWrite(message, promise, System.nanoTime() + delayNanos));
         if (delayNanos > 0) {
-          CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run).execute(this::scheduleDelivery);
+          CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+              .execute(this::scheduleDelivery);
         }
       } else {
         context.write(message, promise);
@@ -151,7 +152,9 @@ public final class FaultyNetwork implements ChannelCustomizer {
       if (context == null) {
         return;
       }
-      while (!blockedWrites.isEmpty() && !isOutboundBlocked() && blockedWrites.element().dueNanos() - System.nanoTime() <= 0) {
+      while (!blockedWrites.isEmpty()
+          && !isOutboundBlocked()
+          && blockedWrites.element().dueNanos() - System.nanoTime() <= 0) {
         BlockedWrite write = blockedWrites.remove();
         context.writeAndFlush(write.message(), write.promise());
       }
