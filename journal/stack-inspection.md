@@ -38,3 +38,5 @@ The gain in the Spring checkout was not measured by itself. With SQLite the walk
 | Assuming that the servlet filter runs in no stage | A `MockMvc` request or a direct executor can run in one, and would be refused |
 | Ending the walk at the class that opened the scope | A callback of that same class would end it too early |
 | Instrumenting `CompletableFuture` | It needs an agent |
+
+`service-cpu.md` has two later changes: a write walks from its JDBC call, and each call site has its own estimated depth.
