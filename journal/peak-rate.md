@@ -79,7 +79,12 @@ Without new branches, a backlog of 120,000 drained in 8.3 s, at about 19 µs of 
 - The window grows only while a batch's latency is within 15 ms of the lowest one. That latency includes the waits behind branches on the busy loop, so the window stays near its minimum.
 - Undos go first, at eight times the cost of a deletion. While old undos remain, they use the allowance of the arriving commits too, whose records accumulate.
 
-A drain of 180 s needs half of that loop beside the 57% that its branches take, so it needs cheaper branches too. The next step is to size the window by the time that the instance reports for
+A drain of 180 s needs half of that loop beside the 57% that its branches take, so it needs cheaper branches too.
+
+I tried giving the backlog at least as much of each batch as the arrivals, once the slow start has ended. In one run beside a build, the backlog stayed at 260,000 instead of growing,
+but commits fell from 4,000/s to between 3,000 and 3,900. That only moves the shortage, so it was dropped.
+
+The next step is to size the window by the time that the instance reports for
 applying the batch. It was not built, because a busy machine cannot show what it costs the p99.
 
 ## Rejected by reasoning
