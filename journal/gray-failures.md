@@ -49,6 +49,12 @@ Three nodes with TLS in network namespaces, 12 groups, 100 checkouts/s with four
 |---|---|---|---|---|
 | 1,800 kbit/s | Before | 1,073 of 1,612 | 1,581 | 48; 5,189 over 15 s |
 | | After | All | 577 | 129; 1,851; 219 |
+| | After, 35 s | All | 473 | 117; 1,714; 95 |
 | 1,000 kbit/s | After | All | 660 | 141; 1,731; 66 |
 | 20% loss | Before | All | 270 | 48; 827 over 15 s |
 | | After | All | 403 | 441; 880; 345 |
+| | After, 30 s | All | 234 | 160; 735; 75 |
+
+With nine nodes, a cut between nodes 1 to 3 and 4 to 6 lost none of 597 transactions, at a p99 of 1.2 s. Release 0.3 had lost 177 of 510.
+
+No node was judged slow in a dozen overload runs on cores with load averages of up to 125. The balancing by load did move groups after their steps, 13 of 96 in one run, and as many again 11 s later. A steady run of ten minutes at 90% was not made.
