@@ -141,16 +141,20 @@ final class MigrationOverlapTest {
   @ParameterizedTest
   @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
   void migrationWaitsForBranchThatHasFoundItsKeysFree(Engine engine) throws Exception {
-    String insertSql =
-        "SELECT 1 FROM information_schema.processlist"
-            + " WHERE db = DATABASE() AND info LIKE 'INSERT INTO %quorate_undo%'";
     try (WrappedDatabase wrapped = createDatabase(engine, SHORT_TIMEOUT);
         Connection blocker = DriverManager.getConnection(wrapped.getDatabase().getUrl())) {
       blocker.setAutoCommit(false);
       executeSql(blocker, "SELECT * FROM quorate_undo FOR UPDATE");
       GlobalTransaction transaction = wrapped.beginTransaction();
       CompletableFuture<Void> commit = wrapped.executeAsync(transaction, UPDATE_SQL);
-      createWait().until(() -> !wrapped.getDatabase().queryRows(insertSql).isEmpty());
+      // information_schema.processlist fails while a statement has a binary literal.
+      String insertPattern =
+          "(?s).*," + wrapped.getDatabase().getName() + ",.*,INSERT INTO \\S*quorate_undo.*";
+      createWait()
+          .until(
+              () ->
+                  wrapped.getDatabase().queryRows("SHOW PROCESSLIST").stream()
+                      .anyMatch(row -> row.matches(insertPattern)));
 
       assertThatThrownBy(() -> runGuarded(wrapped, CALL_SQL, SHORT_TIMEOUT, () -> {}))
           .hasMessageContaining("could invalidate the undo");
