@@ -25,4 +25,7 @@ A begin that moves to another group repeats its old token in the background, and
 
 **Cost.** Log lines before the first request have no id. A transaction that fails before that never reaches the cluster, and so is not in the console.
 
+**Result.** The checkout went from 8 waits to 7. Without the token index, `repeatedBeginFindsItsTransaction` meets its own duplicate, which is the model's counterexample. Without the
+background rollback, `abandonedBeginReleasesItsLocks` fails. The random simulation cannot see either, because they only cost time.
+
 **Tests.** `DeferredBeginTest`, `CheckoutWaitTest`, and 30% of the simulator's transactions.

@@ -24,4 +24,4 @@ An outgoing call does not verify. Its callee does, under the same rule, and aski
 
 **Cost.** The handler of a forged call runs until its first effect, as it does without a header unless it is `MANDATORY`.
 
-**Tests.** `HeaderVerificationTest`, `HttpPropagationTest.unauthenticatedRequestDoesNotRollBack`, `GrpcPropagationTest`.
+**Tests.** Without the verification, all eight cases of `HeaderVerificationTest` fail. See also `SequenceTableTest.updateWithForgedHeaderDoesNotCommit`, `HttpPropagationTest.unauthenticatedRequestDoesNotRollBack`, `GrpcPropagationTest`.

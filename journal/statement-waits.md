@@ -35,4 +35,33 @@ A rejected guard (`quantity >= ?` with the count 0) reads one index value. Count
 
 **Wrong guesses.** The state first belonged to a plan, which a refresh of the catalog replaces. And on PostgreSQL another step wraps each write, so nothing was learned there.
 
-**Tests.** `StatementWaitTest`, `DeferredLockTest`.
+## Locking reads on MariaDB and MySQL
+
+TPC-C's New-Order waited 14 times on PostgreSQL and 25 times on MySQL. Under REPEATABLE READ, a read counted as valid only if its lock preceded the transaction's snapshot, so
+each `FOR UPDATE` after the first query needed a check as well. InnoDB's locking read ignores that snapshot, so a lock that precedes the query now validates it.
+
+## Results
+
+`scripts/bench-checkout --parts counts` counted these waits, without a violation. The machine had a load average of 40 to 130 on 32 cores, so it gave no usable latency.
+
+| Change | Waits of a checkout |
+|---|---|
+| Before | 16 |
+| This entry (6) and `header-verification.md` (2), measured together | 8.0 |
+| And `deferred-begin.md` | 7.01 |
+
+The workloads of `quorate bench` gain little. Their initiator has no database and their services verify no header. A branch there already sent one request, except for a batch on
+PostgreSQL or MariaDB, which sent two.
+
+**What remains.** New-Order keeps 14 waits: 11 locking reads, an insert with an explicit key, the local commit and the global one. At the floor they take 13 ms, against
+2.5 to 3 ms of bare SQL on PostgreSQL, so a ratio of 4.5 is out of reach there while each statement's grant is synced. These two options were not built:
+
+| Option | Verdict |
+|---|---|
+| A statement sends an unlogged check, and the commit takes the lock | The result is decided, but a writer that locks first can take the row in between. That costs commits, as provisional results do, for a smaller gain |
+| The leader answers a statement after a quorum round, and again after the sync; only the commit waits for the second answer | It saves the fsync of four of the checkout's seven waits, and costs commits only in a failover. It needs a view of the unapplied acquires, and more messages |
+
+**Do the tests find the model's counterexamples?** Deferring every insert fails the three `StatementWaitTest` cases with an undecided row (K69). A commit without the private locks fails
+`commitWaitsForTheLockOfGeneratedKey`. Marks that are always early deadlock `writersThatScanTheirTableDoNotDeadlock`.
+
+**Tests.** `StatementWaitTest`, `DeferredLockTest`, `CheckoutWaitTest`.

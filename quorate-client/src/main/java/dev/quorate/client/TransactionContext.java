@@ -510,7 +510,7 @@ public final class TransactionContext {
     return type.cast(attachments.computeIfAbsent(type, ignored -> factory.get()));
   }
 
-  /** Returns the id, as the console and the {@code quorate} command show it. */
+  /** Returns the id as the console shows it, or "(not begun)" unless {@link #hasId}. */
   @Override
   public String toString() {
     return hasId() ? TransactionIds.format(getTransactionId()) : "(not begun)";

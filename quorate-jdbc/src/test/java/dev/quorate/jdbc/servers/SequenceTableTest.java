@@ -2,8 +2,12 @@ package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.jdbc.DataSourceOptions;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,6 +35,22 @@ final class SequenceTableTest extends EngineTest {
             }));
     assertThat(database.queryRows("SELECT * FROM item_seq")).containsExactly("51");
     wrapped.assertRefused("item_seq", "DELETE FROM item_seq", "excluded");
+  }
+
+  /** Such an update needs no lock, so no reply verifies the header. */
+  @Test
+  void updateWithForgedHeaderDoesNotCommit() throws SQLException {
+    database.execute("CREATE TABLE item_seq (next_val BIGINT)", "INSERT INTO item_seq VALUES (1)");
+    TransactionContext forged = TransactionContext.forTransaction(1);
+    HeaderVerification.attachToContext(wrapped.getInstance().getClient(), forged);
+
+    try (TransactionContext.Scope ignored = forged.bind();
+        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      assertThatThrownBy(() -> executeSql(connection, "UPDATE item_seq SET next_val = 51"))
+          .hasMessageContaining("signature");
+    }
+
+    assertThat(database.queryRows("SELECT * FROM item_seq")).containsExactly("1");
   }
 
   @Test
