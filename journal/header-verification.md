@@ -15,7 +15,7 @@ K39 rejected this because after-commit callbacks would follow another transactio
 
 | Effect | With a forged or unverified header |
 |---|---|
-| The local commit of a write that needs no lock | Fails |
+| The local commit of a write that needs no lock, such as a sequence table's update | Fails. The first version missed that such an autocommit statement can run without a local transaction |
 | An outcome callback | Gets a rollback at once |
 | A value for another request's `TransactionalFuture` | Is refused |
 | The response, and each message of a gRPC stream | Is replaced by 403 or 503, without the handler's headers and body |

@@ -35,6 +35,11 @@ public final class HeaderVerification {
     }
   }
 
+  /** Returns whether {@code context} is that of a call whose header no node has accepted. */
+  public static boolean isUnverified(@Nullable TransactionContext context) {
+    return context != null && forContext(context).verifier != null;
+  }
+
   /**
    * Asks a node if no reply has verified the header of {@code context}. A refusal is final, and
    * makes the context rollback-only.

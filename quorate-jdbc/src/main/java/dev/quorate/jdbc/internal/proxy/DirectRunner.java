@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.jdbc.internal.capture.LockingReadPlan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.catalog.UsedNames;
@@ -359,7 +360,8 @@ record DirectRunner(
         isInTransaction()
             || plan.hasUncapturedWrites()
             || !plan.isEmpty()
-            || plan.usesExcludedTable();
+            || plan.usesExcludedTable()
+            || HeaderVerification.isUnverified(router.context());
     DirectStep step = createStep(Access.WRITE, needsTransaction);
     if (needsTransaction) {
       try {
