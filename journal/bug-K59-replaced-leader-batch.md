@@ -9,7 +9,7 @@
 **Fix.** `PhaseTwoPoller` sends a `LeaderCheckRequest` for each batch, on the connection that delivered it. The leader answers after a quorum round, and only then does any handler get the batch.
 That quorum shares a replica with the voters of every election, so no later leader existed when the batch arrived.
 
-**Cost.** Two round trips per batch, without an fsync. An undo holds its locks that much longer.
+**Cost.** Two round trips per batch, without an fsync. An undo holds its locks that much longer. The round before the batch [was deleted later](shorter-protocol.md).
 
 **What is impossible.** Stopping an instance that pauses between its last check and its write or callback. It cannot tell that run from one without an election, so it acts in both. Only the target can
 refuse, and an external system has no term, while a database learns one only through a running instance. The election would have to wait for the paused instance, which breaks the 2 s bound.

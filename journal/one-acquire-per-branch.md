@@ -1,5 +1,7 @@
 # One acquire per branch
 
+The overlapped acquire of the last section is superseded by [covered branches](shorter-protocol.md).
+
 **Problem.** An ORM checkout waited for the coordinator 14 times in a new user's trial, and the reference checkout 16 times once marks needed a
 round before each local commit. Every generated key and every statement was a consensus round, and a write by a unique key
 also made a preliminary read. Four branches need six waits.

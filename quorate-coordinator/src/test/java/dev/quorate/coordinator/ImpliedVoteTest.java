@@ -58,6 +58,19 @@ class ImpliedVoteTest {
   }
 
   @Test
+  void heldVotesAreChargedToTheMemoryBudget() {
+    for (long branchIndex = 0; branchIndex < 500; branchIndex++) {
+      acquireKeys(stock, 4 * branchIndex);
+      sendVote(stock, 4 * branchIndex, Vote.PREPARED_IMPLIED);
+    }
+    long usedBytes = cluster.memoryBudget.getUsedBytes();
+
+    stock.group.coordinator.stopLeading();
+
+    assertThat(usedBytes - cluster.memoryBudget.getUsedBytes()).isGreaterThan(500 * 64);
+  }
+
+  @Test
   void heldVoteIsUnansweredUntilItsRollbackIsApplied() {
     acquireKeys(stock, FIRST_ID);
     Call vote = sendVote(stock, FIRST_ID, Vote.PREPARED_IMPLIED);

@@ -121,6 +121,7 @@ final class ResourceLeader implements ResourceObserver {
     deadlockDetector.flush();
     checks.flush();
     votes.flush();
+    context.enlistedBranches.chargeMemory(context.memory);
     orphanSweep.flush();
     for (AttachedResource resource : resources.getAll()) {
       resource.dispatcher.flush();

@@ -1,8 +1,6 @@
 package dev.quorate.coordinator.resource;
 
 import dev.quorate.coordinator.resource.Participation.Open;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
@@ -14,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * applied result, and a key without a recorded grant counts as older than every index.
  */
 final class GrantHistory {
-  private static final long HOLDER_BYTES = 32;
+
   private static final long GRANT_BYTES = 40;
 
   private static final long UNDO_BYTES = 72;
@@ -23,7 +21,7 @@ final class GrantHistory {
   private static final long MAX_RECENT_UNDO_BYTES = 32 << 10;
 
   private final ArrayDeque<Undo> recentUndos = new ArrayDeque<>();
-  private final Long2ObjectMap<Grant> lastGrants = new Long2ObjectOpenHashMap<>();
+
   private long grantCount;
   private long recentUndoBytes;
   private long lastEvictedUndoIndex;
@@ -39,27 +37,19 @@ final class GrantHistory {
     }
   }
 
-  /** The counts are those before the grant, which appends to the arrays of its participation. */
-  private record Grant(
-      long index, int writeCount, int reservationCount, int markCount, @Nullable Grant previous) {}
-
-  /** Records a grant that {@code holder} does not include yet. */
-  void recordGrant(Open holder, long index) {
+  /** Returns the next {@code lastGrant} of {@code holder}, which does not include the grant yet. */
+  Grant recordGrant(Open holder, long index) {
     grantCount++;
-    lastGrants.put(
-        holder.transactionId(),
-        new Grant(
-            index,
-            holder.writeKeys().length,
-            holder.reservationKeys().length,
-            holder.marks().length,
-            lastGrants.get(holder.transactionId())));
+    return new Grant(
+        index,
+        holder.writeKeys().length,
+        holder.reservationKeys().length,
+        holder.marks().length,
+        holder.lastGrant());
   }
 
-  /** Precedes {@link #removeHolder}. */
   void recordUndo(Participation undone, long index) {
-    Undo undo =
-        new Undo(index, undone.writeKeys(), undone.marks(), lastGrants.get(undone.transactionId()));
+    Undo undo = new Undo(index, undone.writeKeys(), undone.marks(), undone.lastGrant());
     recentUndos.add(undo);
     recentUndoBytes += undo.estimateSizeBytes();
     limitRecentUndos(MAX_RECENT_UNDO_BYTES);
@@ -96,8 +86,9 @@ final class GrantHistory {
     return first;
   }
 
-  void removeHolder(long transactionId) {
-    for (Grant grant = lastGrants.remove(transactionId); grant != null; grant = grant.previous()) {
+  /** Follows the release of {@code holder}, or precedes its replacement by one without grants. */
+  void removeHolder(Participation holder) {
+    for (Grant grant = holder.lastGrant(); grant != null; grant = grant.previous()) {
       grantCount--;
     }
   }
@@ -111,7 +102,7 @@ final class GrantHistory {
           case AMOUNT -> LongArraySets.EMPTY;
         };
     int startIndex = keys.length;
-    if (findFirstGrantAfter(lastGrants.get(holder.transactionId()), index) instanceof Grant grant) {
+    if (findFirstGrantAfter(holder.lastGrant(), index) instanceof Grant grant) {
       startIndex =
           switch (mode) {
             case WRITE -> grant.writeCount();
@@ -128,6 +119,6 @@ final class GrantHistory {
   }
 
   long estimateSizeBytes() {
-    return HOLDER_BYTES * lastGrants.size() + GRANT_BYTES * grantCount + recentUndoBytes;
+    return GRANT_BYTES * grantCount + recentUndoBytes;
   }
 }

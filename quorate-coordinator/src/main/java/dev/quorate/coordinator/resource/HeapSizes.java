@@ -8,7 +8,7 @@ final class HeapSizes {
   static final long RESOURCE = 8 << 10;
 
   /** A participation without its keys. A pending one includes its order in the leader. */
-  static final long OPEN_PARTICIPATION = 176;
+  static final long OPEN_PARTICIPATION = 184;
 
   static final long PENDING_PARTICIPATION = 168;
 

@@ -207,8 +207,10 @@ public final class LockTable {
       }
     }
     escrow.releaseAmounts(holder.amounts());
-    candidates.updateReleasedKeys(holder.writeKeys());
-    candidates.updateReleasedKeys(holder.reservationKeys());
+    if (!queues.isEmpty()) {
+      candidates.updateReleasedKeys(holder.writeKeys());
+      candidates.updateReleasedKeys(holder.reservationKeys());
+    }
   }
 
   private boolean isGrantable(long key, boolean isWrite, long transactionId, long position) {

@@ -31,6 +31,9 @@ public sealed interface Participation {
   /** Branches that voted after the rollback. Their barriers are deleted after the undo (R3). */
   long[] endedBranchIds();
 
+  /** Snapshots omit it; see {@link GrantHistory}. */
+  @Nullable Grant lastGrant();
+
   /**
    * The outcome is not known here yet.
    *
@@ -45,12 +48,22 @@ public sealed interface Participation {
       long[] marks,
       HeldAmount[] amounts,
       long[] endedBranchIds,
+      @Nullable Grant lastGrant,
       long firstBranchId,
       long[] grantedBranchIds)
       implements Participation {
     static Open register(long transactionId, long branchId) {
       return new Open(
-          transactionId, 0, EMPTY, EMPTY, EMPTY, HeldAmount.NONE, EMPTY, branchId, EMPTY);
+          transactionId,
+          0,
+          EMPTY,
+          EMPTY,
+          EMPTY,
+          HeldAmount.NONE,
+          EMPTY,
+          /* lastGrant= */ null,
+          branchId,
+          EMPTY);
     }
 
     /** Returns whether a branch other than {@code branchId} can have written. */
@@ -61,6 +74,7 @@ public sealed interface Participation {
     Open withGrant(
         long branchId,
         EntryClock clock,
+        @Nullable Grant newLastGrant,
         long[] newWriteKeys,
         long[] newReservationKeys,
         long[] newMarks,
@@ -78,6 +92,7 @@ public sealed interface Participation {
           LongArraySets.join(marks, newMarks),
           allAmounts,
           endedBranchIds,
+          newLastGrant,
           firstBranchId,
           LongArraySets.add(grantedBranchIds, branchId));
     }
@@ -91,11 +106,13 @@ public sealed interface Participation {
           marks,
           amounts,
           LongArraySets.add(endedBranchIds, branchId),
+          lastGrant,
           firstBranchId,
           grantedBranchIds);
     }
 
     Pending toPending(
+        boolean keepsGrants,
         boolean isCommitted,
         int preparedBranchCount,
         long[] preparedBranchIds,
@@ -108,6 +125,7 @@ public sealed interface Participation {
           marks,
           amounts,
           endedBranchIds,
+          keepsGrants ? lastGrant : null,
           isCommitted,
           preparedBranchCount,
           preparedBranchIds,
@@ -133,6 +151,7 @@ public sealed interface Participation {
       long[] marks,
       HeldAmount[] amounts,
       long[] endedBranchIds,
+      @Nullable Grant lastGrant,
       boolean isCommitted,
       int preparedBranchCount,
       long[] preparedBranchIds,
@@ -166,6 +185,7 @@ public sealed interface Participation {
           marks,
           amounts,
           newEndedIds,
+          lastGrant,
           isCommitted,
           preparedBranchCount,
           preparedBranchIds,

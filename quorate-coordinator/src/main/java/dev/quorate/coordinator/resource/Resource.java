@@ -125,7 +125,7 @@ public final class Resource {
   /** Registers the branch, and grants, queues or refuses {@code request}. */
   public AcquireOutcome acquire(Acquire request) {
     long transactionId = request.transactionId();
-    if (pending.containsKey(transactionId)) {
+    if (!pending.isEmpty() && pending.containsKey(transactionId)) {
       return new Answer(Status.TRANSACTION_CLOSED);
     }
     Open holder = open.get(transactionId);
@@ -211,14 +211,16 @@ public final class Resource {
       }
       release(closed);
     } else {
+      boolean keepsGrants = pending.size() < MAX_PENDING_HISTORY_COUNT;
       putPending(
           closed.toPending(
+              keepsGrants,
               outcome.isCommitted(),
               preparedIds.length,
               namesBranches ? preparedIds : LongArraySets.EMPTY,
               unvotedIds));
-      if (pending.size() > MAX_PENDING_HISTORY_COUNT) {
-        grantHistory.removeHolder(closed.transactionId());
+      if (!keepsGrants) {
+        grantHistory.removeHolder(closed);
       }
       observer.onOrderPending(this, closed.transactionId());
     }
@@ -526,7 +528,7 @@ public final class Resource {
       undoHistory.recordConfirm(holder, clock.getIndex());
     }
     observer.onKeysReleased(this, holder, isUndone);
-    grantHistory.removeHolder(holder.transactionId());
+    grantHistory.removeHolder(holder);
     markChanged(holder.writeKeys());
     markChanged(holder.reservationKeys());
     for (long branchId : holder.endedBranchIds()) {
@@ -541,12 +543,14 @@ public final class Resource {
     long[] marks = locks.addMarks(transactionId, request.marks());
     HeldAmount[] amounts =
         locks.getEscrow().grantAmounts(transactionId, request.amounts(), clock.getIndex());
-    if (writeKeys.length + reservationKeys.length + marks.length > 0) {
-      grantHistory.recordGrant(holder, clock.getIndex());
-    }
+    Grant lastGrant =
+        writeKeys.length + reservationKeys.length + marks.length > 0
+            ? grantHistory.recordGrant(holder, clock.getIndex())
+            : holder.lastGrant();
     open.put(
         transactionId,
-        holder.withGrant(request.branchId(), clock, writeKeys, reservationKeys, marks, amounts));
+        holder.withGrant(
+            request.branchId(), clock, lastGrant, writeKeys, reservationKeys, marks, amounts));
     observer.onKeysGranted(this, transactionId, writeKeys, reservationKeys, marks);
   }
 
@@ -618,6 +622,8 @@ public final class Resource {
 
   private static void applyProgress(LongQueue queue, QueueProgress progress) {
     queue.removeBefore(progress.getEndPosition());
-    progress.getRequeuedElementsList().forEach(queue::add);
+    for (int index = 0; index < progress.getRequeuedElementsCount(); index++) {
+      queue.add(progress.getRequeuedElements(index));
+    }
   }
 }

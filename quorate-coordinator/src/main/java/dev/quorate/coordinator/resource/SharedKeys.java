@@ -61,10 +61,11 @@ final class SharedKeys {
   /** Removes a transaction that holds {@code key}, and returns whether it was the last holder. */
   boolean removeHolder(long key, long transactionId) {
     holderCount--;
-    if (soleHolderByKey.remove(key) != LockTable.NO_TRANSACTION) {
+    LongSet holders = holdersByKey.isEmpty() ? null : holdersByKey.get(key);
+    if (holders == null) {
+      soleHolderByKey.remove(key);
       return true;
     }
-    LongSet holders = holdersByKey.get(key);
     holders.remove(transactionId);
     if (holders.isEmpty()) {
       holdersByKey.remove(key);

@@ -173,6 +173,7 @@ final class SnapshotRecords {
           decodeMarks(stored),
           decodeAmounts(stored),
           endedBranchIds,
+          /* lastGrant= */ null,
           open.getFirstBranchId(),
           copyElements(open.getGrantedBranchIdsCount(), open::getGrantedBranchIds));
     }
@@ -185,6 +186,7 @@ final class SnapshotRecords {
         decodeMarks(stored),
         decodeAmounts(stored),
         endedBranchIds,
+        /* lastGrant= */ null,
         pending.getIsCommitted(),
         pending.getPreparedBranchCount(),
         copyElements(pending.getPreparedBranchIdsCount(), pending::getPreparedBranchIds),

@@ -53,6 +53,7 @@ class LargeSnapshotTest {
         TABLE_MARKS,
         HeldAmount.NONE,
         NONE,
+        null,
         false,
         1,
         NONE,

@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * vote can wait for the outcome (M4).
  */
 public final class EnlistedBranches {
+  /** An entry with its held vote, and its share of a table that has just doubled. */
+  private static final long ENTRY_BYTES = 112;
+
   /** One branch of each transaction, which links to the others. */
   private final Long2ObjectOpenHashMap<Entry> entriesByTransactionId =
       new Long2ObjectOpenHashMap<>(256);
+
+  private int entryCount;
+  private int chargedEntryCount;
 
   /** One branch. Once it is removed, no lookup returns it, even if its acceptance arrives later. */
   public static final class Entry {
@@ -50,8 +56,17 @@ public final class EnlistedBranches {
     if (entry == null) {
       entry = new Entry(resourceId, transactionId, branchId, first);
       entriesByTransactionId.put(transactionId, entry);
+      entryCount++;
     }
     return entry;
+  }
+
+  /** Charges the change in size since the last call to the node's budget. */
+  public void chargeMemory(MemoryAdmission memory) {
+    if (entryCount != chargedEntryCount) {
+      memory.addLeaderBytes(ENTRY_BYTES * (entryCount - chargedEntryCount));
+      chargedEntryCount = entryCount;
+    }
   }
 
   /** Removes {@code refused}, for which no outcome need follow, unless it was accepted before. */
@@ -108,6 +123,7 @@ public final class EnlistedBranches {
       if (entry.resourceId == resourceId && (soleEntry == null || entry == soleEntry)) {
         entry.next = removed;
         removed = entry;
+        entryCount--;
       } else {
         entry.next = retained;
         retained = entry;
