@@ -20,7 +20,7 @@ group needs an enlistment and an outcome, and an answer to both. With six lock r
 
 The rows are counts of that test, which scripts the example's requests. They exclude phase two and batching.
 
-CPU_SECTION
+Their effect on CPU is in [the state machine's CPU](state-machine-cpu.md).
 
 ## Design choices
 
