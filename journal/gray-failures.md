@@ -58,3 +58,4 @@ Three nodes with TLS in network namespaces, 12 groups, 100 checkouts/s with four
 With nine nodes, a cut between nodes 1 to 3 and 4 to 6 lost none of 597 transactions, at a p99 of 1.2 s. Release 0.3 had lost 177 of 510.
 
 No node was judged slow in a dozen overload runs on cores with load averages of up to 125. The balancing by load did move groups after their steps, 13 of 96 in one run, and as many again 11 s later. A steady run of ten minutes at 90% was not made.
+In 80 s of `checkout.toml` just above the capacity of those cores, no node was judged slow either. One follower's election timeout expired once, and that group returned 10 s later.
