@@ -62,7 +62,21 @@ The first and the last row are measured, and the others follow from the trace of
 | Also the guard | 17 |
 | Also the [predicted namespace](predicted-namespace.md) | 12, as the bare driver |
 
-`CheckoutDatabaseCostTest` pins those 12 and the buffer accesses. `CodeGuardTest` applies 21 kinds of DDL to a warm statement.
+`scripts/bench-checkout`, as multiples of the bare checkout. Each column is one run on 11 shared cores of a busy machine, with fsync on and loopback. They include the other changes of the
+commit and the protocol, and the gain in CPU of each change by itself was not measured.
+
+| | Before, 110/s, overloaded | After, 110/s, overloaded | After, 40/s |
+|---|---|---|---|
+| Round trips of phase one | 2.22 | 0.99 | 0.96 |
+| PostgreSQL's CPU | 5.57 | 2.85 | 1.97 |
+| With the large catalog | Not measured | 2.16 | 1.97 |
+| Behind PgBouncer | Not measured | 2.49 | 2.16 |
+| MySQL's CPU | 2.65 | 2.03 | 2.17 |
+
+So the targets of 1.7, and 1.8 with the large catalog, are missed there. A connection runs the full check until it has a generic plan, about ten times per statement, which probably explains the overloaded
+figures after a short warm-up. In `pg_stat_statements` the largest remaining costs are the undo inserts and `quorate_lock_record`. On MySQL they are the queries for before images, 1.1 ms per checkout, and the commit's procedure, 0.7 ms.
+
+`CheckoutDatabaseCostTest` pins those 12 round trips, and bounds the 65 buffer accesses. `CodeGuardTest` applies 21 kinds of DDL to a warm statement.
 
 ## Under REPEATABLE READ
 
