@@ -20,7 +20,6 @@ final class Leader {
   private final StateMachine stateMachine;
   private final CommitStallDetector stallDetector;
   private final ReplicatorSet replicators;
-  private final QuorumSelector quorumSelector;
   private final LeadershipTransfer transfer;
   private final MembershipChanger membershipChanger;
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
@@ -46,7 +45,6 @@ final class Leader {
     this.applier = applier;
     this.stateMachine = stateMachine;
     replicators = new ReplicatorSet(context, applier);
-    quorumSelector = new QuorumSelector(context, replicators);
     transfer = new LeadershipTransfer(context, replicators);
     membershipChanger = new MembershipChanger(context, replicators, transfer);
     quorumContactMs = clock.getNowMs();
@@ -132,7 +130,6 @@ final class Leader {
     // An entry of an earlier term can be overwritten even on a quorum (Raft paper, figure 8).
     if (index >= firstIndex && index > log.getCommitIndex()) {
       log.advanceCommitIndex(index);
-      quorumSelector.recordCommit(index);
     }
   }
 
@@ -171,14 +168,8 @@ final class Leader {
     }
     long releasableIndex = computeReleasableIndex();
     long readRound = pendingReads.isEmpty() ? 0 : pendingReads.getLast().round();
-    if (transfer.isInProgress()) {
-      quorumSelector.endSelection();
-    }
-    quorumSelector.updateSelection(readRound > 0 || log.getCommitIndex() < log.getLastIndex());
     for (Replicator replicator : replicators.getReplicators()) {
-      if (!quorumSelector.isDeferred(replicator)) {
-        replicator.sendRequests(round, readRound, releasableIndex);
-      }
+      replicator.sendRequests(round, readRound, releasableIndex);
     }
     round++;
     applier.releaseEntries(

@@ -14,9 +14,6 @@ public interface ReplicaHost {
    */
   void send(Message message);
 
-  /** Returns whether {@code nodeId} stalls often, so that no commit should wait for it alone. */
-  boolean isNodeSlow(int nodeId);
-
   /**
    * Signals, at the end of {@link Replica#flush}, that the role, term, leader or membership has
    * changed. The host must react to {@link Role#OBSOLETE}.

@@ -119,11 +119,7 @@ final class Replicator {
     return nextIndex > log.getLastIndex();
   }
 
-  long countUnsentBytes() {
-    return log.countBytes(nextIndex - 1, log.getLastIndex());
-  }
-
-  boolean isHeartbeatDue() {
+  private boolean isHeartbeatDue() {
     return clock.getElapsedMs(lastSendMs) >= settings.heartbeatIntervalMs();
   }
 

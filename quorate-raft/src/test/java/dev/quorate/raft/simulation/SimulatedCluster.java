@@ -9,10 +9,8 @@ import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.raft.message.LogPosition;
 import dev.quorate.raft.message.Message;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -27,7 +25,6 @@ final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final Invariants invariants;
   private final List<SimulatedNode> nodes;
-  private final Set<Integer> slowNodeIds = new HashSet<>();
   private final int snapshotPaddingBytes;
 
   /** Founds a group on nodes 1 to {@code founderCount}, led by node 1, beside two empty nodes. */
@@ -76,11 +73,6 @@ final class SimulatedCluster {
 
   SimulatedNetwork getNetwork() {
     return network;
-  }
-
-  /** Returns the modifiable set of nodes that hosts report as slow. */
-  Set<Integer> getSlowNodeIds() {
-    return slowNodeIds;
   }
 
   Invariants getInvariants() {

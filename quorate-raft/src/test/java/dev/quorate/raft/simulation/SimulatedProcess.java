@@ -119,11 +119,6 @@ final class SimulatedProcess implements ReplicaHost {
   }
 
   @Override
-  public boolean isNodeSlow(int nodeId) {
-    return cluster.getSlowNodeIds().contains(nodeId);
-  }
-
-  @Override
   public void send(Message message) {
     cluster.sendMessage(message);
   }

@@ -266,11 +266,6 @@ public final class HostedGroup {
     }
 
     @Override
-    public boolean isNodeSlow(int memberId) {
-      return router.getSlowNodes().isSlow(memberId);
-    }
-
-    @Override
     public void handleStatusChange(ReplicaStatus status) {
       boolean isCatchingUp = CATCH_UP_ROLES.contains(status.role());
       if (isCatchingUp != CATCH_UP_ROLES.contains(role)) {

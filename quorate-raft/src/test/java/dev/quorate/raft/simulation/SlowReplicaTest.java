@@ -13,64 +13,41 @@ import net.jqwik.api.ShrinkingMode;
 
 /** Node 1 leads, and node 3 has the fastest disk of its followers. */
 @PropertyDefaults(tries = 5, shrinking = ShrinkingMode.OFF)
-class FastestQuorumTest {
+class SlowReplicaTest {
   @Property(seed = "1")
-  void slowerFollowerGetsTheLogInBatchesUntilItIsFaster(@ForAll long seed) {
+  void everyFollowerGetsEachEntryAtOnce(@ForAll long seed) {
     SimulatedCluster cluster = startGroup(seed);
     cluster.startLoad(5, 10);
-
-    assertThat(countRequestsInOneSecond(cluster, 2)).isLessThan(50);
-    assertThat(cluster.getNode(2).getStatus().lastIndex())
-        .isGreaterThan(cluster.getNode(1).getStatus().lastIndex() - 15);
-
-    cluster.getNode(3).setFsyncDelayMs(4, 4);
     cluster.runFor(100);
+
     assertThat(countRequestsInOneSecond(cluster, 2)).isEqualTo(200);
-    assertThat(countRequestsInOneSecond(cluster, 3)).isLessThan(50);
-  }
-
-  @Property(seed = "2")
-  void fullBlockIsNotDeferred(@ForAll long seed) {
-    SimulatedCluster cluster = startGroup(seed);
-    cluster.startLoad(5, 4_096);
-
-    assertThat(countRequestsInOneSecond(cluster, 2)).isGreaterThanOrEqualTo(200);
+    assertThat(countRequestsInOneSecond(cluster, 3)).isEqualTo(200);
   }
 
   @Property(seed = "3")
-  void stalledDiskOfTheQuorumDelaysOneCommitBriefly(@ForAll long seed, @ForAll boolean isLeader) {
+  void stalledDiskDelaysNoCommit(@ForAll long seed, @ForAll boolean isLeader) {
     SimulatedCluster cluster = startGroup(seed);
     cluster.getNode(isLeader ? 1 : 3).setFsyncDelayMs(500, 500);
     long startMs = cluster.getScheduler().getNowMs();
 
     cluster.commitEntries(2);
 
-    assertThat(cluster.getScheduler().getNowMs() - startMs).isLessThan(35);
+    assertThat(cluster.getScheduler().getNowMs() - startMs).isLessThan(20);
   }
 
   @Property(seed = "4")
-  void failedFollowerDelaysAReadBriefly(@ForAll long seed) {
+  void failedFollowerDelaysNoRead(@ForAll long seed) {
     SimulatedCluster cluster = startGroup(seed);
     AtomicBoolean isConfirmed = new AtomicBoolean();
     cluster.getNode(3).kill();
 
     cluster.getNode(1).submit(leader -> leader.runLinearizableRead(() -> isConfirmed.set(true)));
 
-    assertThat(cluster.waitUntil("the read is confirmed", isConfirmed::get)).isLessThan(25);
-  }
-
-  @Property(seed = "5")
-  void commitsDoNotDependOnANodeThatStallsOften(@ForAll long seed) {
-    SimulatedCluster cluster = startGroup(seed);
-    cluster.getSlowNodeIds().add(3);
-    cluster.startLoad(5, 10);
-    cluster.runFor(100);
-
-    assertThat(countRequestsInOneSecond(cluster, 2)).isEqualTo(200);
+    assertThat(cluster.waitUntil("the read is confirmed", isConfirmed::get)).isLessThan(10);
   }
 
   @Property(seed = "6")
-  void transferToADeferredFollowerWaitsForNoBatch(@ForAll long seed) {
+  void transferToTheSlowerFollowerIsQuick(@ForAll long seed) {
     SimulatedCluster cluster = startGroup(seed);
     cluster.commitEntries(1);
 
@@ -79,20 +56,8 @@ class FastestQuorumTest {
     assertThat(cluster.waitUntil("node 2 leads", cluster.getNode(2)::isLeading)).isLessThan(30);
   }
 
-  @Property(seed = "7")
-  void leaderWithASlowDiskDefersNoFollower(@ForAll long seed) {
-    SimulatedCluster cluster = startGroup(seed);
-    cluster.getNode(1).setFsyncDelayMs(8, 8);
-    cluster.startLoad(10, 10);
-    cluster.runFor(100);
-
-    // Twice a second the entry can join a write of the hard state, and the leader then wins.
-    assertThat(countRequestsInOneSecond(cluster, 2)).isBetween(90, 100);
-    assertThat(countRequestsInOneSecond(cluster, 3)).isBetween(90, 100);
-  }
-
   @Property(seed = "8")
-  void entriesInFlightDoNotKeepADistantFollowerSelected(@ForAll long seed) {
+  void distantFollowerDelaysNoCommit(@ForAll long seed) {
     SimulatedCluster cluster = startGroup(seed);
     cluster.startLoad(1, 10);
     cluster.runFor(100);
@@ -113,7 +78,6 @@ class FastestQuorumTest {
     assertThat(status.lastIndex() - status.commitIndex()).isLessThan(7);
   }
 
-  /** Returns a group that has just selected nodes 1 and 3. */
   private static SimulatedCluster startGroup(long seed) {
     SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
     cluster.getNodes().forEach(node -> node.setFsyncDelayMs(0, 0));
