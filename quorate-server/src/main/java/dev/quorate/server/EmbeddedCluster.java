@@ -91,6 +91,8 @@ public final class EmbeddedCluster implements AutoCloseable {
                 node ->
                     NodeConfig.create(
                         node.id(), directory.resolve("node-" + node.id()), clusterConfig))
+            // The nodes share their processors with the application.
+            .map(node -> node.withRuntime(node.runtime().withoutBusyPoll()))
             .map(customizer)
             .toList();
     EmbeddedCluster cluster = new EmbeddedCluster(nodes, operatorTls);

@@ -78,7 +78,8 @@ class MonitoringTest {
   @Test
   void followerThatHearsItsLeaderButCannotAnswerIsNeitherHealthyNorReady() throws IOException {
     cluster.close();
-    RuntimeConfig runtime = new RuntimeConfig(null, 0, 20_000, 256, /* balanceLeaders= */ false);
+    RuntimeConfig runtime =
+        new RuntimeConfig(null, 0, 20_000, 256, /* balanceLeaders= */ false, /* busyPoll= */ false);
     cluster =
         EmbeddedCluster.start(
             directory.resolve("one-way"), 3, 1, node -> node.withRuntime(runtime), null);

@@ -133,7 +133,8 @@ final class FaultyCluster implements AutoCloseable {
               runtime.eventLoopCount(),
               runtime.maxConnectionCount(),
               runtime.maxBufferMib(),
-              runtime.balanceLeaders()));
+              runtime.balanceLeaders(),
+              runtime.busyPoll()));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

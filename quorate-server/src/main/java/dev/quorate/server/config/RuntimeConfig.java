@@ -11,16 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param maxBufferMib the limit for the partly received frames and unsent replies of all clients
  * @param balanceLeaders whether the node hands over leadership to even out the leader counts, and
  *     replaces slow leaders
+ * @param busyPoll whether a lightly loaded thread polls briefly before it sleeps
  */
 public record RuntimeConfig(
     @Nullable Address listenAddress,
     int eventLoopCount,
     int maxConnectionCount,
     int maxBufferMib,
-    boolean balanceLeaders) {
-  public static final RuntimeConfig DEFAULTS = new RuntimeConfig(null, 0, 20_000, 256, true);
+    boolean balanceLeaders,
+    boolean busyPoll) {
+  public static final RuntimeConfig DEFAULTS = new RuntimeConfig(null, 0, 20_000, 256, true, true);
 
   private static final int GROUPS_PER_EVENT_LOOP = 3;
+  private static final int MIN_POLLING_PROCESSOR_COUNT = 8;
 
   public RuntimeConfig {
     Settings.requireInRange("event_loop_count", eventLoopCount, 0, 256);
@@ -30,7 +33,17 @@ public record RuntimeConfig(
 
   public RuntimeConfig withEventLoopCount(int count) {
     return new RuntimeConfig(
-        listenAddress, count, maxConnectionCount, maxBufferMib, balanceLeaders);
+        listenAddress, count, maxConnectionCount, maxBufferMib, balanceLeaders, busyPoll);
+  }
+
+  public RuntimeConfig withoutBusyPoll() {
+    return new RuntimeConfig(
+        listenAddress, eventLoopCount, maxConnectionCount, maxBufferMib, balanceLeaders, false);
+  }
+
+  /** With few processors, a polling thread would delay the log writer and the kernel's work. */
+  public boolean mayPoll(int processorCount) {
+    return busyPoll && processorCount >= MIN_POLLING_PROCESSOR_COUNT;
   }
 
   /**

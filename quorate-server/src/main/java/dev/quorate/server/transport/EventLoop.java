@@ -31,6 +31,9 @@ final class EventLoop implements Executor {
   /** Waking a thread takes about this long. */
   static final long POLL_NANOS = 100_000;
 
+  /** After a longer wait, input is too sparse for a poll to meet any. So an idle loop sleeps. */
+  private static final long MAX_WAIT_BEFORE_POLL_NANOS = 10 * POLL_NANOS;
+
   private static final int SCRATCH_BYTES = 256 << 10;
 
   private static final long WAIT_FOR_INPUT = 0;
@@ -52,6 +55,7 @@ final class EventLoop implements Executor {
   private int batchLevel;
   private boolean isInTurn;
   private long turnStartNanos;
+  private long previousWaitNanos;
   private boolean isPolling;
   private volatile boolean isStopping;
 
@@ -154,12 +158,12 @@ final class EventLoop implements Executor {
     return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
   }
 
-  /** Sets the level of the {@link TurnLimiter}, which the loop obeys unless it polls. */
+  /** Sets the level of the {@link TurnLimiter}. */
   void setBatchLevel(int level) {
     batchLevel = level;
   }
 
-  /** Sets whether the loop polls for {@link #POLL_NANOS} before it sleeps. */
+  /** Sets whether the loop polls for {@link #POLL_NANOS} before it sleeps, while input is dense. */
   void setPolling(boolean shouldPoll) {
     isPolling = shouldPoll;
   }
@@ -198,7 +202,7 @@ final class EventLoop implements Executor {
       isInTurn = false;
       long endNanos = System.nanoTime();
       busyNanos.addAndGet(endNanos - turnStartNanos);
-      if (batchLevel > 0 && !isPolling) {
+      if (batchLevel > 0) {
         // A parked loop watches no socket, so senders do not pay for waking it.
         LockSupport.parkNanos(
             turnLimiter.computeNextStartNanos(turnStartNanos, batchLevel) - endNanos);
@@ -215,15 +219,23 @@ final class EventLoop implements Executor {
 
   private void awaitInput() {
     long startNanos = System.nanoTime();
-    while (isPolling && System.nanoTime() - startNanos < POLL_NANOS) {
-      if (nettyLoop.run(DO_NOT_WAIT) > 0) {
-        return;
-      }
-    }
+    boolean hasInput =
+        isPolling && previousWaitNanos < MAX_WAIT_BEFORE_POLL_NANOS && pollForInput(startNanos);
     // A poll may have consumed the wake-up that announced the stop.
-    if (!isStopping) {
+    if (!hasInput && !isStopping) {
       nettyLoop.run(WAIT_FOR_INPUT);
     }
+    recordTurnStart();
+    previousWaitNanos = turnStartNanos - startNanos;
+  }
+
+  private boolean pollForInput(long startNanos) {
+    while (System.nanoTime() - startNanos < POLL_NANOS) {
+      if (nettyLoop.run(DO_NOT_WAIT) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void runThread() {

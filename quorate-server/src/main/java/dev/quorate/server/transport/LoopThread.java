@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.DataDirectory;
+import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.PeerMessage;
 import dev.quorate.server.wire.Directory;
@@ -18,7 +19,11 @@ import java.util.function.Supplier;
  * each peer per turn.
  */
 final class LoopThread implements PeerLinks.Listener {
+  /** From this batch level, the pause between turns is longer than a poll. */
+  private static final int MAX_POLLING_LEVEL = 20;
+
   private final NodeContext context;
+  private final boolean mayPoll;
   private final EventLoop eventLoop;
   private final List<GroupLoop> allLoops;
   private final List<GroupLoop> loops = new ArrayList<>();
@@ -31,6 +36,7 @@ final class LoopThread implements PeerLinks.Listener {
 
   LoopThread(NodeContext context, int threadIndex, EventLoop eventLoop, List<GroupLoop> allLoops) {
     this.context = context;
+    mayPoll = context.config().runtime().mayPoll(Runtime.getRuntime().availableProcessors());
     this.eventLoop = eventLoop;
     this.allLoops = allLoops;
     peers = new PeerLinks(context, eventLoop, threadIndex, this);
@@ -141,19 +147,29 @@ final class LoopThread implements PeerLinks.Listener {
 
   private void tick() {
     roundTripUs = peers.findShortestRoundTripUs();
-    // On a slower network the added packets would cost the lock's holder more than the waits do.
-    boolean shouldPoll =
-        MICROSECONDS.toNanos(roundTripUs) < TurnLimiter.INTERVAL_NANOS
-            && loops.stream()
-                .flatMap(loop -> loop.getCore().listGroups().stream())
-                .anyMatch(group -> group.getCoordinator().isAnyLockContended());
-    eventLoop.setPolling(shouldPoll);
-    eventLoop.setBatchLevel(context.batchLevel().getLevel());
-    if (shouldPoll) {
+    // On a slower network a wake-up is a small part of a wait, and the added packets would cost a
+    // lock's holder more than the pauses do.
+    boolean isNetworkFast = MICROSECONDS.toNanos(roundTripUs) < TurnLimiter.INTERVAL_NANOS;
+    int batchLevel = context.batchLevel().getLevel();
+    if (isNetworkFast && isAnyLockContended()) {
+      batchLevel = 0;
       roundTripUs = 0;
     }
+    eventLoop.setBatchLevel(batchLevel);
+    eventLoop.setPolling(mayPoll && isNetworkFast && batchLevel < MAX_POLLING_LEVEL);
     loops.forEach(loop -> loop.getCore().tick());
     isTickScheduled = false;
     scheduleTick();
+  }
+
+  private boolean isAnyLockContended() {
+    for (GroupLoop loop : loops) {
+      for (HostedGroup group : loop.getCore().listGroups()) {
+        if (group.getCoordinator().isAnyLockContended()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

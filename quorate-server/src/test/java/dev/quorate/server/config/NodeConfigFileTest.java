@@ -94,6 +94,13 @@ class NodeConfigFileTest {
   }
 
   @Test
+  void pollingNeedsItsSettingAndEightProcessors() throws IOException {
+    assertThat(readText(MINIMAL).runtime().mayPoll(8)).isTrue();
+    assertThat(readText(MINIMAL).runtime().mayPoll(7)).isFalse();
+    assertThat(readText(MINIMAL + "\n[runtime]\nbusy_poll = false").runtime().mayPoll(8)).isFalse();
+  }
+
+  @Test
   void everySettingSurvivesWritingAndReading() throws IOException {
     Path awkward = directory.resolve("a \"quoted\" back\\slash\ttab");
     NodeConfig config =
@@ -101,7 +108,7 @@ class NodeConfigFileTest {
             .withTls(
                 new TlsConfig(
                     awkward.resolve("ca"), awkward.resolve("pem"), awkward.resolve("key")))
-            .withRuntime(new RuntimeConfig(Address.parse("[::]:1"), 2, 3, 64, false))
+            .withRuntime(new RuntimeConfig(Address.parse("[::]:1"), 2, 3, 64, false, false))
             .withCoordinator(new CoordinatorSettings(Duration.ofMinutes(5), 6, 7))
             .withRaft(RaftSettings.DEFAULTS.withElectionTimeoutMs(1_000))
             .withStorage(StorageSettings.SMALL);
