@@ -1,5 +1,7 @@
 # Replicating at once only to the fastest quorum
 
+Superseded: [batch-level.md](batch-level.md) removed it.
+
 ## Problem
 
 At low load nothing shares an entry, and each entry cost two requests, two responses and three fsyncs. A commit needs one, one and two.

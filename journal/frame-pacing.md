@@ -1,5 +1,7 @@
 # Clocking request frames by replies
 
+The limit below now applies at the full [batch level](batch-level.md).
+
 **Problem.** Frames three round trips apart ([batching-rule.md](batching-rule.md)) were wrong in both directions. Distance says nothing about what a packet costs,
 so an idle 5 ms network paid 7.5 ms per frame. And the interval had a cap, so a saturated network collapsed ([checkout-accounting.md](checkout-accounting.md)).
 

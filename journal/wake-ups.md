@@ -1,5 +1,7 @@
 # A limit on the turns of a thread
 
+The limit below now applies at the full [batch level](batch-level.md).
+
 ## Problem
 
 Three nodes used 3.5 cores at 500 checkouts/s and 8.7 at 10,000/s, where the logic needs about 0.02 and 0.3. Earlier work had only tuned

@@ -1,0 +1,11 @@
+# Tests changed by the batch level
+
+See [batch-level.md](batch-level.md). `FastestQuorumTest` became `SlowReplicaTest`, because every follower now gets each entry at once.
+
+| Test | Change |
+|---|---|
+| `slowerFollowerGetsTheLogInBatchesUntilItIsFaster`, `fullBlockIsNotDeferred`, `commitsDoNotDependOnANodeThatStallsOften`, `leaderWithASlowDiskDefersNoFollower` | They tested when a follower is deferred. `everyFollowerGetsEachEntryAtOnce` replaces them |
+| `stalledDiskOfTheQuorumDelaysOneCommitBriefly` | Now `stalledDiskDelaysNoCommit`, with a bound of 20 ms instead of 35 |
+| `failedFollowerDelaysAReadBriefly` | Now `failedFollowerDelaysNoRead`, with 10 ms instead of 25 |
+| `transferToADeferredFollowerWaitsForNoBatch`, `entriesInFlightDoNotKeepADistantFollowerSelected` | Renamed only |
+| `TurnLimiterTest` | Keeps its bounds at the full level, and adds two lower levels |
