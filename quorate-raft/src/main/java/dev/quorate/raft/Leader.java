@@ -170,6 +170,9 @@ final class Leader {
     long readRound = pendingReads.isEmpty() ? 0 : pendingReads.getLast().round();
     for (Replicator replicator : replicators.getReplicators()) {
       replicator.sendRequests(round, readRound, releasableIndex);
+      if (transfer.isProbeDue(replicator)) {
+        replicator.sendHeartbeat(round, releasableIndex);
+      }
     }
     round++;
     applier.releaseEntries(

@@ -27,6 +27,11 @@ final class LeadershipTransfer {
     return target != null;
   }
 
+  /** Returns whether {@code replicator} is the target, and only a new request shows its progress. */
+  boolean isProbeDue(Replicator replicator) {
+    return replicator.equals(target) && replicator.isIdle();
+  }
+
   /** See {@link Replica#transferLeadership}. */
   boolean startTransfer(int nodeId) {
     if (target != null && (nodeId == 0 ? target.isReachable() : nodeId == target.getNodeId())) {

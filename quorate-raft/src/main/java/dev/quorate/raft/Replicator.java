@@ -119,6 +119,11 @@ final class Replicator {
     return nextIndex > log.getLastIndex();
   }
 
+  /** Returns whether every request is answered, and none was sent in this millisecond. */
+  boolean isIdle() {
+    return respondedRound == sentRound && clock.getElapsedMs(lastSendMs) > 0;
+  }
+
   private boolean isHeartbeatDue() {
     return clock.getElapsedMs(lastSendMs) >= settings.heartbeatIntervalMs();
   }

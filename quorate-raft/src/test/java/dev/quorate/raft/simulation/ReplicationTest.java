@@ -74,7 +74,7 @@ class ReplicationTest {
   }
 
   @Property(seed = "4")
-  void entryAndReadShareTwoMessagesWithOneFollower(@ForAll long seed) {
+  void entryAndReadShareTwoMessagesWithEachFollower(@ForAll long seed) {
     SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
     AtomicInteger passedCount = new AtomicInteger();
     cluster.commitEntries(1);
@@ -88,8 +88,7 @@ class ReplicationTest {
     }
 
     assertThat(passedCount).hasValue(20);
-    // The other follower takes part once per heartbeat interval.
-    assertThat(cluster.getNetwork().getMessageCount() - messageCount).isBetween(20 * 2L, 20 * 3L);
+    assertThat(cluster.getNetwork().getMessageCount() - messageCount).isEqualTo(20 * 2 * 2L);
   }
 
   @Property(seed = "5")
