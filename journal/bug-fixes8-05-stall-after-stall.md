@@ -16,4 +16,7 @@ It does so once until its timeout is back at the minimum, because the balancer c
 **A third stall,** after the same node led again, still took 16.4 s in the simulator. The single early step-down is now a timeout that doubles at each use: 1, 2, 4 s, as without the stall of all disks.
 It cannot stay at one second, because a disk that is merely slow would then cause elections forever. Such a disk costs one election per doubling.
 
+**One lucky sample.** Two equally slow disks had an election after 137 s, which another order of messages at startup exposed. An entry had joined a 3 s write near its end, and the followers
+seemed fast. Timing only entries that are new at a tick was not enough; three consecutive samples must now be fast too.
+
 **Tests.** `ElectionTest.recentStallOfAllDisksDoesNotDelayFailover` and `secondStallOfALeader*`. `electionsEndWithSlowDisksWhileANodeIsDown` and `electionsEndIfLeadershipReturnsToTheOnlySlowDisk` guard slow disks.

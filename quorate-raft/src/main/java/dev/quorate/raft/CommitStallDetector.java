@@ -13,6 +13,9 @@ final class CommitStallDetector {
   /** Bounds, in progress timeouts, what an earlier stall of this disk adds to the timeout. */
   private static final int MAX_WRITE_DELAY_FACTOR = 8;
 
+  /** One entry can be fast on a slow disk, by joining a write that is about to end. */
+  private static final int MIN_FAST_SAMPLE_COUNT = 3;
+
   private final ReplicaContext context;
   private long term;
   private long commitIndex;
@@ -24,7 +27,8 @@ final class CommitStallDetector {
   private long sampleIndex;
 
   private long sampleStartMs;
-  private boolean areFollowersFast;
+  private long previousLastIndex;
+  private int fastSampleCount;
 
   /** Counts until the timeout is back at its minimum, so that a slow disk adds few elections. */
   private int earlyStepDownCount;
@@ -60,7 +64,8 @@ final class CommitStallDetector {
     if (term != context.getTerm()) {
       term = context.getTerm();
       sampleIndex = 0;
-      areFollowersFast = false;
+      previousLastIndex = 0;
+      fastSampleCount = 0;
       commitIndex = log.getCommitIndex();
       progressMs = nowMs;
     }
@@ -95,18 +100,22 @@ final class CommitStallDetector {
   /** {@code replicatedIndex} would be committed if this disk had no delay. */
   private void measureReplication(long replicatedIndex, long nowMs) {
     if (sampleIndex != 0 && replicatedIndex >= sampleIndex) {
-      areFollowersFast = nowMs - sampleStartMs <= context.getSettings().getProgressTimeoutMs() / 2;
+      boolean isFast = nowMs - sampleStartMs <= context.getSettings().getProgressTimeoutMs() / 2;
+      fastSampleCount = isFast ? Math.min(fastSampleCount + 1, MIN_FAST_SAMPLE_COUNT) : 0;
       sampleIndex = 0;
     }
-    if (sampleIndex == 0 && replicatedIndex < context.log().getLastIndex()) {
-      sampleIndex = context.log().getLastIndex();
+    // An older entry may have spent most of a slow fsync already, and would seem fast.
+    long lastIndex = context.log().getLastIndex();
+    if (sampleIndex == 0 && replicatedIndex < lastIndex && previousLastIndex < lastIndex) {
+      sampleIndex = lastIndex;
       sampleStartMs = nowMs;
     }
+    previousLastIndex = lastIndex;
   }
 
   private boolean isOnlyOwnDiskStalled(long replicatedIndex) {
     return context.isDiskStalled()
-        && areFollowersFast
+        && fastSampleCount == MIN_FAST_SAMPLE_COUNT
         && replicatedIndex > context.log().getDurableIndex();
   }
 

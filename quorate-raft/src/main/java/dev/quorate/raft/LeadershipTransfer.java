@@ -27,7 +27,9 @@ final class LeadershipTransfer {
     return target != null;
   }
 
-  /** Returns whether {@code replicator} is the target, and only a new request shows its progress. */
+  /**
+   * Returns whether {@code replicator} is the target, and only a new request shows its progress.
+   */
   boolean isProbeDue(Replicator replicator) {
     return replicator.equals(target) && replicator.isIdle();
   }
