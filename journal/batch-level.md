@@ -63,6 +63,23 @@ So under load, latency is hops times the turn period, and only the protocol can 
 
 The fastest quorum was the tail at light load: it hid no stall of the selected follower for 10 to 20 ms. Without it, a committed entry also reaches its third replica at once.
 
+## Result
+
+The deletion and the polling together, against the level alone. Medians of three alternating runs, with the shorter protocol on both sides.
+
+| | The level alone | With both |
+|---|---|---|
+| 300/s: begin, acquire and floor (ms) | 1.11, 1.23 and 0.52 | 0.95, 0.90 and 0.51 |
+| Its checkout: p50, p99 (ms) | 8.1, 21.7 | 6.2, 13.0 |
+| Its node CPU, before the nodes have shrunk to one thread | 5,770 | 11,570 |
+| SQLite at 10,000/s: p50, p99 (ms) | 35.1, 63.7 | 31.6, 57.9; the worst run had 47.6, 137.6 |
+| Its node CPU; services and load | 468; 1,143 | 463; 1,140 |
+
+**A wait is 1.8 times the floor, and the target was 1.5.** The floor has one operation in flight. In a cluster an entry also waits for the sync in progress, and three logs share one disk.
+
+**Not measured:** the 1 ms link at 40,000/s, whose runs exceeded my time limit, and separate machines. At full level the waits are unchanged, but between 1,000 and 5,000 checkouts/s a
+node sends up to half as many packets again. Under heavy steal, holds of up to 20 ms on both sides seemed to amplify stalls; a lower cap was not tried.
+
 ## The nodes' CPU
 
 The profile is flat. Shares of the loops at 10,000/s, and in overload:
