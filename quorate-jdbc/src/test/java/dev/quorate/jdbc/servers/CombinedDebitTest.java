@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,8 +126,7 @@ final class CombinedDebitTest {
               .until(
                   () ->
                       works.get(works.size() - 1).isDone()
-                          || Arrays.stream(thread.join().getStackTrace())
-                              .anyMatch(frame -> frame.getMethodName().equals("awaitOutcome")));
+                          || isInFrame(thread.join(), "awaitOutcome"));
         }
       }
     }
@@ -219,6 +219,40 @@ final class CombinedDebitTest {
   }
 
   @Test
+  void followersOfAFailedLeaderAreAppliedOnce() throws Exception {
+    List<Buyer> followers = List.of(new Buyer(2, 0), new Buyer(4, 0), new Buyer(8, 0));
+    AtomicBoolean isFailureDue = new AtomicBoolean(true);
+
+    // The leader fails before its statement, once the others have joined its group.
+    wrapped
+        .getInstance()
+        .getPausePoint()
+        .setExecutionListener(
+            sql -> {
+              if (isInFrame(Thread.currentThread(), "runWithPermit")
+                  && isFailureDue.getAndSet(false)) {
+                followers.forEach(Buyer::startDebit);
+                createWait().until(() -> followers.stream().allMatch(Buyer::isWaitingOrDone));
+                throw new IllegalStateException("injected failure");
+              }
+            });
+    List<Buyer> buyers = new ArrayList<>(List.of(new Buyer(1, 0), new Buyer(16, 0)));
+    try (Connection holder = DriverManager.getConnection(database.getUrl())) {
+      holder.setAutoCommit(false);
+      Queries.executeSql(holder, "SELECT * FROM stock FOR UPDATE");
+      buyers.get(0).startDebit();
+      waitForRowLockWaiters(1);
+      buyers.get(1).startDebit();
+      assertThatThrownBy(buyers.get(1).work::join).rootCause().hasMessage("injected failure");
+    }
+    buyers.addAll(followers);
+    buyers.get(1).transaction.close();
+
+    commitOthers(buyers, 1);
+    assertSold(1 + 2 + 4 + 8);
+  }
+
+  @Test
   void followerWithABarrierFailsAlone() throws Exception {
     Buyer late = new Buyer(2, 0);
     List<Buyer> buyers =
@@ -230,6 +264,27 @@ final class CombinedDebitTest {
             });
 
     assertFailsAlone(buyers, "40000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recordsOfManyFollowersAreInsertedExceptForABarrier(boolean hasBarrier) throws Exception {
+    List<Buyer> followers = Stream.of(2, 4, 8, 16, 32).map(amount -> new Buyer(amount, 0)).toList();
+    List<Buyer> buyers =
+        runGroup(
+            followers,
+            () -> {
+              if (hasBarrier) {
+                followers.get(1).transaction.rollback();
+                createWait().until(() -> !database.dumpTable("quorate_undo").isEmpty());
+              }
+            });
+
+    buyers.forEach(buyer -> buyer.work.exceptionally(failure -> null).join());
+    assertThat(followers.get(1).work.isCompletedExceptionally()).isEqualTo(hasBarrier);
+    followers.get(1).transaction.close();
+    commitOthers(buyers, 3);
+    assertSold(1 + 1 + 2 + 8 + 16 + 32);
   }
 
   @Test
@@ -377,6 +432,11 @@ final class CombinedDebitTest {
     }
     buyers.addAll(followers);
     return buyers;
+  }
+
+  private static boolean isInFrame(Thread thread, String methodName) {
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(frame -> frame.getMethodName().equals(methodName));
   }
 
   private void waitForRowLockWaiters(int count) {

@@ -56,4 +56,12 @@ public interface CommitSql {
   default boolean abortsOnFailure() {
     return false;
   }
+
+  /**
+   * Returns one statement that inserts all {@code records} or none, or null if there is no such
+   * statement.
+   */
+  default @Nullable BoundSql composeBatchInsert(List<EncodedRecord> records) {
+    return null;
+  }
 }

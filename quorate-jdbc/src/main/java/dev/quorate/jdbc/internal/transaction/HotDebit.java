@@ -39,6 +39,8 @@ public final class HotDebit {
 
   /** What the leader's transaction has done with a follower's debit. */
   enum Outcome {
+    /** The leader has ended without the row's lock, so the debit joins another group. */
+    NOT_TAKEN,
     NOT_APPLIED,
     COMMITTED,
     UNKNOWN
@@ -88,9 +90,9 @@ public final class HotDebit {
   private final TransactionContext context = requireNonNull(TransactionContext.getCurrent());
 
   /** Null unless the row is contended. */
-  private final @Nullable RowPreviews previews;
+  private final @Nullable HotRow row;
 
-  private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+  private volatile CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private @Nullable Step postponedStep;
   private @Nullable BranchLocks branch;
   private @Nullable SessionHolder holder;
@@ -99,11 +101,14 @@ public final class HotDebit {
   private boolean hasReturnedCount;
   private boolean hasSuccessor;
 
+  /** When it stopped waiting for the row's permit, or null while it does. */
+  private volatile @Nullable Long startNanos = System.nanoTime();
+
   private HotDebit(Participant participant, Debit debit, WriteStep write) {
     this.participant = participant;
     this.debit = debit;
     this.write = write;
-    previews = participant.hotRows().addDebit(debit.getTarget());
+    row = participant.hotRows().addDebit(debit.getTarget());
   }
 
   /**
@@ -122,10 +127,11 @@ public final class HotDebit {
       throws SQLException {
     HotDebit hot = new HotDebit(participant, debit, write);
     try {
-      RowPreviews previews = hot.previews;
-      if (previews != null && (precedesCommit || debit.expectsCommit())) {
+      HotRow row = hot.row;
+      if (row != null && (precedesCommit || debit.expectsCommit())) {
         transaction.runStep(
-            callChecker.apply(new ReservationStep(debit, previews, debit.listPredicateValues())),
+            callChecker.apply(
+                new ReservationStep(debit, row.getPreviews(), debit.listPredicateValues())),
             false);
         hot.postponedStep = debit.isLikelyToSucceed() ? callChecker.apply(write) : null;
         hot.hasReturnedCount = !precedesCommit;
@@ -160,15 +166,34 @@ public final class HotDebit {
       throws SQLException {
     branch = ownBranch;
     holder = ownHolder;
-    HotRows.Group joined = participant.hotRows().joinGroup(debit.getTarget(), this);
-    group = joined.leader.equals(this) ? joined : null;
-    Outcome result = group == null ? awaitOutcome(joined) : Outcome.NOT_APPLIED;
+    Outcome result;
+    do {
+      outcome = new CompletableFuture<>();
+      HotRows.Group joined = participant.hotRows().joinGroup(debit.getTarget(), this);
+      group = joined.leader.equals(this) ? joined : null;
+      result = group == null ? awaitOutcome(joined) : Outcome.NOT_APPLIED;
+    } while (result == Outcome.NOT_TAKEN);
     if (result == Outcome.NOT_APPLIED) {
-      runPostponedStep(transaction, true);
+      runWithPermit(transaction);
     }
     postponedStep = null;
     hasSuccessor = false;
     return result;
+  }
+
+  /** A debit that holds a connection must not wait for one that needs a connection. */
+  private void runWithPermit(LocalTransaction transaction) throws SQLException {
+    HotRow hotRow = requireNonNull(row);
+    startNanos = null;
+    boolean hasPermit = !hasConnection() && hotRow.acquirePermit(GROUP_TIMEOUT_MS);
+    startNanos = System.nanoTime();
+    try {
+      runPostponedStep(transaction, true);
+    } finally {
+      if (hasPermit) {
+        hotRow.releasePermit();
+      }
+    }
   }
 
   /** Follows the last confirmation of a leader's own debit, which holds the row's database lock. */
@@ -183,6 +208,7 @@ public final class HotDebit {
             !participant
                     .catalog()
                     .isOutdated(debit.getTarget().plan().getTable().getPolicy().agreement())
+                && !follower.getBranch().getContext().getRemainingTime().isZero()
                 && follower.debit.hasSameRow(ownBranch.getUndoRecord())
                 && follower.getBranch().holdsLocksOf(ownBranch));
     if (followers.isEmpty()) {
@@ -217,7 +243,7 @@ public final class HotDebit {
             .undoTable()
             .deleteRecord(session, other.getTransactionId(), other.getBranchId());
         unmatched.add(followers.get(index));
-        requireNonNull(previews).discardImages();
+        requireNonNull(row).getPreviews().discardImages();
       } else if (updateCounts.get(index) != 1) {
         throw new SQLException(
             "A debit by a unique key has the update count " + updateCounts.get(index));
@@ -237,7 +263,8 @@ public final class HotDebit {
     releaseFollowers(Outcome.NOT_APPLIED);
     if (group != null) {
       followers = participant.hotRows().takeFollowers(debit.getTarget(), group);
-      releaseFollowers(Outcome.NOT_APPLIED);
+      releaseFollowers(Outcome.NOT_TAKEN);
+      followers = List.of();
     }
     postponedStep = null;
     debit.recordSuccessor(!hasSuccessor);
@@ -278,16 +305,25 @@ public final class HotDebit {
 
   /** Once the leader has taken the debit, only its outcome ends the wait. */
   private Outcome awaitOutcome(HotRows.Group joined) {
-    try {
-      return FutureWaits.getResult(outcome, GROUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-    } catch (InterruptedException | ExecutionException | TimeoutException failure) {
-      if (failure instanceof InterruptedException) {
+    do {
+      try {
+        return FutureWaits.getResult(outcome, GROUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      } catch (InterruptedException interruption) {
         Thread.currentThread().interrupt();
+      } catch (ExecutionException | TimeoutException ignored) {
+        // The leader's progress decides.
       }
-      return participant.hotRows().leaveGroup(joined, this)
-          ? Outcome.NOT_APPLIED
-          : FutureWaits.joinResult(outcome);
-    }
+    } while (!Thread.currentThread().isInterrupted() && !joined.leader.isStalled());
+    return participant.hotRows().leaveGroup(joined, this)
+        ? Outcome.NOT_APPLIED
+        : FutureWaits.joinResult(outcome);
+  }
+
+  /** The wait for the permit has a timeout of its own. */
+  private boolean isStalled() {
+    Long start = startNanos;
+    return start != null
+        && System.nanoTime() - start >= TimeUnit.MILLISECONDS.toNanos(GROUP_TIMEOUT_MS);
   }
 
   private void runPostponedStep(LocalTransaction transaction, boolean precedesCommit)
@@ -307,7 +343,7 @@ public final class HotDebit {
     } catch (SQLException stepFailure) {
       failure = stepFailure;
     }
-    requireNonNull(previews).discardImages();
+    requireNonNull(row).getPreviews().discardImages();
     if (failure == null
         || (hasReturnedCount
             && FailedStep.dependsOnRows(failure, participant.sessions().getDialect()))) {

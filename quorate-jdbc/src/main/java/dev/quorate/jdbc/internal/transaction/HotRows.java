@@ -19,7 +19,7 @@ public final class HotRows {
   private final CreditPauseBudget pauseBudget = new CreditPauseBudget();
   private final FailedDebitQueues failedDebitQueues = new FailedDebitQueues();
   private final Map<Target, Integer> debitCounts = new HashMap<>();
-  private final Map<Target, RowPreviews> previews = new HashMap<>();
+  private final Map<Target, HotRow> contendedRows = new HashMap<>();
 
   /** The groups whose leader has not locked its row yet. */
   private final Map<Target, Group> openGroups = new HashMap<>();
@@ -36,16 +36,16 @@ public final class HotRows {
   }
 
   /** Returns null unless the row has another debit. */
-  synchronized @Nullable RowPreviews addDebit(Target target) {
+  synchronized @Nullable HotRow addDebit(Target target) {
     return debitCounts.merge(target, 1, Integer::sum) > 1
-        ? previews.computeIfAbsent(target, absent -> new RowPreviews())
+        ? contendedRows.computeIfAbsent(target, absent -> new HotRow())
         : null;
   }
 
   synchronized void removeDebit(Target target) {
     if (debitCounts.computeIfPresent(target, (same, count) -> count == 1 ? null : count - 1)
         == null) {
-      previews.remove(target);
+      contendedRows.remove(target);
     }
   }
 

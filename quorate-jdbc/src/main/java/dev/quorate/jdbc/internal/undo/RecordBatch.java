@@ -1,6 +1,8 @@
 package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
+import dev.quorate.jdbc.internal.dialect.CommitSql;
+import dev.quorate.jdbc.internal.dialect.CommitSql.BoundSql;
 import dev.quorate.jdbc.internal.dialect.CommitSql.EncodedRecord;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
@@ -8,12 +10,16 @@ import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.UndoTable.Row;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** Inserts the records of other branches into a transaction, which it leaves open. */
 public final class RecordBatch {
+  /** A few sizes keep the number of prepared statements small. */
+  private static final List<Integer> BATCH_SIZES = List.of(64, 16, 4, 1);
+
   private RecordBatch() {}
 
   public static boolean isSupported(Dialect dialect) {
@@ -27,25 +33,36 @@ public final class RecordBatch {
       return table.insertRecords(session, rows);
     }
     Set<Long> branchIds = new HashSet<>();
+    List<EncodedRecord> records = new ArrayList<>();
     for (Row row : rows) {
-      if (tryInsertRecord(session, row)) {
-        branchIds.add(row.branchId());
+      records.add(
+          new EncodedRecord(
+              row.transactionId(), row.branchId(), row.encodePayload(session.getDialect())));
+    }
+    CommitSql sql = session.getDialect().getCommitSql();
+    int start = 0;
+    for (int size : BATCH_SIZES) {
+      for (; start + size <= records.size(); start += size) {
+        List<EncodedRecord> batch = records.subList(start, start + size);
+        BoundSql insert = size == 1 ? null : sql.composeBatchInsert(batch);
+        boolean isInserted = insert != null && tryInsert(session, insert);
+        for (EncodedRecord record : batch) {
+          if (isInserted
+              || tryInsert(
+                  session,
+                  sql.composeInsert(CommitPreconditions.NONE, null, record, UndoCommit.NONE))) {
+            branchIds.add(record.branchId());
+          }
+        }
       }
     }
     return branchIds;
   }
 
   /** On MariaDB and MySQL, a violated constraint rolls back only its statement. */
-  private static boolean tryInsertRecord(Session session, Row row) throws SQLException {
-    byte[] payload = row.encodePayload(session.getDialect());
+  private static boolean tryInsert(Session session, BoundSql insert) throws SQLException {
     try {
-      EncodedRecord record = new EncodedRecord(row.transactionId(), row.branchId(), payload);
-      session.executeUpdate(
-          UndoTable.bindStatement(
-              session
-                  .getDialect()
-                  .getCommitSql()
-                  .composeInsert(CommitPreconditions.NONE, null, record, UndoCommit.NONE)));
+      session.executeUpdate(UndoTable.bindStatement(insert));
       return true;
     } catch (SQLException failure) {
       if (session.getDialect().classifyFailure(failure) == FailureKind.DUPLICATE_KEY) {

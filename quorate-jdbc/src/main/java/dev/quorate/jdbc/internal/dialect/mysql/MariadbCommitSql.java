@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.dialect.CommitSql;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ final class MariadbCommitSql implements CommitSql {
           "ROW_COUNT() <> 1 OR @@warning_count > 0",
           "The write has warnings or did not count one row");
 
+  private final String batchPrefix;
+  private final String batchRow;
   private final String insertSql;
   private final String checkpointTable;
 
@@ -24,6 +27,10 @@ final class MariadbCommitSql implements CommitSql {
     insertSql =
         "INSERT INTO %1$squorate_undo (transaction_id, branch_id, payload, sequence_number) VALUES (?, ?, ?, NEXTVAL(%1$squorate_undo_sequence)); "
             .formatted(qualifier);
+    batchPrefix =
+        "INSERT INTO %squorate_undo (transaction_id, branch_id, payload, sequence_number) VALUES "
+            .formatted(qualifier);
+    batchRow = "(?, ?, ?, NEXTVAL(%squorate_undo_sequence))".formatted(qualifier);
     checkpointTable = qualifier + "quorate_checkpoint";
   }
 
@@ -34,6 +41,14 @@ final class MariadbCommitSql implements CommitSql {
       EncodedRecord record,
       UndoCommit commit) {
     return composeStatement(preconditions, write, record, commit);
+  }
+
+  @Override
+  public BoundSql composeBatchInsert(List<EncodedRecord> records) {
+    return new BoundSql(
+        batchPrefix + String.join(", ", Collections.nCopies(records.size(), batchRow)),
+        records.stream().flatMap(record -> record.listParameters().stream()).toList(),
+        /* returnsRows= */ false);
   }
 
   @Override
