@@ -311,6 +311,7 @@ internal class CoroutineTest {
     assertThatThrownBy { runBlocking { write.await() } }.hasMessageContaining("captureScope()")
   }
 
+  @Suppress("DEPRECATION") // Spring 7 deprecates RestTemplate, which is still supported.
   private suspend fun callService(
       clientType: ClientType,
       name: String,
