@@ -29,9 +29,16 @@ Two of those eight failures were contradicted replays. The causes of the others 
 | Waits | 14 | 3 |
 | Time over the bare driver's, PostgreSQL | 17.8 | 7.8 |
 | The same on MySQL, where "Off" still had 25 waits | 6.7 | 4.3 |
+| Later, with the fix of those waits, `--repeats 25` and a load average of 50 to 60: PostgreSQL, median (worst) | 7.3 (11.5) | 4.1 (6.7) |
+| The same on MySQL | 4.7 (6.8) | 2.7 (3.5) |
+
+The load doubled the bare times of the last two rows, so they do not predict the ratios of a quiet machine.
 
 The default run has only 280 transactions, so it mostly measures code that is not compiled yet: the wrapper's thread used 12 ms of CPU per transaction in its last runs, and 4 to 5 ms after
 2,000 transactions. Its profile is flat.
+
+`checkout.toml --scale 0.005 --participants postgresql --audit` had no safety violation with the option or without it, in one run of 20 s each. Both missed the latency limits on that machine.
+That workload names its rows by primary key, so the option changes little in it.
 
 **Decision.** The option stays off, because it cost 0.4% of the commits on a hot row, and the default cost none.
 
