@@ -2,7 +2,7 @@
 
 | Test | Cause | Change |
 |---|---|---|
-| `EventCrashTest.loadWithKilledServicesAndLeaderDeliversExactlyTheCommittedEvents` | The test was wrong. An initiator that is killed between its begin and its branch leaves no row for the relay to wait for, and stays `UNDECIDED` for its 5 s timeout. Usually another transaction of that process has a branch, and keeps the relay waiting as long. Stopping all four threads after their begin reproduced it in one of two runs: the relay ended after 1 s, with 4 undecided | It waits until each attempt is decided. Every assertion remains, so `EXPIRED` and a transaction that never ends still fail |
+| `EventCrashTest.loadWithKilledServicesAndLeaderDeliversExactlyTheCommittedEvents` | The test was wrong. An initiator that is killed between its begin and its branch leaves no row for the relay to wait for, and stays `UNDECIDED` for its 5 s timeout. Usually another transaction of that process has a branch, and keeps the relay waiting as long. Stopping all four threads after their begin reproduced it in one of two runs: the relay ended after 1 s, with 4 undecided | It waits until each attempt is decided. Every assertion remains, so `EXPIRED` and a transaction that never ends still fail. The same moment can also leave the outbox empty, which failed a precondition in two of four forced runs; the test then kills another service |
 | `OperatorCommandsTest.recoveryNeedsEvidenceThatGroupHasNoLeader`, and the same step of `groupsAreRecoveredAndForgottenUndoRecordsListed` | **Not reproduced**, and CI kept no message. It passed 150 times in a row, 36 times with eight JVMs on three cores, and over 160 times with syncs delayed by up to 2 s. A pending election is not the cause, because two running voters already refuse the recovery | Two causes remain by reading, and both are closed; see below |
 
 1. With TLS, each request first asks a majority for revocations, within 1.5 s. A node that misses that makes the command refuse with another reason, which is

@@ -67,6 +67,12 @@ class EventCrashTest {
         assertThat(processes.get(index).isAlive()).isTrue();
         killProcess(processes.get(index));
       }
+      // The last service can be killed at a moment without a stored event, which tests no relay.
+      for (int count = 0; count < 3 && countRows("quorate_outbox") == 0; count++) {
+        Process service = startService(cluster.seed(), Mode.LOAD);
+        waitForPurchases(50);
+        killProcess(service);
+      }
       assertThat(countRows("quorate_outbox")).isPositive();
 
       deliverRemainingEvents(cluster.seed());
