@@ -51,3 +51,25 @@ The older build also lacks some changes to the coordinator and to definition che
 In the third run the search chose a limit at which admission refuses begins, 74,000 in all. Its search steps had reached 915 to 1,025 per second.
 
 A transaction with a second write is not combined, and the last 1,000 debits of a row commit one by one.
+
+## Followers without connections
+
+With [commuting credits](escrow.md), `hot_row_credits.toml` committed only 457 of 4,000 per second on PostgreSQL. A thread dump showed 10 followers, and 1,400 threads in the pool's queue.
+Each follower borrowed a connection for its preview and for an empty attempt, so a group was no larger than the pool. The steps below are cumulative. Each figure is one run of a
+shortened workload on 11 shared cores at a load average of 40 to 110, on loopback and with fsync.
+
+| Step | PostgreSQL (/s) | MariaDB (/s) |
+|---|---|---|
+| Before | 457 | |
+| Followers share a preview of up to 250 ms, and skip the empty attempt | 3,887, which is every eligible credit | 638 |
+| One `UPDATE` with the sum, if the followers differ only in amounts and guards | 3,881 on `hot_row_mixed.toml` | 1,451 and 1,173 |
+| Followers of a failed or queued leader join another group, and one leader at a time waits for the row | | 1,175 |
+| MariaDB inserts the records in batches of up to 64 | 8,918 of 16,000 offered | 3,887, with a p99 of 108 ms |
+
+The sum was rejected above because each guard would have to be evaluated. Escrow amounts already include the guards, so the statement requires room for their sum, and single statements run if it matches no row.
+
+The fourth step gained nothing on MariaDB by itself, because the inserts were the limit. It removes the collapse that a dump had shown: after 1 s followers ran alone, 14 of 16 connections blocked on the row, and the pool refused
+the next leaders. MySQL still inserts each record with its own call, because its procedure must restore `LAST_INSERT_ID()`.
+
+A table with safe triggers was never combined, because a trigger may read the session. So the benchmark's audit had never seen a combined commit. `declareTriggersCombinable` permits it, and the audit
+attributes each write by the order of the undo records, and checks its amount. `marketplace.toml --scale 0.025 --audit` on PostgreSQL committed 131 per second without it, and 575, 302 and 304 with it, on saturated processors.

@@ -26,3 +26,7 @@ A guarded debit without a unique key can skip one row and count another, so it i
 configurations. The probable cause is that the failed debit's row lock blocked an undo on it. The lookup now gives up after 50 ms, and the debit rolls back and runs again.
 
 **Later.** [A sale under load](testing-declarations.md) showed that most failed debits needed all three attempts. The second now locks the row, and concurrent debits share a check.
+
+**Queueing before the pool.** The check holds a connection during a coordinator request, and the other buyers blocked behind it with theirs. Once a debit of a row has failed, two at a time may borrow a connection,
+until one succeeds. A failure by a secondary key is shared too, or the queue would advance at one check per buyer. On MariaDB the first version had no effect, because a write that travels with
+the commit looks successful until then. A queued debit is therefore sent at once. Credits with an upper bound use the same check, in the other direction.

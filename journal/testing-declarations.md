@@ -25,7 +25,7 @@ failure share it. The three changes were not measured separately. Checkouts of o
 |---|---|---|
 | 0, 0, 0 | 58, 48, 0 | 41, 0, 0 |
 
-**Still open.** The debit that makes the check holds the row's lock for a coordinator request and a query, and the others wait for it with their connections. A slow coordinator
+**Closed [later](failed-debits.md).** The debit that makes the check holds the row's lock for a coordinator request and a query, and the others wait for it with their connections. A slow coordinator
 can therefore still fill the pool. They should queue before they borrow a connection.
 
 ## Rolling deployments
