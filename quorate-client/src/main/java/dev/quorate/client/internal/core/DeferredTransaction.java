@@ -37,7 +37,7 @@ final class DeferredTransaction implements GlobalTransaction {
       return transaction.commitAsync();
     }
     isCommitRequested = true;
-    return begin.startAsync().thenCompose(header -> transaction.commitAsync());
+    return transaction.commitAfterBegin(begin.startAsync());
   }
 
   @Override

@@ -88,6 +88,14 @@ final class TransactionHandle implements GlobalTransaction {
     return deliverResult(context.trackCommit(validateAndRequestCommit()));
   }
 
+  /** Like {@link #commitAsync}, for a transaction that gets its id from {@code begin}. */
+  CompletableFuture<Void> commitAfterBegin(CompletableFuture<?> begin) {
+    return deliverResult(
+        context.trackCommit(
+            dispatcher.trackDelayedCommit(
+                begin.thenCompose(ignored -> validateAndRequestCommit()))));
+  }
+
   private CompletableFuture<Void> validateAndRequestCommit() {
     if (!context.hasPendingReads()) {
       return requestCommit();

@@ -9,6 +9,7 @@ import dev.quorate.client.BranchVote;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.internal.core.ClientCore;
 import dev.quorate.coordinator.format.CommandBatch;
@@ -160,6 +161,40 @@ class DeferredBeginTest {
     assertThatThrownBy(() -> awaitResult(() -> branch.acquireAsync(KEYS, List.of()), 100))
         .hasMessageContaining("ended before its begin");
     assertThat(beginBatches).isEmpty();
+  }
+
+  @Test
+  void cancelledCommitThatFollowsTheBeginIsStillRequested() {
+    startService(FormatVersions.V4);
+    GlobalTransaction transaction = createTransaction();
+
+    session
+        .process()
+        .execute(
+            () -> {
+              transaction.commitAsync().cancel(true);
+              transaction.close();
+            });
+    scheduler.runFor(100);
+
+    assertThat(awaitResult(() -> session.client().queryOutcomeAsync(transaction.getId()), 100))
+        .isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void closingClientWaitsForCommitThatFollowsTheBegin() {
+    startService(FormatVersions.V4);
+    GlobalTransaction transaction = createTransaction();
+
+    awaitResult(
+        () -> {
+          CompletableFuture<Void> commit = transaction.commitAsync();
+          ((ClientCore) session.client()).startClose();
+          return commit;
+        },
+        100);
+
+    assertThat(beginEntries).hasSize(1);
   }
 
   /** A leader's first begin carries nothing, because it precedes the knowledge of the next id. */
