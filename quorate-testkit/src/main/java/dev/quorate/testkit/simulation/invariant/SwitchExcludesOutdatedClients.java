@@ -20,8 +20,9 @@ import java.util.function.LongConsumer;
  * or send a batch whose leader check then fails (R8).
  */
 final class SwitchExcludesOutdatedClients implements Invariant {
+  /** A declined acquire enlists its branch, so LOCK_CONFLICT has an effect too. */
   private static final Set<Status> SERVED_STATUSES =
-      Set.of(Status.OK, Status.COMMITTED, Status.ROLLED_BACK);
+      Set.of(Status.OK, Status.LOCK_CONFLICT, Status.COMMITTED, Status.ROLLED_BACK);
 
   private record RequestKey(int connectionId, long requestId) {}
 
@@ -66,7 +67,6 @@ final class SwitchExcludesOutdatedClients implements Invariant {
       requests.getAcquiresList().forEach(each -> forbid.accept(each.getRequestId()));
       requests.getVotesList().forEach(each -> forbid.accept(each.getRequestId()));
       requests.getDecidesList().forEach(each -> forbid.accept(each.getRequestId()));
-
       requests.getLeaderChecksList().forEach(each -> forbid.accept(each.getRequestId()));
     }
   }
