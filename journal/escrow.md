@@ -49,6 +49,11 @@ All processes shared 11 cores of a 32-core machine whose load average was 40 to 
 
 The prototype's waiters send a second request, which a queue in the lock table would save. That affects the first row, and not the stalls of the others.
 
+On PostgreSQL, the buyers' p99 in `hot_row_slow_holder.toml` was 281, 172 and 135 ms, and 144, 163 and 146 ms in alternating runs without its refunds.
+
+`marketplace.toml --reservable` has met its expectations in no run on this machine, and had no safety violation. With `--audit` it committed 0.95 with `memory` at scale 0.1, 0.53 and 0.48 with SQLite at 0.1 and 0.025,
+0.31 to 0.59 with PostgreSQL and 0.13 to 0.26 with MariaDB at 0.025. The processors were saturated, so these runs do not show its limit.
+
 The rates of one row with real databases are in [combined-debits.md](combined-debits.md#followers-without-connections).
 
 ## Reads
