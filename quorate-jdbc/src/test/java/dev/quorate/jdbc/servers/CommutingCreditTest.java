@@ -36,7 +36,9 @@ final class CommutingCreditTest extends UndecidedWriteTest {
         .addReservableColumn("stock", "quantity", 0, 200)
         .addVersionColumn("stock", "version")
         .addReservableColumn("coupon", "used", 0, "max_count")
-        .addReservableColumn("wallet", "cents", 0);
+        .addReservableColumn("wallet", "cents", 0)
+        .addReservableColumn("account", "balance", 0)
+        .addReservableColumn("account", "points", 0);
   }
 
   @BeforeEach
@@ -88,6 +90,21 @@ final class CommutingCreditTest extends UndecidedWriteTest {
         connection ->
             assertThat(executeUpdate(connection, formatAddition(-1, "id = 1 AND " + guard)))
                 .isZero());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GLOBAL, points - 1", "GLOBAL, points + 1", "LOCAL, points + 1"})
+  void guardOfAnUnassignedColumnDoesNotPassBecauseOfAnUndecidedCredit(Scope scope, String value)
+      throws SQLException {
+    database.execute(
+        "CREATE TABLE account (id INT PRIMARY KEY, balance INT, points INT)",
+        "INSERT INTO account VALUES (1, 20, 20)");
+    String sql = "UPDATE account SET points = " + value + " WHERE id = 1 AND balance >= 60";
+    runAfterUndo(
+        "UPDATE account SET balance = balance + 50 WHERE id = 1",
+        scope,
+        connection -> assertThat(executeUpdate(connection, sql)).isZero());
+    assertThat(database.queryRows("SELECT balance, points FROM account")).containsExactly("20,20");
   }
 
   @Test

@@ -74,7 +74,8 @@ final class ReservationShape {
       exclusionReason = "it has a join or a limit";
     } else if (!parseGuards(syntax) || mayReturnCounter(syntax)) {
       exclusionReason =
-          "it returns that column, or compares it other than with a minimum or a maximum";
+          "it returns that column, compares it other than with a minimum or a maximum, or compares"
+              + " a reservable column that it does not assign";
     }
   }
 
@@ -216,7 +217,8 @@ final class ReservationShape {
     for (int index : streamPredicateCounters().toArray()) {
       CounterGuards found =
           CounterGuards.findGuards(table, index, statement.selection().predicate(), syntax);
-      if (found == null || (!found.isMinimum() && !assignedColumns.contains(index))) {
+      // An unassigned column has no amount, so no margin would protect its guard (C2).
+      if (found == null || !assignedColumns.contains(index)) {
         return false;
       }
       guards.put(index, found);
