@@ -55,6 +55,12 @@ final class FramePacer {
     return openNanos + Math.min(maxHoldNanos, limitNanos);
   }
 
+  /** Returns the age of the oldest frame whose reply is due, or 0 if there is none. */
+  long measureReplyDelayNanos(long nowNanos) {
+    SentFrame oldest = unansweredFrames.peek();
+    return oldest == null ? 0 : nowNanos - oldest.sendNanos();
+  }
+
   void setBatchLevel(int level) {
     batchLevel = level;
   }

@@ -30,6 +30,7 @@ final class GroupSession implements LeaderTracker.Listener {
   private static final int TARGET_FRAME_BYTES = 256 << 10;
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(Timeouts.PROBE_MS);
   private static final long POLL_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(Timeouts.FAILOVER_MS);
+  private static final long MAX_REPLY_DELAY_NANOS = MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
   private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(Timeouts.IDLE_MS);
 
   private final int groupId;
@@ -239,6 +240,10 @@ final class GroupSession implements LeaderTracker.Listener {
     if (getPendingCount() > 0) {
       lastUseNanos = nowNanos;
       pingIfSilent(nowNanos);
+      if (pacer.measureReplyDelayNanos(nowNanos) >= MAX_REPLY_DELAY_NANOS
+          && hasCall(Call::isAwaited)) {
+        tracker.searchForSuccessor(nowNanos);
+      }
       tracker.searchForLeader(nowNanos);
     } else if (unreportedBatchCount == 0 && nowNanos - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
       lastUseNanos = nowNanos;

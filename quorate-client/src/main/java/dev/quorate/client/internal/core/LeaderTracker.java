@@ -191,6 +191,15 @@ final class LeaderTracker {
     }
   }
 
+  /**
+   * Opens or pings the standbys within {@link Timeouts#PROBE_MS}. A replaced leader with a
+   * congested link is never silent, and its redirect waits behind its earlier replies.
+   */
+  void searchForSuccessor(long nowNanos) {
+    nextStandbyRoundNanos =
+        Math.min(nextStandbyRoundNanos, nowNanos + MILLISECONDS.toNanos(Timeouts.PROBE_MS));
+  }
+
   /** Closes all connections. The next {@link #searchForLeader} starts without a backoff. */
   void disconnect() {
     closeLeader();
