@@ -9,3 +9,8 @@
 | `ClientBacklogsTest`, `CompletionMeterTest` | Moved to the package `admission`, unchanged | Their classes moved |
 | `ReplicaPlanTest` | Moved to the package `config`; it asserts the result of `tryRestoreReplicaCount` instead of the absence of an exception | `init` now uses the plan too |
 | `GrayFailureTest#leadershipLeavesANodeWithHalfOfItsBandwidth` | Now `...WithAFractionOfItsBandwidth`. Its third seed became two cases with a quarter and a sixteenth | Only a lower bandwidth needs the followers' election |
+
+## Second reading
+
+`GrayFailureTest` lost seed 3 at half of the bandwidth without need. It passes, and is restored. `LeaderBalanceTest` asserts the documented quarantine with bounds on both sides,
+the higher request cost keeps a precondition true, and the other changes are as strict.

@@ -10,3 +10,7 @@ See [batch-level.md](batch-level.md). `FastestQuorumTest` became `SlowReplicaTes
 | `transferToADeferredFollowerWaitsForNoBatch`, `entriesInFlightDoNotKeepADistantFollowerSelected` | Renamed only. The first needed a change of the leader: without a deferred entry to send, an idle transfer waited for a heartbeat, so the leader now probes its target |
 | `ReplicationTest.entryAndReadShareTwoMessagesWithOneFollower` | Now `...WithEachFollower`, with an exact count instead of a range |
 | `TurnLimiterTest` | Keeps its bounds at the full level, and adds two lower levels |
+
+## Second reading
+
+Every replacement is as strict or stricter. The deleted cases tested only the deferral, and `stalledDiskDelaysNoCommit` covers the leader's own disk.

@@ -11,3 +11,8 @@
    refuse connections. `PortReservations` now holds the UDP port of the same number.
 
 `.ci/run` ends with the failures of both builds, so the next failure keeps its message.
+
+## Second reading
+
+Both tests are as strict as before. `EventCrashTest` still compares purchases and deliveries with the final outcomes, and still requires a stored event. It no longer bounds when an
+attempt without a branch is decided, which `DecisionTest` covers. In `OperatorCommandsTest`, an exit code other than 1 ends the repetition with a failure. The cause of its one failure remains unknown.

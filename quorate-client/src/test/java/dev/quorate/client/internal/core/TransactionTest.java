@@ -191,6 +191,19 @@ class TransactionTest extends ClientFixture {
   }
 
   @Test
+  void cancelledCommitIsStillRequestedAndCloseRequestsNoRollback() {
+    GlobalTransaction transaction = beginTransaction();
+
+    transaction.commitAsync().cancel(true);
+    transaction.close();
+    cluster.runFor(100);
+
+    assertThat(cluster.listRequests(RequestBatch::getDecidesList))
+        .extracting(DecideRequest::hasRollbackCause)
+        .containsExactly(false);
+  }
+
+  @Test
   void closingClientAcknowledgesItsOutcomes() {
     cluster.scripts[0].commitStatus = Status.ROLLED_BACK;
     GlobalTransaction refused = beginTransaction();

@@ -7,6 +7,8 @@ import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
+import dev.quorate.raft.message.Message;
+import dev.quorate.raft.message.MessageBody;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,13 +18,13 @@ import java.util.function.LongConsumer;
 
 /**
  * Once any node has announced format version 4, no request of an outdated client is served, and
- * every undo that such a client may start is applied. A replaced leader can still refuse a request,
- * or send a batch whose leader check then fails (R8).
+ * every undo that such a client may start is applied. Only a replaced leader can still refuse a
+ * request for its own load, or answer a poll with a batch whose leader check then fails (R8).
  */
 final class SwitchExcludesOutdatedClients implements Invariant {
-  /** A declined acquire enlists its branch, so LOCK_CONFLICT has an effect too. */
-  private static final Set<Status> SERVED_STATUSES =
-      Set.of(Status.OK, Status.LOCK_CONFLICT, Status.COMMITTED, Status.ROLLED_BACK);
+  /** A leader sends these without a log entry or a quorum round, and they have no effect. */
+  private static final Set<Status> LOAD_REFUSAL_STATUSES =
+      Set.of(Status.LOCK_QUEUE_FULL, Status.BACKLOG_FULL, Status.OVERLOADED);
 
   private record RequestKey(int connectionId, long requestId) {}
 
@@ -38,6 +40,7 @@ final class SwitchExcludesOutdatedClients implements Invariant {
   private final Set<UndoKey> outdatedClientUndos = new HashSet<>();
   private final Set<RequestKey> leaderChecks = new HashSet<>();
   private final Map<Integer, List<UndoKey>> uncheckedUndosByConnectionId = new HashMap<>();
+  private final Map<Integer, Long> electedTermsByGroupId = new HashMap<>();
   private boolean isAnnounced;
 
   @Override
@@ -47,7 +50,10 @@ final class SwitchExcludesOutdatedClients implements Invariant {
           outdatedConnectionIds.add(connected.connectionId());
       case Observation.RequestsArrived arrived ->
           recordRequests(arrived.connectionId(), arrived.requests());
-      case Observation.RepliesSent sent -> checkReplies(sent.connectionId(), sent.replies());
+      case Observation.RepliesSent sent -> checkReplies(sent);
+      case Observation.RaftMessageSent(Message message)
+          when message.body() instanceof MessageBody.AppendRequest ->
+          electedTermsByGroupId.merge(message.groupId(), message.term(), Math::max);
       default -> {}
     }
   }
@@ -67,6 +73,7 @@ final class SwitchExcludesOutdatedClients implements Invariant {
       requests.getAcquiresList().forEach(each -> forbid.accept(each.getRequestId()));
       requests.getVotesList().forEach(each -> forbid.accept(each.getRequestId()));
       requests.getDecidesList().forEach(each -> forbid.accept(each.getRequestId()));
+      requests.getPollsList().forEach(each -> forbid.accept(each.getRequestId()));
       requests.getLeaderChecksList().forEach(each -> forbid.accept(each.getRequestId()));
     }
   }
@@ -84,11 +91,17 @@ final class SwitchExcludesOutdatedClients implements Invariant {
     }
   }
 
-  private void checkReplies(int connectionId, ReplyBatch replies) {
+  private void checkReplies(Observation.RepliesSent sent) {
+    int connectionId = sent.connectionId();
+    ReplyBatch replies = sent.replies();
+    boolean isLeaderReplaced =
+        replies.hasPosition()
+            && replies.getPosition().getTerm()
+                < electedTermsByGroupId.getOrDefault(sent.groupId(), 0L);
     isAnnounced |= replies.getClusterFormatVersion() >= FormatVersions.V4;
     for (long requestId : replies.getSucceededRequestIdsList()) {
       RequestKey request = new RequestKey(connectionId, requestId);
-      checkPermitted(request);
+      checkPermitted(request, Status.OK);
       if (leaderChecks.remove(request)
           && uncheckedUndosByConnectionId.remove(connectionId) instanceof List<UndoKey> undos) {
         outdatedClientUndos.addAll(undos);
@@ -96,8 +109,9 @@ final class SwitchExcludesOutdatedClients implements Invariant {
     }
     for (Reply reply : replies.getRepliesList()) {
       RequestKey request = new RequestKey(connectionId, reply.getRequestId());
-      if (SERVED_STATUSES.contains(reply.getStatus())) {
-        checkPermitted(request);
+      boolean hasNoEffect = reply.hasOrders() || LOAD_REFUSAL_STATUSES.contains(reply.getStatus());
+      if (!isLeaderReplaced || !hasNoEffect) {
+        checkPermitted(request, reply.getStatus());
       }
       if (resourceIdsByPoll.remove(request) instanceof Long resourceId) {
         List<UndoKey> undos =
@@ -121,11 +135,11 @@ final class SwitchExcludesOutdatedClients implements Invariant {
     }
   }
 
-  private void checkPermitted(RequestKey request) {
+  private void checkPermitted(RequestKey request, Status status) {
     if (forbiddenRequests.contains(request)) {
       throw new InvariantViolation(
           getClass().getSimpleName(),
-          request + " of an outdated client was served after the switch");
+          request + " of an outdated client was answered with " + status + " after the switch");
     }
   }
 }

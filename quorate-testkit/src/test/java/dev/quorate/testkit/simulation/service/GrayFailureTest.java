@@ -19,7 +19,7 @@ class GrayFailureTest {
   private static final int BRANCH_COUNT = 3;
 
   @ParameterizedTest
-  @CsvSource({"1, 2", "2, 2", "1, 4", "1, 16"})
+  @CsvSource({"1, 2", "2, 2", "3, 2", "1, 4", "1, 16"})
   void leadershipLeavesANodeWithAFractionOfItsBandwidth(long seed, int divisor) {
     CheckoutTrial trial = startTrial(seed, 3);
     long packetCount = trial.network.getSentPacketCount(1);
