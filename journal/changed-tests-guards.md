@@ -10,3 +10,8 @@
 | `PausePoint` | It ignores the thread that refreshes the definitions | Its calls belong to no statement |
 | `RoundTripTest` | Lower counts. Each local query borrows its own connection | The checks travel with the statements |
 | `LostConnectionTest` | Phase two gets no batch until the test holds the pool's next connection | Phase two sometimes opened it first, which ended the outage, so that the expected failure did not occur |
+
+## Review
+
+A reviewer who did not write these changes compared each row but `RoundTripTest` with its diff. Each replacement is as strict. `IndirectReadTest` accepts one more outcome, and still requires the decided value or no row.
+`PostgresqlDefinitionTest` executes no batch, so it missed that a guarded batch had lost the write count of release 0.3. That guarantee is [restored](testing-guards.md).

@@ -20,7 +20,8 @@ The first statement of a connection is planned for the pool's default. If the ch
 | MariaDB | Otherwise the prefix `SET STATEMENT`, on statements that the binary log omits |
 | Any other case | A round trip, as before. That includes a query on MySQL with MariaDB's driver |
 
-A statement that may change the session, and a debit that another connection may run, read the namespace first. So does every later borrow of the same connection.
+A statement that may change the session, and a debit that another connection may run, read the namespace first. So does every later borrow of the same connection,
+and a write that MariaDB runs with its commit ([testing-guards.md](testing-guards.md)).
 
 | Rejected | Reason |
 |---|---|

@@ -9,14 +9,17 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.migration.DdlGuard;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -205,6 +208,94 @@ class CodeGuardTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO item (sku) VALUES (lower(CAST(? AS varchar)))",
+        "UPDATE item SET sku = lower(CAST(sku AS varchar)) WHERE id = ?",
+        "DELETE FROM item WHERE id = ? AND lower(CAST(sku AS varchar)) <> ''",
+        "SELECT lower(CAST(? AS varchar))"
+      })
+  void functionThatPrecedesABatchLeavesNoRow(String sql) throws Exception {
+    try (WrappedDatabase wrapped =
+        wrapDatabase(
+            "CREATE TABLE audit (flag boolean); INSERT INTO item (sku) VALUES ('b'), ('c')")) {
+      ScratchDatabase database = wrapped.getDatabase();
+      // The queries around the batch get cached plans, and so do not repeat their checks.
+      for (int index = 0; index < WARMUP_COUNT; index++) {
+        GlobalTransaction warmup = wrapped.beginTransaction();
+        wrapped.runInTransaction(
+            warmup, connection -> executeBatch(connection, sql.replace("varchar", "text")));
+        wrapped.rollBack(warmup);
+      }
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+      pausePoint.setExecutionListener(
+          sentSql -> {
+            if (sentSql.contains("lower(")
+                && !sentSql.contains("FOR UPDATE")
+                && !pausePoint.isPaused()) {
+              pausePoint.skipCalls(0);
+            }
+          });
+      CompletableFuture<Void> work =
+          wrapped.runAsync(transaction, connection -> executeBatch(connection, sql));
+      assertThat(pausePoint.waitUntilPaused(work)).isTrue();
+      database.execute(
+          "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS 'INSERT INTO audit VALUES (true); SELECT $1'");
+      pausePoint.resume();
+
+      Throwable failure = catchThrowable(work::join);
+      wrapped.rollBack(transaction);
+
+      assertThat(database.queryRows("SELECT * FROM audit")).isEmpty();
+      assertThat(failure).hasMessageContaining("is not declared safe");
+    }
+  }
+
+  /** The driver's message of a failed batch contains the statement, and so the guard. */
+  @Test
+  void failedBatchIsNoFailureOfTheGuard() throws Exception {
+    String sql = "SELECT CAST(sku AS int) FROM item WHERE id = ?";
+    try (WrappedDatabase wrapped = wrapDatabase("");
+        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      assertThatThrownBy(() -> executeBatch(connection, sql))
+          .isInstanceOfSatisfying(
+              SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("22P02"));
+    }
+  }
+
+  /** A database of release 0.3 lacks the functions, and the account owns none of the others. */
+  @ParameterizedTest
+  @CsvSource({"USAGE, 0", "'USAGE, CREATE', 3"})
+  void functionsAreOptional(String privileges, String expectedFunctionCount) throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
+    String name = database.getName();
+    database.execute(QuorateSchema.getStatements("postgresql").toArray(String[]::new));
+    database.execute(
+        "DROP FUNCTION quorate_check_code, quorate_find_code, quorate_mark_plan",
+        "CREATE TABLE item (id int PRIMARY KEY, sku varchar, amount int)",
+        "INSERT INTO item VALUES (1, 'a', 1)",
+        "CREATE ROLE " + name,
+        "GRANT %s ON SCHEMA %s TO %2$s".formatted(privileges, name),
+        "GRANT ALL ON ALL TABLES IN SCHEMA %s TO %1$s".formatted(name));
+    try (WrappedDatabase wrapped =
+        new WrappedDatabase(
+            database,
+            pool -> pool.setConnectionInitSql("SET SESSION AUTHORIZATION " + name),
+            DataSourceOptions.builder())) {
+      wrapped.assertUndone(List.of("item"), connection -> execute(connection, UPDATE));
+      try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+        assertThat(queryString(connection, "SELECT upper(sku) FROM item")).isEqualTo("A");
+      }
+
+      assertThat(
+              database.queryRows(
+                  "SELECT count(*) FROM pg_proc WHERE proowner = '%s'::regrole".formatted(name)))
+          .containsExactly(expectedFunctionCount);
+    }
+  }
+
   private static void assertNeverRuns(Change change, int prepareThreshold) throws Exception {
     try (WrappedDatabase wrapped = wrapDatabase(change.setupSql, prepareThreshold)) {
       ScratchDatabase database = wrapped.getDatabase();
@@ -333,6 +424,16 @@ class CodeGuardTest {
                         "currentSchema=",
                         "prepareThreshold=" + prepareThreshold + "&currentSchema=early,")),
         DataSourceOptions.builder());
+  }
+
+  private static void executeBatch(Connection connection, String sql) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int id = 1; id <= 3; id++) {
+        statement.setInt(1, id);
+        statement.addBatch();
+      }
+      statement.executeBatch();
+    }
   }
 
   private static void execute(Connection connection, String sql) throws SQLException {

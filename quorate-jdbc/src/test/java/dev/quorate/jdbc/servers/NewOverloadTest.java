@@ -148,6 +148,34 @@ final class NewOverloadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void queryNoticesATableThatHasReplacedAView() throws Exception {
+    database.execute("CREATE VIEW item AS SELECT id, 0 AS quantity FROM label");
+    startCopy(Scope.LOCAL, "SELECT abs(quantity) FROM item WHERE id = 1").join();
+    database.execute(
+        "DROP VIEW item",
+        "CREATE TABLE item (id INT PRIMARY KEY, quantity INT)",
+        "INSERT INTO item VALUES (1, 10)");
+    GlobalTransaction writer = wrapped.beginTransaction();
+    ServiceInstance other = wrapped.startInstance(); // The reader's definitions stay cached.
+    try (var ignored = writer.getContext().bind();
+        Connection connection = other.getDataSource().getConnection()) {
+      executeSql(connection, "UPDATE item SET quantity = 7 WHERE id = 1");
+    }
+
+    CompletableFuture<Void> reader =
+        startReader(
+            Scope.LOCAL,
+            connection ->
+                assertThat(queryString(connection, "SELECT quantity FROM item WHERE id = 1"))
+                    .isEqualTo("10"));
+    WrappedDatabase.createWait()
+        .until(() -> reader.isDone() || wrapped.readStatus().waiterCount() > 0);
+    writer.rollback();
+
+    reader.join();
+  }
+
+  @Test
   void localWriteNoticesTheFirstOverload() throws Exception {
     String copySql = "INSERT INTO saved SELECT ascii(name) FROM label WHERE id = 1";
     startReader(Scope.LOCAL, connection -> executeSql(connection, copySql)).join();

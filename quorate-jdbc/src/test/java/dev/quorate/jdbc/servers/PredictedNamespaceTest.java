@@ -63,6 +63,7 @@ class PredictedNamespaceTest {
       delimiter = '|',
       value = {
         "true | " + UPDATE,
+        "true | INSERT INTO wallet (id, cents) VALUES (2, 2)",
         "false | INSERT INTO wallet (id, cents) VALUES (2, 2)",
         "false | " + READ + " FOR UPDATE; " + UPDATE,
         "false | " + READ + "; " + UPDATE

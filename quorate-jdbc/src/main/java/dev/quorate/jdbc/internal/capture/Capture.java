@@ -201,6 +201,15 @@ public final class Capture implements SessionSupplier {
       getSession().getWriteCounter().scheduleVerification();
     } else {
       getSession().getWriteCounter().prepareForFailure();
+      if (!getSession().hasCodeGuard()) {
+        schema.getCallInspector().startCounting(sessions);
+      }
+    }
+  }
+
+  /** Precedes a batch of the driver. DDL can commit between its guard's check and its entries. */
+  void prepareBatch() throws SQLException {
+    if (branch != null && !runsSafeCode) {
       schema.getCallInspector().startCounting(sessions);
     }
   }

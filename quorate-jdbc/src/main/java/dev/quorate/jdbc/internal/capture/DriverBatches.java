@@ -62,6 +62,7 @@ final class DriverBatches {
           .getWrittenTables()
           .addCommitCondition(table.getMetadata(), deleteCondition);
     }
+    capture.prepareBatch();
     writes.get(0).markApplicationWrite();
     capture.markWritten(); // A driver may continue after an entry that fails.
     return capture.getSession().executeBatch(writes, keyColumns);

@@ -122,7 +122,6 @@ public final class CallInspector {
     StoredCode storedCode = dialect.getStoredCode();
     if (storedCode == null
         || storedCode.locksAllNames()
-        || session.hasCodeGuard()
         || !session.getWriteCounter().needsStart()) {
       return;
     }

@@ -12,7 +12,9 @@ public interface CodeGuard {
    */
   @Nullable String addCheck(String sql);
 
-  /** Returns whether {@link #formatAssertion} suffices for a write whose table is locked. */
+  /**
+   * Returns whether {@link #formatAssertion} covers the relations of a write whose table is locked.
+   */
   boolean readsOnlyWrittenTable();
 
   /** Returns whether a new lookup may give a faster check after DDL. */

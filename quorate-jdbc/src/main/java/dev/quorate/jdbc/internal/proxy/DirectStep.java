@@ -59,6 +59,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   private @Nullable Statement statement;
   private String sentSql = "";
   private @Nullable String codeCondition;
+  private boolean mayUseGuard;
   private @Nullable PlanMarker planMarker;
   private boolean isConditionUnconfirmed;
   private boolean mayHaveFurtherResults;
@@ -141,11 +142,13 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   }
 
   /**
-   * Makes further runs of a local query verify its stored code: by a guard if possible, and
-   * otherwise by {@code condition}, which follows the query in its round trip.
+   * Makes further runs of a local query verify its stored code: by a guard if {@code mayUseGuard}
+   * and one is possible, and otherwise by {@code condition}, which follows the query in its round
+   * trip.
    */
-  void setCodeCondition(String condition) {
+  void setCodeCondition(String condition, boolean mayUseGuard) {
     codeCondition = condition;
+    this.mayUseGuard = mayUseGuard;
   }
 
   /** Returns whether the latest run has had neither a guard nor a true condition. */
@@ -319,9 +322,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     closeCursor();
     Session session = holder.getSession();
     CodeGuard guard =
-        codeCondition != null
-                && !session.hasCodeGuard()
-                && (log.isRecording() || !session.isInTransaction())
+        mayUseGuard && !session.hasCodeGuard() && (log.isRecording() || !session.isInTransaction())
             ? holder.findCodeGuard(request.sql, /* isGlobal= */ false)
             : null;
     PlanMarker marker = guard == null ? planMarker : null;
@@ -354,8 +355,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
       throws SQLException {
     String text =
         session.applyCodeGuard(
-            locksReadRows ? Subqueries.addLocks(request.sql, session.getDialect()) : request.sql,
-            request.isBatch);
+            locksReadRows ? Subqueries.addLocks(request.sql, session.getDialect()) : request.sql);
     boolean acceptsScript =
         !request.isBatch && !request.keyRequest.isRequested() && !request.options.isCallable();
     if (!acceptsScript) {

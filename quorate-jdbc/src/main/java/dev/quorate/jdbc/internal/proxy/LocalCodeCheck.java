@@ -33,7 +33,8 @@ final class LocalCodeCheck {
     String condition = plan.formatCodeCondition();
     if (condition != null
         && (plan.hasDefinitions() || storedCode.mayCallImplicitly(statement.getRequest().sql()))) {
-      statement.setCodeCondition(condition);
+      // A guard also passes after a table has replaced a view, whose tables the plan still names.
+      statement.setCodeCondition(condition, /* mayUseGuard= */ !plan.hasDefinitions());
     }
   }
 

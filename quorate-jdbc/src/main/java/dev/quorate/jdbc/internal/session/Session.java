@@ -182,8 +182,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
   }
 
   /** Returns what the caller must send instead of {@code sql}, after the leading statements. */
-  public String applyCodeGuard(String sql, boolean isBatch) {
-    return sender.applyCodeGuard(sql, isBatch);
+  public String applyCodeGuard(String sql) {
+    return sender.applyCodeGuard(sql, /* isBatch= */ false);
   }
 
   /** Returns a {@link NewCodeException} if the guard has caused {@code failure}. */
@@ -348,7 +348,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
   }
 
   /** Leaves {@code write} to the undo insert, which must be the transaction's next statement. */
-  public void deferWrite(SqlBuilder write) {
+  public void deferWrite(SqlBuilder write) throws SQLException {
+    sender.verifyNamespace(); // A commit that has begun cannot be planned again.
     deferredWrite = write;
   }
 

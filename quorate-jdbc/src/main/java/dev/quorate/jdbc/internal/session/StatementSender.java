@@ -98,7 +98,7 @@ final class StatementSender {
   SQLException translateGuardFailure(SQLException failure) {
     return codeGuard != null
             && !(failure instanceof NewCodeException)
-            && codeGuard.isFailure(failure)
+            && codeGuard.isFailure(SqlErrors.unwrapBatchFailure(failure))
         ? new NewCodeException(failure)
         : failure;
   }
@@ -151,6 +151,13 @@ final class StatementSender {
     LeadingStatements taken = new LeadingStatements(List.copyOf(leadingStatements), null);
     leadingStatements.clear();
     return taken;
+  }
+
+  /** Verifies a predicted namespace in a round trip of its own, unless a statement has done so. */
+  void verifyNamespace() throws SQLException {
+    if (expectedNamespace != null && !expectedNamespace.isVerified()) {
+      expectedNamespace.readNamespace(connection);
+    }
   }
 
   void endTransaction() {

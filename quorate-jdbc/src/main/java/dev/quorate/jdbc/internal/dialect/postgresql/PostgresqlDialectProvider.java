@@ -58,6 +58,19 @@ public final class PostgresqlDialectProvider implements DialectProvider {
   @Override
   public List<String> listMissingFunctions(Connection connection, String schema)
       throws SQLException {
+    return listMissingFunctions(connection, schema, PostgresqlFunctions.NAMES);
+  }
+
+  @Override
+  public List<String> listOptionalStatements(Connection connection, String schema)
+      throws SQLException {
+    return listMissingFunctions(connection, schema, PostgresqlCodeGuard.FUNCTION_NAMES).isEmpty()
+        ? List.of()
+        : PostgresqlCodeGuard.DEFINITIONS;
+  }
+
+  private static List<String> listMissingFunctions(
+      Connection connection, String schema, List<String> names) throws SQLException {
     return Queries.queryStrings(
         connection,
         """
@@ -65,9 +78,7 @@ public final class PostgresqlDialectProvider implements DialectProvider {
         SELECT proname FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
         WHERE nspname = ? AND proname LIKE 'quorate%'
         """,
-        String.join(",", PostgresqlFunctions.NAMES)
-            + ","
-            + String.join(",", PostgresqlCodeGuard.FUNCTION_NAMES),
+        String.join(",", names),
         schema);
   }
 
