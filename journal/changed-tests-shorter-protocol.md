@@ -22,3 +22,13 @@
 The failures that this entry describes are no violations. A replaced leader's batch is discarded when its leader check fails, and `LOCK_QUEUE_FULL` grants nothing.
 That verdict comes from the code. Only one of the five failed seeds is recorded, and later commits changed its schedule: the original invariant and the repaired one both pass
 the 1,000 runs with a format switch from seed 12010003, which include it.
+
+## Independent check
+
+| Change | Verdict |
+|---|---|
+| `PhaseTwoTest`, `ReplacedLeaderConfirmsNothing` | As strict for the promise: an instance of either release applies a batch only after its leader check |
+| `SwitchExcludesOutdatedClients` | It was weaker than needed. A declined acquire enlists its branch, so `LOCK_CONFLICT` counts as service again. Seeds 1 to 500 and 400 new ones pass |
+| `BarriersOfEndedBranchesAreDeleted`, `CoveredBranchTest` | No earlier case is dropped |
+| The two deleted cases of `TransactionTest` | A commit request can now follow a deferred begin, where [both properties were broken](testing-shorter-protocol.md#find). `DeferredBeginTest` has them again |
+| `DiagnosisTest` and the simulator's `TransactionRun`, for the [deferred begin](changed-tests-waits.md) | As strict, except that log lines before the first request have no id, which is documented |
