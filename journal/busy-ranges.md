@@ -25,3 +25,7 @@ A run passes with probability 0.97^N at 3% rollbacks, where N counts the undecid
 ## Changed test
 
 The first half of `exportKeepsTheRowsOfUndoneUpdatesInOrder` made every run meet an undone update, forever. It is now the expected failure `exportEndsAlthoughEveryRunContainsAnUndoneUpdate`, with a README row.
+
+An independent review accepts this. The replaced half asserted the behaviour that mixed two runs, and 0.3 had no decided reads. The expected failure is deterministic, because each wait starts the next writer.
+By reading the code, one case remains: if a local transaction deletes the row of an undone update before the lookup, the row is omitted, while that transaction's other rows show their earlier values.
+Absence is provisional, so this is within the promise, but a total needs `quorate:snapshot`.

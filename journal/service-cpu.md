@@ -19,8 +19,8 @@ services had run only 7,000 to 20,000 checkouts. So code ran with cold caches, a
 | The query for `ON UPDATE` times | 1.3 | 0 | See `update-times.md` |
 | Stack walks | 13.9 | 12.5, then 11.7 | The two changes below, while the total fell too |
 
-**A write walks the stack at its JDBC call.** `TransactionContext.callWrite` saves the wrapper's own 12 to 29 frames, and the verifications inside it reuse the result.
-A write that a driver's callback starts inside it walks again, and so does every outgoing call. A branch that such a callback opens without a JDBC write does not.
+**A write walks the stack at its JDBC call.** `TransactionContext.callWrite` saves the wrapper's own 12 to 29 frames, and that connection's own verifications reuse the result.
+Any other write, branch or call that a driver's callback starts inside it walks again (`testing-commit.md`).
 
 **Each call site has its own estimated depth.** The JVM decodes a first batch of the estimated size and then batches of 32, so a fixed estimate decoded up to 31 frames beyond the anchor.
 Medians of three alternating runs in a warm loop, in µs:

@@ -30,6 +30,7 @@ The commit still reads the time back in these cases:
 | The statement assigns the column, even to itself | That disables the automatic value |
 | The local time denotes another instant than the present one | It happens for an hour when daylight saving time ends. The query then returns NULL |
 | The account lacks `UPDATE` on some column | The automatic value needs no privilege |
+| The statement has a `SET_VAR` hint | It can change the time zone or the clock; see `testing-commit.md` |
 | Several such columns, several keys, a join, a batch, an upsert or a reservation | Not built |
 
 `UpdateTimeTest` compares the stored rows with those of the bare driver under a fixed clock, and `RoundTripTest` pins the count.

@@ -306,23 +306,43 @@ public final class TransactionContext {
   }
 
   /**
-   * For participants: inspects the stack at once, where it is shorter than at each {@link
-   * #verifyBinding} of {@code action}. That must be one write, and not the application's own code.
+   * For participants: inspects the stack at once, where it is shorter than inside {@code action},
+   * which is one write. Only {@link #callAsWriter} uses the result.
    *
+   * @param writer is private to the connection that writes
    * @param site is equal for writes that probably have the same callers, such as their SQL
    */
   public static <T extends @Nullable Object, E extends Throwable> T callWrite(
-      Object site, LocalCallable<T, E> action) throws E {
+      Object writer, Object site, LocalCallable<T, E> action) throws E {
     Scope scope = findOpenScope();
     if (scope == null || scope.context == null) {
       return action.call();
     }
-    boolean wasVerified = scope.isVerified;
-    scope.isVerified = !scope.hasInnerStage(site.hashCode());
+    Object outerWriter = scope.verifiedWriter;
+    scope.verifiedWriter = scope.hasInnerStage(site.hashCode()) ? null : writer;
     try {
       return action.call();
     } finally {
-      scope.isVerified = wasVerified;
+      scope.verifiedWriter = outerWriter;
+    }
+  }
+
+  /**
+   * For participants: lets {@link #verifyBinding} inside {@code action} reuse the inspection of the
+   * enclosing {@link #callWrite} of {@code writer}, if any. {@code action} must not call the
+   * driver, whose callbacks can run a dependent stage.
+   */
+  public static <T extends @Nullable Object, E extends Throwable> T callAsWriter(
+      Object writer, LocalCallable<T, E> action) throws E {
+    Scope scope = findOpenScope();
+    if (scope == null) {
+      return action.call();
+    }
+    scope.isVerified = writer.equals(scope.verifiedWriter);
+    try {
+      return action.call();
+    } finally {
+      scope.isVerified = false;
     }
   }
 
@@ -583,7 +603,10 @@ public final class TransactionContext {
     /** Only {@link #owner} uses it. */
     private @Nullable Scope outerScope = findOpenScope();
 
-    /** Whether {@link #owner} is inside {@link #callWrite}, which has found no inner stage. */
+    /** The writer of the running {@link #callWrite}, if that has found no inner stage. */
+    private @Nullable Object verifiedWriter;
+
+    /** Whether {@link #owner} is inside {@link #callAsWriter} for {@link #verifiedWriter}. */
     private boolean isVerified;
 
     private volatile boolean isClosed;

@@ -89,6 +89,38 @@ final class MigrationTest extends EngineTest {
   }
 
   @Test
+  void schemaScriptDoesNotCreateForeignKeyAfterConcurrentDrop() throws SQLException {
+    createStock();
+    String sql =
+        "CREATE TABLE IF NOT EXISTS line (stock_id INT, FOREIGN KEY (stock_id) REFERENCES stock (id))";
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "INSERT INTO stock VALUES (4, 40, 1)");
+    PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+    pausePoint.setExecutionListener(
+        sentSql -> {
+          if (sentSql.startsWith("CREATE TABLE IF NOT EXISTS line")) {
+            assertThatCode(() -> database.execute("DROP TABLE line")).doesNotThrowAnyException();
+          }
+        });
+    DataSource pool = pausePoint.wrapDataSource(database.createDataSource(""));
+
+    try (Connection application = wrapped.getInstance().getDataSource().getConnection();
+        Connection migration =
+            MigrationConnection.wrapConnection(
+                pool,
+                pool.getConnection(),
+                MigrationConnection.findResourceDialect(pool),
+                TIMEOUT)) {
+      for (Connection connection : List.of(application, migration)) {
+        database.execute("CREATE TABLE line (stock_id INT)");
+        assertThatThrownBy(() -> executeSql(connection, sql))
+            .hasMessageContaining("table_was_dropped");
+      }
+    }
+    wrapped.rollBack(transaction);
+  }
+
+  @Test
   void backfillOfMigrationToolDoesNotCopyUndoneValue() throws SQLException {
     createStock();
     String backfill = "UPDATE stock SET depot = quantity";

@@ -37,7 +37,7 @@ final class PausePoint {
     return wrapObject(DataSource.class, pool, "");
   }
 
-  /** Passes the SQL of each later execution of a prepared statement to {@code listener}. */
+  /** Passes the SQL of each later execution of a statement to {@code listener}. */
   void setExecutionListener(Consumer<String> listener) {
     executionListener = listener;
   }
@@ -101,7 +101,8 @@ final class PausePoint {
           }
           String name = method.getName();
           if (name.startsWith("execute")) {
-            executionListener.accept(preparedSql);
+            executionListener.accept(
+                arguments != null && arguments[0] instanceof String text ? text : preparedSql);
           }
           boolean reachesDatabase =
               (name.startsWith("execute") && !countsOnlyCommits)

@@ -22,6 +22,8 @@ final class UpdateTimeTest extends EngineTest {
           "UPDATE %s SET quantity = 10 WHERE id = 1",
           "UPDATE %s SET quantity = 10",
           "UPDATE %s SET quantity = quantity + 1",
+          "UPDATE /*+ SET_VAR(time_zone = '+01:00') */ %s SET quantity = 5 WHERE id = 1",
+          "UPDATE /*+ set_var(timestamp = 1600000000) */ %s SET quantity = 5 WHERE id = 1",
           "UPDATE %s SET quantity = 5, updated_at = updated_at WHERE id = 1");
 
   @ParameterizedTest

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class UpdateClock {
   private static final Pattern PRECISION = Pattern.compile("\\((\\d)\\)");
 
+  /** It can give the update another time zone or clock than the query has. */
+  private static final Pattern SETTING_HINT = Pattern.compile("(?i)\\bSET_VAR\\b");
+
   /**
    * The only such column of a table.
    *
@@ -50,6 +53,7 @@ final class UpdateClock {
     if (indexes.length != 1
         || update.assignments().isEmpty()
         || update.selection().isJoin()
+        || SETTING_HINT.matcher(update.head().text()).find()
         || table.getMetadata().deniedPrivileges().stream()
             .anyMatch(privilege -> privilege.startsWith("UPDATE"))
         || update.assignments().stream()

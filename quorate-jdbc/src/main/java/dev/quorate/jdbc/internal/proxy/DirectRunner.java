@@ -110,7 +110,8 @@ record DirectRunner(
     if (isInTransaction()) {
       getConnection().getTransaction().recordSchemaChange();
     }
-    MigrationGuard guard = GuardedDdlStep.prepareGuard(getConnection(), commands.get(0).sql());
+    MigrationGuard guard =
+        GuardedDdlStep.prepareGuard(getConnection(), step, commands.get(0).sql());
     if (isInTransaction()) {
       router.runStep(guard == null ? step : new GuardedDdlStep(step, guard), usedNames);
     } else if (guard == null) {

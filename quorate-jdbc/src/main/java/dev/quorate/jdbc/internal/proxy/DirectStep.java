@@ -113,6 +113,18 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     setQuery(query.text(), List.of(new Parameters(arguments)));
   }
 
+  /** Makes further runs send {@code sql}, which has the same parameters. */
+  void replaceSql(String sql) {
+    request =
+        new Request(
+            sql,
+            request.parameterSets,
+            request.isBatch,
+            request.fetchesAllRows,
+            request.options,
+            request.keyRequest);
+  }
+
   /** Sets what further runs send, and leaves the current result open. */
   void setQuery(String sql, List<Parameters> parameterSets) {
     request =

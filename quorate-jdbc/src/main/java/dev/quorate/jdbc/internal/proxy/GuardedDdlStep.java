@@ -10,17 +10,16 @@ import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import java.sql.SQLException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** DDL in an open transaction, behind its {@link MigrationGuard}. */
 record GuardedDdlStep(DirectStep ddl, MigrationGuard guard) implements Step {
   /**
    * Returns null unless {@code sql} is DDL that needs a guard. Otherwise waits for its tables'
-   * writers.
+   * writers. It may instead make {@code step} send a form of {@code sql} that needs none.
    */
-  static @Nullable MigrationGuard prepareGuard(LogicalConnection connection, String sql)
-      throws SQLException {
+  static @Nullable MigrationGuard prepareGuard(
+      LogicalConnection connection, DirectStep step, String sql) throws SQLException {
     Participant participant = connection.getParticipant();
     Dialect dialect = participant.sessions().getDialect();
     SessionHolder holder = connection.getHolder();
@@ -31,9 +30,13 @@ record GuardedDdlStep(DirectStep ddl, MigrationGuard guard) implements Step {
     }
     if (effects.kind() == MigrationEffects.Kind.NONE
         || effects.kind() == MigrationEffects.Kind.QUERY
-        || effects.kind() == MigrationEffects.Kind.DATA
-        || MigrationGuard.createsOnlyExistingTables(
-            holder.getSession().getConnection(), dialect, List.of(sql))) {
+        || effects.kind() == MigrationEffects.Kind.DATA) {
+      return null;
+    }
+    String nonCreatingSql =
+        MigrationGuard.findNonCreatingSql(holder.getSession().getConnection(), dialect, sql);
+    if (nonCreatingSql != null) {
+      step.replaceSql(nonCreatingSql);
       return null;
     }
     CatalogReader outsideReader = participant.outsideReader();

@@ -560,11 +560,14 @@ public sealed class LogicalStatement extends JdbcWrapper implements Statement
       CallRunner runner = createRunner(keyRequest, methodName);
       String sql = commands.get(0).sql();
       if (methodName.equals("executeBatch")) {
-        results.add(TransactionContext.callWrite(sql, () -> runner.runBatch(commands)));
+        results.add(
+            TransactionContext.callWrite(
+                connection.getHolder(), sql, () -> runner.runBatch(commands)));
       } else if (runner.router().context() == null || !mayLockRows(sql)) {
         runner.runCommand(commands.get(0), results);
       } else {
         TransactionContext.callWrite(
+            connection.getHolder(),
             sql,
             () -> {
               runner.runCommand(commands.get(0), results);

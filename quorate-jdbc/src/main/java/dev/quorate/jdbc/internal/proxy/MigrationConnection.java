@@ -193,9 +193,16 @@ public final class MigrationConnection extends JdbcProxy {
     return (arguments.size() > 0 && arguments.getValue(0) instanceof String sql) ? sql : null;
   }
 
-  /** Runs {@code statement}, whose SQL is {@code texts}, and maintains {@link #ddlLog}. */
+  /**
+   * Runs {@code statement}, whose SQL is {@code texts}, and maintains {@link #ddlLog}.
+   *
+   * @param isNonCreating whether it sends the result of {@link #findNonCreatingSql} instead
+   */
   private void runLogged(
-      Collection<String> texts, boolean isPrepared, MigrationGuard.GuardedStatement statement)
+      Collection<String> texts,
+      boolean isPrepared,
+      boolean isNonCreating,
+      MigrationGuard.GuardedStatement statement)
       throws SQLException {
     List<String> statements = new ArrayList<>();
     for (String text : texts) {
@@ -205,7 +212,7 @@ public final class MigrationConnection extends JdbcProxy {
     }
     MigrationDdlLog log = ddlLog;
     ddlLog = null;
-    MigrationEffects effects = resolveEffects(statements);
+    MigrationEffects effects = isNonCreating ? MigrationEffects.NONE : resolveEffects(statements);
     boolean isReplayable =
         !isPrepared && MigrationDdlLog.isReplayable(texts, statements, effects, dialect);
     if (log != null && (isReplayable || effects.kind() != MigrationEffects.Kind.NONE)) {
@@ -238,11 +245,14 @@ public final class MigrationConnection extends JdbcProxy {
   }
 
   private MigrationEffects resolveEffects(List<String> statements) throws SQLException {
-    MigrationEffects effects = MigrationEffects.findEffects(statements, dialect.getSyntax());
-    return effects.kind() == MigrationEffects.Kind.DEFINITION
-            && MigrationGuard.createsOnlyExistingTables(delegate, dialect, statements)
-        ? MigrationEffects.NONE
-        : MigrationGuard.resolveAdditions(delegate, dialect, effects);
+    return MigrationGuard.resolveAdditions(
+        delegate, dialect, MigrationEffects.findEffects(statements, dialect.getSyntax()));
+  }
+
+  private @Nullable String findNonCreatingSql(String text) throws SQLException {
+    return Scripts.splitStatements(text, dialect.getSyntax()).size() > 1
+        ? null
+        : MigrationGuard.findNonCreatingSql(delegate, dialect, text);
   }
 
   /** Returns whether the writers that a statement with {@code effects} awaits remain. */
@@ -527,11 +537,15 @@ public final class MigrationConnection extends JdbcProxy {
         if (name.endsWith("Batch")) {
           batch.clear();
         }
+        String nonCreatingSql = sql != null && preparedSql == null ? findNonCreatingSql(sql) : null;
+        Arguments sentArguments =
+            nonCreatingSql == null ? arguments : arguments.replaceValue(0, nonCreatingSql);
         @Nullable Object[] result = new Object[1];
         runLogged(
             texts,
             preparedSql != null,
-            () -> result[0] = callDelegate(statement, method, arguments));
+            nonCreatingSql != null,
+            () -> result[0] = callDelegate(statement, method, sentArguments));
         return result[0];
       }
       return callDelegate(statement, method, arguments);

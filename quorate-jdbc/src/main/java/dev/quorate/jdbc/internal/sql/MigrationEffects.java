@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How a statement that takes no global locks can invalidate a pending undo.
@@ -77,26 +76,6 @@ public record MigrationEffects(
       additions.addAll(effects.additions);
     }
     return new MigrationEffects(kind, names, calls, additions);
-  }
-
-  /**
-   * Returns the table of {@code CREATE TABLE IF NOT EXISTS} with a list of columns, or else null.
-   */
-  public static @Nullable RelationName findConditionalCreation(String sql, SqlSyntax syntax) {
-    try {
-      Tokens tokens = Lexer.tokenize(sql, syntax);
-      int nameIndex = 5;
-      return tokens.isKeyword(0, "CREATE")
-              && tokens.isKeyword(1, "TABLE")
-              && tokens.isKeyword(2, "IF")
-              && tokens.isIdentifier(nameIndex)
-              && tokens.isSymbol(TableParser.skipName(tokens, nameIndex), "(")
-              && !QueryStructure.createsTableFromQuery(sql, syntax)
-          ? RelationScanner.parseName(tokens, nameIndex)
-          : null;
-    } catch (SQLException unsupported) {
-      return null;
-    }
   }
 
   /** Returns the first word of {@code sql} in upper case, or an empty text. */

@@ -167,7 +167,12 @@ public final class LocalTransaction {
       if (context != null) {
         // Opening the branch verifies the binding of the first write.
         if (step.getAccess() == Access.WRITE && conditions != null) {
-          context.verifyBinding();
+          TransactionContext.callAsWriter(
+              holder,
+              () -> {
+                context.verifyBinding();
+                return true;
+              });
         }
         reads.joinContext(context);
       }
@@ -515,7 +520,11 @@ public final class LocalTransaction {
   private CommitConditions getConditions(@Nullable TransactionContext context) throws SQLException {
     if (conditions == null) {
       try {
-        branch = context == null ? null : new BranchLocks(participant, context);
+        branch =
+            context == null
+                ? null
+                : TransactionContext.callAsWriter(
+                    holder, () -> new BranchLocks(participant, context));
         locks = branch == null ? new LocalWriterLocks(participant) : branch;
       } catch (QuorateException refusal) {
         throw CoordinatorErrors.translateRefusal(refusal);

@@ -12,6 +12,7 @@ import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.sql.ConditionalCreation;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
@@ -107,21 +108,22 @@ public final class MigrationGuard {
   }
 
   /**
-   * Returns whether each of {@code statements} creates a table only if it does not exist, and it
-   * does. A service runs such a schema script at every start, while other instances write.
+   * Returns null unless {@code sql} is a {@code CREATE TABLE IF NOT EXISTS} that needs a guard, and
+   * its table exists. A service runs such a schema script at every start, while other instances
+   * write. The result replaces {@code sql} and needs no guard, even after a concurrent DROP.
    */
-  public static boolean createsOnlyExistingTables(
-      Connection connection, Dialect dialect, List<String> statements) throws SQLException {
-    for (String sql : statements) {
-      RelationName name = MigrationEffects.findConditionalCreation(sql, dialect.getSyntax());
-      if (name == null
-          || dialect
-              .resolveTable(connection, findCreationSchema(connection, dialect, name), name.name())
-              .isEmpty()) {
-        return false;
-      }
+  public static @Nullable String findNonCreatingSql(
+      Connection connection, Dialect dialect, String sql) throws SQLException {
+    ConditionalCreation creation = ConditionalCreation.parseStatement(sql, dialect.getSyntax());
+    if (creation == null
+        || MigrationEffects.findEffects(sql, dialect.getSyntax()).kind() != Kind.DEFINITION) {
+      return null;
     }
-    return true;
+    RelationName name = creation.table();
+    Identifier schema = findCreationSchema(connection, dialect, name);
+    return dialect.resolveTable(connection, schema, name.name()).isPresent()
+        ? creation.nonCreatingSql()
+        : null;
   }
 
   /** A table of that name later in the search path does not prevent the creation. */
