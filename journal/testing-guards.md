@@ -27,8 +27,9 @@ The third fix costs that insert one round trip, as in release 0.3. Planning the 
   - 75 cycles of DDL that added a writing trigger, default, rule or overload, or an unrelated table: directly, behind PgBouncer and under REPEATABLE READ. No write escaped.
 - **Replays.** A guard failed in a query, a write, a batch and a cursor, after savepoints, a batch and an open cursor; also with `autosave` and `prepareThreshold=0`. All 24 cases gave the expected rows.
 - **Statement shapes.** A new overload never ran in 17 kinds of write and locking read, in 68 cases.
+- **Cascades.** A warm delete was undone exactly after DDL had added `CASCADE` or `SET NULL`, in 12 cases.
 - **Upgrade.** An instance of release 0.3 kept committing while the output of `quorate schema postgresql` was applied and an instance of 0.4 started.
 
 ## Not tested
 
-Node faults during these runs, DDL that adds a cascade, read replicas, and races of the epoch other than those of the load.
+Node faults during these runs, read replicas, and races of the epoch other than those of the load.
