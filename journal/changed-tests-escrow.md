@@ -12,3 +12,6 @@ A credit of a reservable column no longer takes the write lock; see [escrow.md](
 | `FailedDebitTest#buyersOfASoldOutRowQueueWithoutConnections` | It waits until at most three connections are borrowed, instead of asserting that at once | A thread enters the queue just before it returns its connection |
 | `CombinedDebitTest` | Its wait for blocked statements also recognizes a plain `UPDATE` | |
 | The simulator | Up to half of the branches use a row with margins, so each seed has another history | |
+
+**Second reading.** The changes of `ReservationTest`, `AuditCheckTest`, `FailedDebitTest` and the oracle are as strict as commuting credits allow. The exclusive credit also protected a guard on a
+column that the statement does not assign, which no test covered; see [testing-hot-rows.md](testing-hot-rows.md).
