@@ -19,6 +19,12 @@ import java.util.TreeMap;
 final class LatencyMonitor {
   private static final int INTERVAL_MS = Timeouts.PROBE_MS;
 
+  /**
+   * Nodes of release 0.3 judge a node only by its scheduling delay. An avoided node reports this
+   * one to them, or they would return each group that it transfers.
+   */
+  static final int AVOIDED_NODE_DELAY_US = 1_000_000;
+
   private final int nodeId;
   private final ClusterDirectory directory;
   private final MessageRouter router;
@@ -82,18 +88,22 @@ final class LatencyMonitor {
     detector.recordInterval(memberLists, reports, nowMs);
     LatencyReport judgedReport = ownReport.putAllSlowAgesMs(detector.listSlowAgesMs(nowMs)).build();
     reports.put(nodeId, judgedReport);
-    sendReports(judgedReport);
-    publishSlowNodes(reports);
+    SlowNodes slowNodes = mergeVerdicts(reports);
+    boolean isAvoided =
+        memberLists.stream().anyMatch(ids -> slowNodes.listAvoidedMembers(ids).contains(nodeId));
+    sendReports(
+        judgedReport, isAvoided ? AVOIDED_NODE_DELAY_US : judgedReport.getSchedulingDelayUs());
+    publishSlowNodes(slowNodes.agesMs());
   }
 
   /** Writes at once, so that the rest of the turn is no part of the round trip. */
-  private void sendReports(LatencyReport report) {
+  private void sendReports(LatencyReport report, int schedulingDelayUs) {
     peers.forEach(
         (id, peer) -> {
           Directory records =
               Directory.newBuilder()
                   .setLatencyReport(peer.addTimes(report, runtime.getMonotonicTimeMs()))
-                  .putSchedulingDelaysUs(nodeId, report.getSchedulingDelayUs())
+                  .putSchedulingDelaysUs(nodeId, schedulingDelayUs)
                   .build();
           router.sendToNode(id, new PeerMessage.Gossip(nodeId, records));
         });
@@ -101,11 +111,15 @@ final class LatencyMonitor {
   }
 
   /** Includes the peers' verdicts, or a node that missed the evidence would return the groups. */
-  private void publishSlowNodes(Map<Integer, LatencyReport> reports) {
+  private static SlowNodes mergeVerdicts(Map<Integer, LatencyReport> reports) {
     Map<Integer, Integer> agesMs = new HashMap<>();
     for (LatencyReport report : reports.values()) {
       report.getSlowAgesMsMap().forEach((id, ageMs) -> agesMs.merge(id, ageMs, Math::min));
     }
+    return new SlowNodes(agesMs);
+  }
+
+  private void publishSlowNodes(Map<Integer, Integer> agesMs) {
     if (hasPublishedSlowNode || !agesMs.isEmpty()) {
       hasPublishedSlowNode = !agesMs.isEmpty();
       router.sendToLocalLoops(

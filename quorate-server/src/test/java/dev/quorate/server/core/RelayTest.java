@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
-import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.server.wire.RouteRecord;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -45,46 +43,9 @@ class RelayTest {
             .setLeaderNodeId(2)
             .addAllMemberNodeIds(List.of(2, 3, 4))
             .build());
-    RecordingRuntime runtime = new RecordingRuntime(failingNodeIds, new ArrayList<>());
+    RecordingRuntime runtime = new RecordingRuntime(failingNodeIds);
     new MessageRouter(1, new LoopLayout(1, 1), directory, runtime, _ -> {})
         .sendToLeader(0, new byte[1]);
     return runtime.recipientIds();
-  }
-
-  private record RecordingRuntime(Set<Integer> failingNodeIds, List<Integer> recipientIds)
-      implements LoopRuntime {
-    @Override
-    public void sendToNode(NodeEndpoint node, PeerMessage message) {
-      recipientIds.add(node.id());
-    }
-
-    @Override
-    public int getSchedulingDelayUs() {
-      return 0;
-    }
-
-    @Override
-    public int getRoundTripUs() {
-      return 0;
-    }
-
-    @Override
-    public boolean isLinkFailing(int nodeId) {
-      return failingNodeIds.contains(nodeId);
-    }
-
-    @Override
-    public void flushPeerMessages() {}
-
-    @Override
-    public void sendToLoop(int loopIndex, List<PeerMessage> messages) {}
-
-    @Override
-    public void execute(Runnable task) {}
-
-    @Override
-    public long getMonotonicTimeMs() {
-      return 0;
-    }
   }
 }
