@@ -28,7 +28,7 @@ Early marks can deadlock two writers that then scan each other's table, where la
 |---|---|
 | Always early | Each pair of such writers deadlocks |
 | Early, until a query has followed the statement | The first executions after each start deadlock |
-| **Early once the statement has been the last write of a commit, until a read of marks follows it** | Chosen. Marks are early only where that saves a wait. A deadlock needs a statement with two kinds of callers, and is possible only until the first such read |
+| **Early once the statement has been the last write of a commit, until a read of marks follows it** | Chosen. Marks are early only where that saves a wait. Its own branch's reads can deadlock only until the first such read; `testing-waits.md` has another deadlock |
 | Forget the read after a minute | The deadlocks would return every minute |
 
 A rejected guard (`quantity >= ?` with the count 0) reads one index value. Counting that as a read of marks would let the first sold-out item cost every later checkout a wait, so it is exempt.

@@ -221,6 +221,46 @@ final class StatementWaitTest extends UndecidedWriteTest {
     assertThat(readQuantities()).containsExactly("7", "19", "30");
   }
 
+  /** The debits hold marks while they wait for a row, and never read marks themselves. */
+  @Test
+  void deadlockVictimStopsSendingEarlyMarks() throws Exception {
+    runBranch(connection -> debitStock(connection, 1, 1));
+    CompletableFuture<CompletableFuture<Void>> victim = new CompletableFuture<>();
+    CompletableFuture<CompletableFuture<Void>> debits = new CompletableFuture<>();
+
+    // The victim's rollback may invalidate the first scan.
+    startScan(victim, 3_000).exceptionally(failure -> null).join();
+    assertSerializationFailure(victim.get(1, TimeUnit.MINUTES)::join);
+    wrapped.waitUntilSettled();
+    startScan(debits, 0).join();
+    debits.join().join();
+
+    assertThat(readQuantities()).containsExactly("8", "19", "30");
+  }
+
+  /**
+   * Locks row 2, starts {@code debits} of rows 1 and 2 after {@code delayMs}, and scans the table
+   * while they wait.
+   */
+  private CompletableFuture<Void> startScan(
+      CompletableFuture<CompletableFuture<Void>> debits, long delayMs) {
+    ConnectionAction debitAction =
+        connection -> {
+          debitStock(connection, 1, 1);
+          debitStock(connection, 2, 1);
+        };
+    ConnectionAction scanAction =
+        connection -> {
+          queryString(connection, "SELECT quantity FROM stock WHERE id = 2 FOR UPDATE");
+          connection.commit();
+          // The victim is the youngest transaction, and ages have a resolution of 1 s.
+          new CompletableFuture<>().completeOnTimeout(null, delayMs, TimeUnit.MILLISECONDS).join();
+          debits.complete(startWaiter(Scope.GLOBAL, inTransaction(debitAction)));
+          queryString(connection, "SELECT sum(quantity) FROM stock");
+        };
+    return startReader(Scope.GLOBAL, inTransaction(scanAction));
+  }
+
   private void assertInsertFailsAfterUndo(String writerSql, String... statements) throws Exception {
     GlobalTransaction writer = beginWriter(writerSql);
     CompletableFuture<Boolean> insertEnd = new CompletableFuture<>();

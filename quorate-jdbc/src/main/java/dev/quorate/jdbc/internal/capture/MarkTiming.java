@@ -26,8 +26,8 @@ public final class MarkTiming {
     }
   }
 
-  /** Follows a read of marks after the statement's request. That is permanent. */
-  public void recordLaterRead() {
+  /** Follows a read of marks, or a deadlock, after the statement's request. That is permanent. */
+  public void disableEarlyMarks() {
     state.set(State.LATE);
   }
 }

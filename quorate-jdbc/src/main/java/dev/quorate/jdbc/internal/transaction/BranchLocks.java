@@ -4,7 +4,9 @@ import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.CheckResult;
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.LockRequest;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.Resource;
@@ -134,11 +136,18 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   public AcquireResult awaitLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout) {
     earlyMarks.recordReads(reads);
-
-    AcquireResult result =
-        branch.acquire(
-            GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)),
-            timeout);
+    AcquireResult result;
+    try {
+      result =
+          branch.acquire(
+              GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)),
+              timeout);
+    } catch (QuorateException refusal) {
+      if (refusal.getCode() == ErrorCode.DEADLOCK_VICTIM) {
+        earlyMarks.recordDeadlock();
+      }
+      throw refusal;
+    }
     if (result.isGranted()) {
       held.addAll(missing);
       earlyMarks.recordGrant();

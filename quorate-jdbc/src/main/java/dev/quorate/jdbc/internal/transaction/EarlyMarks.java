@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a branch sends its marks with a statement's lock request, which can spare its
  * commit another request. Two branches that hold marks and then read each other's deadlock. So a
- * statement qualifies once it has been the last write of a commit, and only until such a read has
- * followed it. Safety does not depend on this, because the commit requests any missing mark.
+ * statement qualifies once it has been the last write of a commit, and only until such a read or a
+ * deadlock has followed it. Safety does not depend on this, because the commit requests any missing
+ * mark.
  */
 final class EarlyMarks {
   private final Set<MarkTiming> grantedStatements = new CompactSet<>();
@@ -47,11 +48,16 @@ final class EarlyMarks {
       for (ReadKey key : read.keys()) {
         if (key instanceof ReadKey.MarkPattern mark
             && (!isRejectedWrite || MarkHashes.matchesWholeTable(mark.pattern()))) {
-          grantedStatements.forEach(MarkTiming::recordLaterRead);
+          grantedStatements.forEach(MarkTiming::disableEarlyMarks);
           return;
         }
       }
     }
+  }
+
+  /** The holder of the awaited lock may have waited for this branch's early marks. */
+  void recordDeadlock() {
+    grantedStatements.stream().filter(MarkTiming::isEarly).forEach(MarkTiming::disableEarlyMarks);
   }
 
   void recordGrant() {
