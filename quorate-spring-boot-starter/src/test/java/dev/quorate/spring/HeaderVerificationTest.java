@@ -32,8 +32,11 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.transaction.PlatformTransactionManager;
+import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.util.function.ThrowingConsumer;
 import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.bind.annotation.RestController;
@@ -91,6 +94,7 @@ class HeaderVerificationTest {
             Service.class,
             directory,
             "header-verification",
+            "quorate.requires-new=independent",
             "spring.main.web-application-type=servlet");
     transactions = application.getBean(Transactions.class);
     database = application.getBean(DataSource.class);
@@ -142,6 +146,22 @@ class HeaderVerificationTest {
     assertThat(Applications.readSettledEntries(database)).doesNotContain("forged");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"global", "local", "outside", "suspended", "suspended-global"})
+  void independentWriteNeedsVerifiedHeader(String kind) throws Exception {
+    transactions.runGlobal(
+        () -> {
+          assertRefusal(
+              sendForgedCall(response -> insertIndependently(kind, "forged-" + kind)), 403);
+          assertThat(sendSignedCall(response -> insertIndependently(kind, kind)).statusCode())
+              .isEqualTo(200);
+        });
+
+    assertThat(Applications.readSettledEntries(database))
+        .contains(kind)
+        .doesNotContain("forged-" + kind);
+  }
+
   @Test
   void unverifiedHeaderReplacesTheResponse() {
     isClusterUnavailable = true;
@@ -174,6 +194,29 @@ class HeaderVerificationTest {
 
     assertThat(status.get()).isEqualTo(TransactionSynchronization.STATUS_ROLLED_BACK);
     assertThat(otherResult.get()).isEqualTo("signed");
+  }
+
+  private static void insertIndependently(String kind, String name) throws Exception {
+    Transactions.Work insert = () -> Applications.insertEntry(database, name);
+    switch (kind) {
+      case "global" -> transactions.runIndependent(insert);
+      case "outside" -> transactions.runOutside(insert);
+      case "local" -> {
+        TransactionTemplate template =
+            new TransactionTemplate(application.getBean(PlatformTransactionManager.class));
+        template.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRES_NEW);
+        template.executeWithoutResult(status -> Applications.insertEntry(database, name));
+      }
+      default -> {
+        try (TransactionContext.Scope ignored = TransactionContext.suspendTransaction()) {
+          if (kind.equals("suspended")) {
+            insert.run();
+          } else {
+            transactions.runGlobal(insert);
+          }
+        }
+      }
+    }
   }
 
   private static void assertRefusal(HttpResponse<String> response, int expectedStatus) {

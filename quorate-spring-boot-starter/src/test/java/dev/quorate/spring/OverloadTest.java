@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,9 +24,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Import;
+import org.springframework.core.task.AsyncTaskExecutor;
 import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
 
@@ -44,8 +48,10 @@ class OverloadTest {
   static class Service {
     private final Transactions transactions;
     private final DataSource database;
+    private final AsyncTaskExecutor executor;
 
-    Service(Transactions transactions, DataSource database) {
+    Service(Transactions transactions, DataSource database, AsyncTaskExecutor executor) {
+      this.executor = executor;
       this.transactions = transactions;
       this.database = database;
     }
@@ -67,6 +73,33 @@ class OverloadTest {
     @PostMapping("/refused-after-commit")
     void failWithOverloadAfterCommit() throws Exception {
       transactions.runGlobal(() -> insertEntry(database, "first"));
+      failWithOverload();
+    }
+
+    @PostMapping("/refused-after-local-write")
+    void failWithOverloadAfterLocalWrite() throws Exception {
+      TransactionContext.runLocal(() -> insertEntry(database, "local-write"));
+      failWithOverload();
+    }
+
+    @PostMapping("/refused-after-independent-write")
+    void failWithOverloadAfterIndependentWrite() throws Exception {
+      transactions.runGlobal(
+          () -> {
+            transactions.runOutside(() -> insertEntry(database, "independent-write"));
+            throw new QuorateException(ErrorCode.OVERLOADED, "Intended failure");
+          });
+    }
+
+    @PostMapping("/refused-after-task")
+    void failWithOverloadAfterTask() throws Exception {
+      executor
+          .submit(
+              () -> {
+                transactions.runGlobal(() -> insertEntry(database, "task"));
+                return true;
+              })
+          .get();
       failWithOverload();
     }
   }
@@ -131,6 +164,16 @@ class OverloadTest {
     assertThat(response.statusCode()).isEqualTo(500);
     assertThat(response.headers().firstValue("Retry-After")).isEmpty();
     waitForEntryCount(application.getBean(DataSource.class), "first", 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"local-write", "independent-write", "task"})
+  void overloadAfterIndependentWorkInvitesNoRetry(String kind) throws Exception {
+    HttpResponse<Void> response = sendRequest("/refused-after-" + kind);
+
+    waitForEntryCount(application.getBean(DataSource.class), kind, 1);
+    assertThat(response.statusCode()).isEqualTo(500);
+    assertThat(response.headers().firstValue("Retry-After")).isEmpty();
   }
 
   private static boolean isRefusal(CompletableFuture<HttpResponse<Void>> response) {

@@ -1,6 +1,7 @@
 package dev.quorate.spring.executor;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.IndependentWork;
 import dev.quorate.spring.internal.context.CallbackTasks;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
@@ -20,6 +21,9 @@ final class PropagatedTask implements Runnable {
 
   PropagatedTask(Runnable delegate) {
     this.delegate = delegate;
+    if (context == null) {
+      IndependentWork.recordStart();
+    }
   }
 
   void submitTo(Executor executor) {

@@ -1,6 +1,7 @@
 package dev.quorate.spring.executor;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.IndependentWork;
 import dev.quorate.spring.internal.context.BeanCopies;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.events.CurrentDelivery;
@@ -63,6 +64,7 @@ final class PropagatingAsyncInterceptor extends AnnotationAsyncExecutionIntercep
    */
   private static Executor wrapWithoutWaiting(Executor executor) {
     return task -> {
+      IndependentWork.recordStart();
       Runnable boundTask = TransactionContext.wrap(task);
       try (TransactionScope ignored = TransactionScope.suspendContext()) {
         executor.execute(boundTask);

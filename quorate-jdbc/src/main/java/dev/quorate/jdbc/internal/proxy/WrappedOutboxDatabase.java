@@ -111,6 +111,9 @@ public final class WrappedOutboxDatabase implements OutboxDatabase {
           SqlErrors.createRefusal(
               "an event without a declared scope; publish it in a global transaction, or in TransactionContext.runLocal"));
     }
+    if (TransactionContext.getCurrent() == null) {
+      WriteScopes.prepareIndependentWrite();
+    }
     logical.addEvent(row);
   }
 

@@ -1,6 +1,9 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.HeaderVerification;
+import dev.quorate.client.internal.participant.IndependentWork;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.function.Supplier;
@@ -15,9 +18,26 @@ final class WriteScopes {
    * @param description tells the user which write is refused
    */
   static void checkLocalWrite(boolean isStrict, Supplier<String> description) throws SQLException {
-    if (TransactionContext.isInLocalScope()) {
-      return;
+    if (!TransactionContext.isInLocalScope()) {
+      checkUndeclaredWrite(isStrict, description);
     }
+    prepareIndependentWrite();
+  }
+
+  /** Precedes a permitted write or event on a thread without a global transaction. */
+  static void prepareIndependentWrite() throws SQLException {
+    try {
+      HeaderVerification.verifyBoundHeaders();
+    } catch (QuorateException refusal) {
+      throw new SQLException(
+          "The header of the suspended global transaction is not verified: " + refusal.getMessage(),
+          refusal);
+    }
+    IndependentWork.recordStart();
+  }
+
+  private static void checkUndeclaredWrite(boolean isStrict, Supplier<String> description)
+      throws SQLException {
     checkFrameworkThread();
     if (isStrict) {
       throw SqlErrors.createRefusal(

@@ -2,14 +2,16 @@ package dev.quorate.spring.internal.admission;
 
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.internal.participant.IndependentWork;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the {@link ServiceAdmission} to the first global transaction of one request. A later one
- * is never refused here, because its request may have committed something.
+ * Applies the {@link ServiceAdmission} to the first global transaction of one request. One that
+ * follows another, or follows {@link IndependentWork}, is never refused here, because its request
+ * may have committed something.
  */
 public final class RequestAdmission implements AutoCloseable {
   private static final ThreadLocal<@Nullable RequestAdmission> CURRENT = new ThreadLocal<>();
@@ -22,6 +24,7 @@ public final class RequestAdmission implements AutoCloseable {
 
   private final ServiceAdmission service;
   private final int busyThreadCount;
+  private final IndependentWork independentWork = IndependentWork.beginTracking();
   private int transactionCount;
   private boolean isAdmitted;
   private boolean hasOverloadFailure;
@@ -52,23 +55,25 @@ public final class RequestAdmission implements AutoCloseable {
 
   /**
    * Returns whether {@code failure} of this thread's request is an overload, and the request has
-   * committed no global transaction, so that its sender may repeat it.
+   * committed nothing, so that its sender may repeat it.
    */
   static boolean isRepeatableRefusal(Throwable failure) {
     RequestAdmission request = CURRENT.get();
     return request != null
         && request.transactionCount <= 1
+        && !request.independentWork.hasStarted()
         && request.hasOverloadFailure
         && isOverload(failure);
   }
 
   @Override
   public void close() {
+    independentWork.close();
     CURRENT.remove();
   }
 
   private @Nullable Object runTransaction(TransactionBody body) throws Throwable {
-    if (isAdmitted) {
+    if (isAdmitted || independentWork.hasStarted()) {
       transactionCount++;
       return body.runTransaction();
     }

@@ -1,6 +1,7 @@
 package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.spring.internal.context.Invocation;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
@@ -38,6 +39,7 @@ final class EnclosedTransaction {
   /** With {@code isIndependent}, hides the global transaction until this one has ended. */
   void begin(Invocation original, boolean isIndependent) throws Throwable {
     if (isIndependent) {
+      HeaderVerification.verifyHeader(context);
       outerResources = LocalSuspension.suspendForTransaction(context);
       suspension = TransactionScope.suspendContext();
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.spring.GlobalTransactional;
 import dev.quorate.spring.internal.admission.RequestAdmission;
 import dev.quorate.spring.internal.context.ParticipantFailures;
@@ -114,6 +115,7 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
 
   /** Returns null if the caller has no global transaction, whose resources these would be. */
   private static @Nullable LocalSuspension suspendCallerResources() {
+    HeaderVerification.verifyBoundHeaders();
     TransactionContext caller = TransactionContext.getCurrent();
     return caller == null ? null : LocalSuspension.suspendForMethod(caller);
   }

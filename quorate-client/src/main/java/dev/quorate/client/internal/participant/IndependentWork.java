@@ -1,0 +1,39 @@
+package dev.quorate.client.internal.participant;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records whether one thread has started work that a global rollback does not undo. A request with
+ * such work must not get a response that invites a retry.
+ */
+public final class IndependentWork implements AutoCloseable {
+  private static final ThreadLocal<@Nullable IndependentWork> CURRENT = new ThreadLocal<>();
+
+  private boolean hasStarted;
+
+  private IndependentWork() {}
+
+  /** Tracks the calling thread until the result is closed. */
+  public static IndependentWork beginTracking() {
+    IndependentWork work = new IndependentWork();
+    CURRENT.set(work);
+    return work;
+  }
+
+  /** Precedes a write, an event or a task outside the calling thread's global transaction. */
+  public static void recordStart() {
+    IndependentWork work = CURRENT.get();
+    if (work != null) {
+      work.hasStarted = true;
+    }
+  }
+
+  public boolean hasStarted() {
+    return hasStarted;
+  }
+
+  @Override
+  public void close() {
+    CURRENT.remove();
+  }
+}
