@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Import;
@@ -50,7 +51,10 @@ class OverloadTest {
     private final DataSource database;
     private final AsyncTaskExecutor executor;
 
-    Service(Transactions transactions, DataSource database, AsyncTaskExecutor executor) {
+    Service(
+        Transactions transactions,
+        DataSource database,
+        @Qualifier("applicationTaskExecutor") AsyncTaskExecutor executor) {
       this.executor = executor;
       this.transactions = transactions;
       this.database = database;

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A web server with an unbounded queue, in simulated time. A transaction waits for other services,
@@ -93,6 +94,23 @@ class ServiceAdmissionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The server's queue is invisible, so a shrinking backlog equals a growing one",
+      withExceptions = AssertionError.class)
+  void shortStallNearTheCapacityCausesNoRefusal() {
+    assertThat(countRefusalsAfterStall(/* serverThreadCount= */ 200)).isZero();
+  }
+
+  /** After the stall, the processor thrashes and finishes 300 of 400 requests per second. */
+  @Test
+  @ExpectedToFail(
+      value = "The latency is compared with that of the previous interval, and does not double",
+      withExceptions = AssertionError.class)
+  void overloadThatFollowsAStallIsRefusedWithVirtualThreads() {
+    assertThat(countRefusalsAfterStall(Integer.MAX_VALUE)).isPositive();
+  }
+
+  @Test
   void coldStartCausesNoRefusal() {
     for (int elapsedS = 0; elapsedS < 40; elapsedS++) {
       capacityPerS = CAPACITY_PER_S * Math.min(1, 0.05 * (elapsedS + 1));
@@ -129,6 +147,17 @@ class ServiceAdmissionTest {
 
     double reachablePerS = Math.min(CAPACITY_PER_S, 0.75 * threadCount);
     assertThat((double) commitCount).isGreaterThan(0.8 * 20 * reachablePerS);
+  }
+
+  /** Offers 80% of the capacity to another server, and stalls it for 2 s. */
+  private static int countRefusalsAfterStall(int serverThreadCount) {
+    ServiceAdmissionTest server = new ServiceAdmissionTest(serverThreadCount);
+    server.offerLoad(0.8, 5);
+    server.capacityPerS = 0;
+    server.offerLoad(0.8, 2);
+    server.capacityPerS = CAPACITY_PER_S;
+    server.offerLoad(0.8, 30);
+    return server.refusalCount;
   }
 
   private static Queue<Request> createQueue() {
