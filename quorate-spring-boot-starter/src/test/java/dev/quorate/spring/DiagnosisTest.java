@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.tcc.TccParticipant;
@@ -131,6 +132,19 @@ class DiagnosisTest {
                   .count())
           .isPositive();
     }
+  }
+
+  @Test
+  void transactionOfThePlainClientLeavesNoLoggedId() throws Exception {
+    try (ConfigurableApplicationContext application = startService(DevelopmentCluster.SEED);
+        GlobalTransaction transaction =
+            application.getBean(QuorateClient.class).begin(Duration.ofSeconds(30))) {
+      insertEntry(application.getBean(DataSource.class), "plain");
+      application.getBean(Transactions.class).callGlobal(Service::getLoggedId);
+      transaction.commit();
+    }
+
+    assertThat(Service.getLoggedId()).isNull();
   }
 
   @Test

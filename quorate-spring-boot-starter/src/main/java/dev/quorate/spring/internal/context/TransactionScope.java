@@ -9,18 +9,23 @@ import org.slf4j.MDC;
 public final class TransactionScope implements AutoCloseable {
   public static final String LOGGING_KEY = "quorateTransactionId";
 
+  /** The context of the innermost open scope. Only a scope removes the id that it has logged. */
+  private static final ThreadLocal<@Nullable TransactionContext> LOGGED_CONTEXT =
+      new ThreadLocal<>();
+
+  private final @Nullable TransactionContext outerContext = LOGGED_CONTEXT.get();
   private final @Nullable String outerId = MDC.get(LOGGING_KEY);
   private final TransactionContext.Scope binding;
 
   private TransactionScope(TransactionContext.Scope binding) {
     this.binding = binding;
-    setLoggedId(formatId(TransactionContext.getCurrent()));
+    setLoggedContext(TransactionContext.getCurrent(), null);
   }
 
   /** Follows a request that may have given the calling thread's transaction its id. */
   public static void refreshLoggedId() {
     if (MDC.get(LOGGING_KEY) == null) {
-      String id = formatId(TransactionContext.getCurrent());
+      String id = formatId(LOGGED_CONTEXT.get());
       if (id != null) {
         setLoggedId(id);
       }
@@ -35,11 +40,12 @@ public final class TransactionScope implements AutoCloseable {
   public static <T extends @Nullable Object, E extends Throwable> T callBound(
       TransactionContext context, TransactionContext.LocalCallable<T, E> action) throws E {
     String outerId = MDC.get(LOGGING_KEY);
-    setLoggedId(formatId(context));
+    TransactionContext outerContext = LOGGED_CONTEXT.get();
+    setLoggedContext(context, null);
     try {
       return context.callBound(action);
     } finally {
-      restoreLoggedId(outerId);
+      setLoggedContext(outerContext, outerId);
     }
   }
 
@@ -56,11 +62,13 @@ public final class TransactionScope implements AutoCloseable {
   @Override
   public void close() {
     binding.close();
-    restoreLoggedId(outerId);
+    setLoggedContext(outerContext, outerId);
   }
 
-  private static void restoreLoggedId(@Nullable String outerId) {
-    setLoggedId(outerId != null ? outerId : formatId(TransactionContext.getCurrent()));
+  /** Logs {@code id}, or if it is null, the id of {@code context}. */
+  private static void setLoggedContext(@Nullable TransactionContext context, @Nullable String id) {
+    LOGGED_CONTEXT.set(context);
+    setLoggedId(id != null ? id : formatId(context));
   }
 
   private static @Nullable String formatId(@Nullable TransactionContext context) {
