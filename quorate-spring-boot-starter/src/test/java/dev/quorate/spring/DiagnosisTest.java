@@ -136,7 +136,8 @@ class DiagnosisTest {
 
   @Test
   void transactionOfThePlainClientLeavesNoLoggedId() throws Exception {
-    try (ConfigurableApplicationContext application = startService(DevelopmentCluster.SEED);
+    try (ConfigurableApplicationContext application =
+            startService(DevelopmentCluster.SEED, "quorate.resource-name=plain-client");
         GlobalTransaction transaction =
             application.getBean(QuorateClient.class).begin(Duration.ofSeconds(30))) {
       insertEntry(application.getBean(DataSource.class), "plain");
