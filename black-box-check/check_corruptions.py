@@ -186,6 +186,29 @@ def apply_credit_before_its_lock(record):
     change_audit_row(record, write, 1, "UPDATE audit SET time_us = 0")
 
 
+@expect_violation(sqlite.check_credit_spending)
+def spend_undecided_credit(record):
+    writes = [
+        (transaction, write)
+        for transaction in filter(record.is_committed, record.transactions)
+        for write in transaction["writes"]
+        if write["itemId"] == 0
+    ]
+    creditor, credit, debit = next(
+        (creditor, credit, debit)
+        for creditor, credit in writes
+        for debtor, debit in writes
+        if (credit["kind"], debit["kind"]) == ("CREDIT", "DEBIT")
+        and credit["database"] == debit["database"]
+        and creditor is not debtor
+    )
+    creditor["replies"][-1]["startUs"] = math.inf
+    change_audit_row(record, credit, 1, "UPDATE audit SET time_us = 0")
+    change_audit_row(
+        record, debit, -1, "UPDATE audit SET old_quantity = old_quantity - new_quantity, new_quantity = 0"
+    )
+
+
 @expect_violation(sqlite.check_final_rows)
 def change_final_item(record):
     next(iter(record.databases.values())).execute("UPDATE item SET version = -1 WHERE id = 0")

@@ -221,7 +221,7 @@ def check_lock_exclusion(record, evidence):
     for transaction in record.transactions:
         for write in transaction["writes"]:
             if interval := get_lock_interval(record, transaction, write):
-                is_exclusive = write["kind"] != "DEBIT"
+                is_exclusive = write["kind"] == "EXCLUSIVE"
                 intervals[write["database"], write["itemId"]].append(
                     (*interval, is_exclusive, transaction["id"])
                 )
@@ -235,6 +235,34 @@ def check_lock_exclusion(record, evidence):
             last_end_us = max(last_end_us, end_us)
             if is_exclusive:
                 last_exclusive_end_us = max(last_exclusive_end_us, end_us)
+
+
+def check_credit_spending(record, evidence):
+    """After each debit, the row still covers the undecided credits of other transactions."""
+    credits, debits = defaultdict(list), []
+    for transaction in record.transactions:
+        for write in transaction["writes"]:
+            if interval := get_lock_interval(record, transaction, write):
+                if write["kind"] == "CREDIT":
+                    row = write["database"], write["itemId"]
+                    credits[row].append((*interval, write["amount"], transaction["id"]))
+                elif write["kind"] == "DEBIT":
+                    debits.append((interval[0], write, transaction["id"]))
+    query = "SELECT item_id, old_quantity - new_quantity, new_quantity FROM audit"
+    quantities = {
+        (name, item_id, amount): quantity
+        for name, database in record.databases.items()
+        for item_id, amount, quantity in database.execute(query)
+    }
+    for time_us, write, transaction_id in debits:
+        undecided_amount = sum(
+            amount
+            for start_us, end_us, amount, creditor_id in credits[write["database"], write["itemId"]]
+            if start_us < time_us < end_us and creditor_id != transaction_id
+        )
+        evidence["debits beside an undecided credit"] += undecided_amount > 0
+        if quantities[get_write_key(write)] < undecided_amount:
+            yield f"transaction {transaction_id} spent an undecided credit: {write}"
 
 
 def check_fencing(record, evidence):
@@ -393,6 +421,7 @@ CHECKS = (
     check_try_confirm_cancel,
     check_timeouts,
     check_lock_exclusion,
+    check_credit_spending,
     check_fencing,
     check_minority,
     check_begin_time,

@@ -15,3 +15,9 @@ A credit of a reservable column no longer takes the write lock; see [escrow.md](
 
 **Second reading.** The changes of `ReservationTest`, `AuditCheckTest`, `FailedDebitTest` and the oracle are as strict as commuting credits allow. The exclusive credit also protected a guard on a
 column that the statement does not assign, which no test covered; see [testing-hot-rows.md](testing-hot-rows.md).
+
+## The black-box check
+
+`check_lock_exclusion` still counted a credit as a write lock, and reported 115 overlaps in one run. Each was between a credit and another reservation, which is the purpose of the change.
+A credit now counts as a reservation, so it still may not overlap a write lock. The exclusion existed to keep debits from spending undecided credits, and `check_credit_spending` now checks that directly,
+with a corruption of its own. In the same record, 47 debits ran beside an undecided credit, and none spent it.

@@ -101,3 +101,9 @@ The benchmark also times waits in the 2 s after a recording starts, when the JIT
 4. In the benchmark, measure the floor beside the load, and report a step whose JIT time is high. Both change the figures and not the product.
 
 Half of Seata's p50 is 22 ms in the first run, whose bare checkout took 8.4. That leaves 13.6 ms, and the seven waits alone took 11 to 15.
+
+## Three runs of a3bfd28b
+
+`docs/performance.md` has the medians. Over Seata in the same run, the rate was 3.10, 2.47 and 2.48, the p50 0.71, 0.77 and 0.63, and the p99 0.71, 0.68 and 0.57. Seata was unusually slow in the first.
+Runs of 5c106b41 alternated with them, but without the part `rate` and its long warm-up. Their counts compare (44.4 round trips, 16 waits), and their p50 of 126 to 262 ms does not.
+Its earlier, fully warmed medians were 1,000/s, a p50 of 96 ms, and 9.34, 8.57 and 4.74 ms of CPU in the services, PostgreSQL and MySQL. Release 0.2 had 2,270/s and 34 ms.
