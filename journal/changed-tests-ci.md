@@ -16,3 +16,9 @@
 
 Both tests are as strict as before. `EventCrashTest` still compares purchases and deliveries with the final outcomes, and still requires a stored event. It no longer bounds when an
 attempt without a branch is decided, which `DecisionTest` covers. In `OperatorCommandsTest`, an exit code other than 1 ends the repetition with a failure. The cause of its one failure remains unknown.
+
+## `SessionEquivalenceTest#conflictBeforeAnyStatementKeepsResultOrFails`
+
+It failed once with the amount NULL instead of 0, and that was not reproduced. One script selects a missing row into `@amount`, which keeps the session's earlier value. The test sets 70 in
+each idle connection, and can miss one that is new or borrowed. On such a session the bare driver also stores NULL. That script now sets 70 on its own connection before its transaction.
+A null-safe comparison was tried first. A second reader rejected it, because it would accept a replay that loses the variable.
