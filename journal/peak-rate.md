@@ -94,3 +94,16 @@ applying the batch. It was not built, because a busy machine cannot show what it
 | Holding undos to form larger batches; about 3% | An undo holds locks, and a hot row would wait for it |
 | Remembering SQLite's `foreign_keys` and temporary schema per connection; about 2% | Code that uses the pool directly can change both |
 | Turning off the driver's autocommit check; 10% of the floor, about 1% of the total | It needs the driver's own classes |
+
+## Saturation of a3bfd28b against 5c106b41
+
+`checkout.toml --saturate --duration 10` with SQLite, in three alternating pairs on 32 cores, over loopback with the coordinators' fsync on. No run had a safety violation.
+
+| | 5c106b41 | a3bfd28b |
+|---|---|---|
+| Settled per second at a p99 of at most 50 ms | 4,156; 8,555; 9,444 | 8,660; 11,144; 9,271 |
+| Total CPU per checkout (µs) | 2,700; 2,110; 1,981 | 2,033; 1,776; 1,943 |
+| Coordinators' CPU (µs) | 733; 554; 515 | 574; 471; 539 |
+
+The medians differ by 8%, which is within the range of the old runs and includes the test kit's own changes. **So no gain is shown.** Every run ended at a p50 near 30 ms with half of the cores idle, so latency and
+not CPU limits this figure. At these rates the batching waits are as long as in 0.3, and are the first thing to change.
