@@ -21,6 +21,10 @@
     <module>quorate-protocol</module>
     <module>quorate-client</module>
     <module>quorate-test-databases</module>
+    <module>quorate-jdbc-core</module>
+    <module>quorate-jdbc-undo</module>
+    <module>quorate-tcc</module>
+    <module>quorate-outbox</module>
     <module>quorate-jdbc</module>
     <module>quorate-raft</module>
     <module>quorate-coordinator</module>
@@ -57,6 +61,26 @@
       <dependency>
         <groupId>dev.quorate</groupId>
         <artifactId>quorate-test-databases</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.quorate</groupId>
+        <artifactId>quorate-jdbc-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.quorate</groupId>
+        <artifactId>quorate-jdbc-undo</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.quorate</groupId>
+        <artifactId>quorate-tcc</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.quorate</groupId>
+        <artifactId>quorate-outbox</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>quorate-jdbc</artifactId>
-  <description>DataSource wrapper with automatic undo.</description>
+  <description>All kinds of branch on SQL databases, and their tests on real servers.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -24,11 +24,15 @@
   <dependencies>
     <dependency>
       <groupId>dev.quorate</groupId>
-      <artifactId>quorate-client</artifactId>
+      <artifactId>quorate-jdbc-undo</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
+      <groupId>dev.quorate</groupId>
+      <artifactId>quorate-tcc</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.quorate</groupId>
+      <artifactId>quorate-outbox</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.quorate</groupId>

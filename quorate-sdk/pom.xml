@@ -40,6 +40,18 @@
         <directory>../quorate-client/target/classes</directory>
       </resource>
       <resource>
+        <directory>../quorate-jdbc-core/target/classes</directory>
+      </resource>
+      <resource>
+        <directory>../quorate-jdbc-undo/target/classes</directory>
+      </resource>
+      <resource>
+        <directory>../quorate-tcc/target/classes</directory>
+      </resource>
+      <resource>
+        <directory>../quorate-outbox/target/classes</directory>
+      </resource>
+      <resource>
         <directory>../quorate-jdbc/target/classes</directory>
       </resource>
     </resources>
@@ -64,6 +76,18 @@
                 </resource>
                 <resource>
                   <directory>../quorate-client/src/main/java</directory>
+                </resource>
+                <resource>
+                  <directory>../quorate-jdbc-core/src/main/java</directory>
+                </resource>
+                <resource>
+                  <directory>../quorate-jdbc-undo/src/main/java</directory>
+                </resource>
+                <resource>
+                  <directory>../quorate-tcc/src/main/java</directory>
+                </resource>
+                <resource>
+                  <directory>../quorate-outbox/src/main/java</directory>
                 </resource>
                 <resource>
                   <directory>../quorate-jdbc/src/main/java</directory>
@@ -121,6 +145,10 @@
                 <excludes>
                   <exclude>dev.quorate:quorate-protocol</exclude>
                   <exclude>dev.quorate:quorate-client</exclude>
+                  <exclude>dev.quorate:quorate-jdbc-core</exclude>
+                  <exclude>dev.quorate:quorate-jdbc-undo</exclude>
+                  <exclude>dev.quorate:quorate-tcc</exclude>
+                  <exclude>dev.quorate:quorate-outbox</exclude>
                   <exclude>dev.quorate:quorate-jdbc</exclude>
                   <exclude>org.slf4j:*</exclude>
                   <exclude>org.jspecify:*</exclude>

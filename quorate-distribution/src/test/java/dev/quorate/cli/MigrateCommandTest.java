@@ -3,7 +3,7 @@ package dev.quorate.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.jdbc.QuorateSchema;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;

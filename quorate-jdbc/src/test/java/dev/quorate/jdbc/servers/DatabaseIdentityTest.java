@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import dev.quorate.jdbc.internal.core.Resolution;
 import static dev.quorate.jdbc.servers.AccountService.createAccount;
 import static dev.quorate.jdbc.servers.AccountService.readBalance;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
@@ -154,7 +155,7 @@ final class DatabaseIdentityTest {
     Throwable refusal = catchThrowable(() -> new AccountService(name, database.getUrl()));
     assertThat(refusal).hasMessageContaining("lacks commits");
     try (RecordRepair repair = new RecordRepair(database.createDataSource(""), name)) {
-      repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
+      repair.resolveRecords(transaction.getId(), Resolution.ROLLBACK);
     }
     TestCluster.rebindResource(name, refusal.getMessage());
 

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import dev.quorate.jdbc.internal.core.Resolution;
 import static dev.quorate.jdbc.servers.AccountService.createAccount;
 import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.readBalance;
@@ -14,9 +15,9 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.dialect.Dialects;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
-import dev.quorate.jdbc.internal.session.DurabilityMonitor;
+import dev.quorate.jdbc.internal.core.DurabilityMonitor;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.testdatabases.DatabaseProduct;
 import dev.quorate.testdatabases.DatabaseServer;
@@ -489,7 +490,7 @@ final class DatabaseMoveTest {
           "UPDATE stock SET note = 'new', updated_at = '2021-01-01' WHERE id = 1",
           "UPDATE stock SET quantity = quantity - 1, updated_at = '2022-01-01' WHERE id = 1");
 
-      repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
+      repair.resolveRecords(transaction.getId(), Resolution.ROLLBACK);
 
       assertThat(database.queryRows("SELECT quantity, note FROM stock")).containsExactly("100,old");
     }
@@ -511,7 +512,7 @@ final class DatabaseMoveTest {
           new RecordRepair(
               new DriverDataSource(url, null, new Properties(), null, null), database.getName())) {
         assertThat(repair.describeConflicts(transaction.getId())).isEmpty();
-        repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
+        repair.resolveRecords(transaction.getId(), Resolution.ROLLBACK);
       }
 
       assertThat(database.queryRows("SELECT VECTOR_TO_STRING(embedding) FROM item"))

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import dev.quorate.jdbc.internal.core.Resolution;
 import static dev.quorate.jdbc.servers.StockService.assertUnreadable;
 import static dev.quorate.jdbc.servers.StockService.readQuantity;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
@@ -185,7 +186,7 @@ class DatabaseValidationTest {
     reader.queries.runAfterNext(
         () -> {
           try (var repair = new RecordRepair(database.createDataSource(""), database.getName())) {
-            repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
+            repair.resolveRecords(transaction.getId(), Resolution.ROLLBACK);
           }
         });
 

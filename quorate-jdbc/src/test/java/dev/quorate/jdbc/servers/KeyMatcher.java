@@ -8,7 +8,7 @@ import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.reads.ReadAnalyzer;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;

@@ -3,7 +3,7 @@ package dev.quorate.jdbc.servers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.util.ArrayList;
 import java.util.List;

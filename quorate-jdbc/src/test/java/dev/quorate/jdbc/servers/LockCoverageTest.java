@@ -8,7 +8,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.RowKey;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;

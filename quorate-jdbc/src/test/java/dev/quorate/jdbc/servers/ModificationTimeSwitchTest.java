@@ -1,6 +1,6 @@
 package dev.quorate.jdbc.servers;
 
-import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +12,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.UndoEncoding;
 import dev.quorate.protocol.FormatVersions;

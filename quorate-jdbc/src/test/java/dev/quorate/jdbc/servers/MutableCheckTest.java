@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

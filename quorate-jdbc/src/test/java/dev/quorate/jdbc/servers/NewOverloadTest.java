@@ -1,12 +1,12 @@
 package dev.quorate.jdbc.servers;
 
-import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
-import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static dev.quorate.jdbc.internal.product.Queries.executeSql;
+import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
-import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import dev.quorate.jdbc.internal.core.Resolution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
@@ -27,7 +28,7 @@ final class OperatorRepairTest {
       GlobalTransaction transaction = wrapped.beginTransaction();
       wrapped.execute(transaction, "DELETE FROM sale");
 
-      repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
+      repair.resolveRecords(transaction.getId(), Resolution.ROLLBACK);
 
       assertThat(database.queryRows("SELECT day FROM sale")).containsExactly("2026-12-31");
     }
@@ -47,7 +48,7 @@ final class OperatorRepairTest {
       GlobalTransaction transaction = wrapped.beginTransaction();
       wrapped.execute(transaction, "INSERT INTO item VALUES (1)");
 
-      repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
+      repair.resolveRecords(transaction.getId(), Resolution.ROLLBACK);
 
       assertThat(database.dumpTable("item")).isEmpty();
     }

@@ -10,7 +10,7 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.server.EmbeddedCluster;

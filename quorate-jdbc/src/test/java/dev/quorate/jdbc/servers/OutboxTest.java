@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import dev.quorate.jdbc.internal.core.Resolution;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +10,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
 import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.outbox.OutboxEvent;
@@ -107,8 +108,8 @@ class OutboxTest {
 
   /** The coordinator reports neither outcome, as after its expiry. */
   @ParameterizedTest
-  @EnumSource(RecordRepair.Resolution.class)
-  void repairReleasesEventsOnlyByACommit(RecordRepair.Resolution resolution) throws Exception {
+  @EnumSource(Resolution.class)
+  void repairReleasesEventsOnlyByACommit(Resolution resolution) throws Exception {
     openOutbox(new WrappedDatabase(Engine.POSTGRESQL));
     outbox.addListener("mail", this::recordEvent);
     GlobalTransaction transaction = database.beginTransaction();
@@ -122,7 +123,7 @@ class OutboxTest {
     }
 
     waitUntilEmpty();
-    assertThat(payloads).hasSize(resolution == RecordRepair.Resolution.COMMIT ? 1 : 0);
+    assertThat(payloads).hasSize(resolution == Resolution.COMMIT ? 1 : 0);
   }
 
   @ParameterizedTest

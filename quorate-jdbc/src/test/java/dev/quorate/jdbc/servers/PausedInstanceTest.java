@@ -9,7 +9,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;

@@ -1,13 +1,13 @@
 package dev.quorate.jdbc.servers;
 
-import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
-import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static dev.quorate.jdbc.internal.product.Queries.executeSql;
+import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import java.io.ByteArrayInputStream;
 import java.sql.Blob;
 import java.sql.Connection;

@@ -13,7 +13,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;

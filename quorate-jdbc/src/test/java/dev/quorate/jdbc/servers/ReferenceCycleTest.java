@@ -3,7 +3,7 @@ package dev.quorate.jdbc.servers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

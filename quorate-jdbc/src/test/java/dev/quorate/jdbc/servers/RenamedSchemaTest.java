@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
-import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
+import dev.quorate.jdbc.internal.core.Resolution;
 import dev.quorate.jdbc.internal.undo.UndoEncoding;
 import dev.quorate.protocol.wire.UndoOrder;
 import java.sql.PreparedStatement;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
-import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
+import dev.quorate.jdbc.internal.core.Resolution;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

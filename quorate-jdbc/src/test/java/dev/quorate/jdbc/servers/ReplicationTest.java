@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.zaxxer.hikari.util.DriverDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.QuorateSchema;
-import dev.quorate.jdbc.internal.session.DurabilityMonitor;
+import dev.quorate.jdbc.internal.core.DurabilityMonitor;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.testdatabases.DatabaseServer;
 import java.util.List;

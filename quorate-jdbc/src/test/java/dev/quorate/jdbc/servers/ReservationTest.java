@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.servers;
 
-import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
-import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static dev.quorate.jdbc.internal.product.Queries.executeSql;
+import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +15,7 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.catalog.Tuple;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.UndoEncoding;

@@ -14,7 +14,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.raft.Role;
 import dev.quorate.raft.storage.disk.Disk;

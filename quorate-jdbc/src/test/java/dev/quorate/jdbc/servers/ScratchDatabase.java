@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.servers;
 
 import com.zaxxer.hikari.util.DriverDataSource;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;

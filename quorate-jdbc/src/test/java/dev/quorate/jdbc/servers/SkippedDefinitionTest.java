@@ -1,15 +1,15 @@
 package dev.quorate.jdbc.servers;
 
-import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
-import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import java.sql.Connection;
 import java.sql.DriverManager;

@@ -1,6 +1,6 @@
 package dev.quorate.jdbc.servers;
 
-import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;

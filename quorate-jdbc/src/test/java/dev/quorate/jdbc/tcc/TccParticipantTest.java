@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.tcc;
 
+import dev.quorate.jdbc.internal.repair.BranchRepairs;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CANCEL;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CONFIRM;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.SHIP;
@@ -25,8 +26,8 @@ import dev.quorate.client.tcc.TccOptions;
 import dev.quorate.client.tcc.TccStore;
 import dev.quorate.client.tcc.TryRejectedException;
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.internal.phasetwo.BranchRepair;
-import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
+import dev.quorate.jdbc.internal.core.BranchRepair;
+import dev.quorate.jdbc.internal.core.Resolution;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.tcc.ExternalSystem.Call;
@@ -389,7 +390,7 @@ class TccParticipantTest {
     instance.payAndShip(order);
 
     try (BranchRepair repair =
-        BranchRepair.openResource(database.createDataSource(""), database.getName())) {
+        BranchRepairs.openResource(database.createDataSource(""), database.getName())) {
       assertThatThrownBy(() -> repair.checkCluster("other")).hasMessageContaining("not to other");
       assertThat(repair.listBranches()).hasSize(4);
       assertThat(repair.describeChanges(transaction.getId()))
@@ -446,7 +447,7 @@ class TccParticipantTest {
     loseTryResult();
 
     try (BranchRepair repair =
-        BranchRepair.openResource(database.createDataSource(""), database.getName())) {
+        BranchRepairs.openResource(database.createDataSource(""), database.getName())) {
       assertThatThrownBy(() -> repair.applyKnownCommit(transaction.getId()))
           .hasMessageContaining("lost the result");
       repair.resolveRecords(transaction.getId(), Resolution.DISCARD);

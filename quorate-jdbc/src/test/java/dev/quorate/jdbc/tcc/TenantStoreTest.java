@@ -11,7 +11,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.tcc.TccOptions;
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.servers.WrappedDatabase;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.jdbc.internal.catalog.Tuple;
-import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;

@@ -2,7 +2,7 @@ package dev.quorate.jdbc.internal.dialect.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
+import dev.quorate.jdbc.internal.product.PostgresqlErrors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.BatchUpdateException;

@@ -1,0 +1,177 @@
+package dev.quorate.jdbc.internal.core;
+
+import dev.quorate.jdbc.internal.product.CoreDialect;
+import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.protocol.Digests;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.util.Optional;
+
+/**
+ * A resource's rows of {@code quorate_checkpoint}, which show how recent the database is.
+ *
+ * <p>One row has the checkpoint. Another has a leader's signed position in {@code cluster_id}, and
+ * the checkpoint that came with it in {@code log_index}. Its {@code resource_name} is no valid
+ * resource name, so it collides with no checkpoint.
+ */
+public final class CheckpointTable {
+  public static final String NAME = "quorate_checkpoint";
+
+  private static final int MAX_STORE_ATTEMPT_COUNT = 4;
+
+  private static final String KEY_PREDICATE = " WHERE resource_name = ? AND cluster_id = ?";
+
+  private record PositionRow(String signedPosition, long checkpoint) {}
+
+  private final String sqlName;
+  private final String readSql;
+  private final String checkpointPlaceholder;
+  private final String resourceName;
+  private final String clusterId;
+  private final String positionRowName;
+
+  /** The position that this instance stored last. Another instance may have replaced it. */
+  private volatile String cachedPosition = "";
+
+  public CheckpointTable(CoreDialect dialect, String resourceName, String clusterId) {
+    this.sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
+    this.readSql = "SELECT COALESCE(MAX(log_index), 0) FROM " + sqlName + KEY_PREDICATE;
+    this.checkpointPlaceholder = dialect.formatDurableValue("?");
+    this.resourceName = resourceName;
+    this.clusterId = clusterId;
+    this.positionRowName =
+        "~position:%016x".formatted(Digests.computeHash(clusterId + "/" + resourceName));
+  }
+
+  public static String getSchemaStatement(String dialectName) {
+    boolean isMysql = dialectName.equals("mysql") || dialectName.equals("mariadb");
+    return """
+        CREATE TABLE IF NOT EXISTS quorate_checkpoint (
+          resource_name VARCHAR(128) NOT NULL,
+          cluster_id VARCHAR(128) NOT NULL,
+          log_index BIGINT NOT NULL,
+          PRIMARY KEY (resource_name, cluster_id)
+        )%s\
+        """
+        .formatted(isMysql ? " ENGINE = InnoDB COLLATE = ascii_bin" : "");
+  }
+
+  /**
+   * Changes the checkpoint for an undo that leaves no barrier (V9). The lowest bits are a counter,
+   * so its log index stays.
+   */
+  public void incrementCheckpoint(Connection connection) throws SQLException {
+    String sql = "UPDATE " + sqlName + " SET log_index = log_index + 1" + KEY_PREDICATE;
+    writeRow(connection, sql, resourceName, clusterId);
+  }
+
+  /** Returns 0 if the resource has no row. */
+  long readCheckpoint(CoreSession session) throws SQLException { return session.queryRows(readSql, rows -> rows.next() ? rows.getLong(1) : 0L, resourceName, clusterId); }
+
+long readCheckpoint(Connection connection) throws SQLException { return readCheckpoint(() -> connection); }
+
+
+  CheckpointRange createRange(long min, long max) {
+    return new CheckpointRange(resourceName, clusterId, min, max);
+  }
+
+  /** Of two concurrent calls, one fails. */
+  void insertCheckpoint(Connection connection, long checkpoint) throws SQLException {
+    insertRow(connection, checkpoint, resourceName, clusterId);
+  }
+
+  /** Returns the latest signed position, or an empty string. */
+  String readPosition(Connection connection) throws SQLException {
+    return findPositionRow(connection).map(PositionRow::signedPosition).orElse("");
+  }
+
+  /** Stores {@code signedPosition}, unless the stored one has {@code checkpoint} or a later one. */
+  void storePosition(Connection connection, String signedPosition, long checkpoint)
+      throws SQLException {
+    if (signedPosition.isEmpty()) {
+      return;
+    }
+    String expectedPosition = cachedPosition;
+    for (int attemptCount = 0; attemptCount < MAX_STORE_ATTEMPT_COUNT; attemptCount++) {
+      if (expectedPosition.isEmpty()
+          || !replacePosition(connection, expectedPosition, signedPosition, checkpoint)) {
+        PositionRow stored = findPositionRow(connection).orElse(null);
+        if (stored == null) {
+          insertRow(connection, checkpoint, positionRowName, signedPosition);
+        } else if (stored.checkpoint < checkpoint) {
+          expectedPosition = stored.signedPosition;
+          continue;
+        }
+      }
+      cachedPosition = signedPosition;
+      return;
+    }
+    throw new SQLTransientException(
+        "Row %s of %s was changed concurrently".formatted(positionRowName, NAME), "40001");
+  }
+
+  /** Names the whole primary key: MySQL's gap locks for a prefix could deadlock two resources. */
+  private boolean replacePosition(
+      Connection connection, String expectedPosition, String signedPosition, long checkpoint)
+      throws SQLException {
+    String sql =
+        "UPDATE "
+            + sqlName
+            + " SET cluster_id = ?, log_index = ?"
+            + KEY_PREDICATE
+            + " AND log_index < ?";
+    return writeRow(
+        connection, sql, signedPosition, checkpoint, positionRowName, expectedPosition, checkpoint);
+  }
+
+  /** Concurrent first calls of {@link #storePosition} can insert a row each. */
+  private Optional<PositionRow> findPositionRow(Connection connection) throws SQLException {
+    String sql =
+        "SELECT cluster_id, log_index FROM "
+            + sqlName
+            + " WHERE resource_name = ? ORDER BY log_index DESC";
+    return Queries.queryRows(
+            connection,
+            sql,
+            row -> new PositionRow(row.getString(1), row.getLong(2)),
+            positionRowName)
+        .stream()
+        .findFirst();
+  }
+
+  private void insertRow(Connection connection, long checkpoint, String rowName, String rowKey)
+      throws SQLException {
+    String sql =
+        "INSERT INTO "
+            + sqlName
+            + " (log_index, resource_name, cluster_id) VALUES ("
+            + checkpointPlaceholder
+            + ", ?, ?)";
+    writeRow(connection, sql, checkpoint, rowName, rowKey);
+  }
+
+  /**
+   * Returns false unless the stored value was in [{@code minCheckpoint}, {@code newCheckpoint}).
+   */
+  boolean raiseCheckpoint(Connection connection, long minCheckpoint, long newCheckpoint)
+      throws SQLException {
+    String sql =
+        "UPDATE "
+            + sqlName
+            + " SET log_index = "
+            + checkpointPlaceholder
+            + KEY_PREDICATE
+            + " AND log_index >= ? AND log_index < ?";
+    return writeRow(
+        connection, sql, newCheckpoint, resourceName, clusterId, minCheckpoint, newCheckpoint);
+  }
+
+  private static boolean writeRow(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+CoreSession session = () -> connection;
+return session.updateRows(sql, parameters) == 1;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.quorate.jdbc.internal.core;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exclusive use of one physical connection by a session. A second borrower could commit that
+ * session's branch without an undo record. Thread-safe.
+ */
+public final class ConnectionLease {
+  /** By identity, and static because several wrappers can borrow from one data source. */
+  private static final Map<Connection, ConnectionLease> LEASES =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .weakValues()
+          .executor(Runnable::run)
+          .<Connection, ConnectionLease>build()
+          .asMap();
+
+  private final AtomicReference<@Nullable Connection> ownerHandle = new AtomicReference<>();
+
+  private ConnectionLease() {}
+
+  /** Returns a connection of {@code pool} that no session is using. */
+  public static Connection borrowConnection(DataSource pool) throws SQLException {
+    Connection handle = pool.getConnection();
+    ConnectionLease lease;
+    try {
+      lease = findLease(handle);
+    } catch (SQLException failure) {
+      try (handle) {
+        throw failure;
+      }
+    }
+    lease.acquireLease(handle);
+    lease.releaseLease(handle);
+    return handle;
+  }
+
+  public static ConnectionLease findLease(Connection handle) throws SQLException {
+    return LEASES.computeIfAbsent(findPhysicalConnection(handle), unused -> new ConnectionLease());
+  }
+
+  public static Connection findPhysicalConnection(Connection handle) throws SQLException {
+    // Spring's proxies unwrap to themselves, but return the metadata of their target.
+    Connection unwrapped = handle.unwrap(Connection.class);
+    return requireNonNullElse(unwrapped.getMetaData().getConnection(), unwrapped);
+  }
+
+  /** After a refusal {@code handle} must stay open, since closing it can end the owner's work. */
+  public void acquireLease(Connection handle) throws SQLException {
+    Connection owner;
+    do {
+      owner = ownerHandle.get();
+      // A pool closes the handle of a connection that it reclaims as abandoned.
+      if (owner != null && !isClosed(owner)) {
+        throw new SQLFeatureNotSupportedException("Quorate refuses a data source that returns one connection to two borrowers at a time; wrap a connection pool", "0A000");
+      }
+    } while (!ownerHandle.compareAndSet(owner, handle));
+  }
+
+  /** Precedes the return of {@code handle} to its pool. */
+  public void releaseLease(Connection handle) {
+    ownerHandle.compareAndSet(handle, null);
+  }
+
+  public static boolean isClosed(Connection connection) {
+    try {
+      return connection.isClosed();
+    } catch (SQLException unusable) {
+      return true;
+    }
+  }
+
+}

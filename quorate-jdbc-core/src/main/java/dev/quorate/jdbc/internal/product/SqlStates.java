@@ -1,0 +1,26 @@
+package dev.quorate.jdbc.internal.product;
+
+import java.sql.SQLException;
+
+/** The classes of SQLSTATE that the SQL standard defines. */
+public final class SqlStates {
+  private SqlStates() {}
+
+  /** Classifies by the first two characters. A pool reports a closed connection with no state. */
+  public static FailureKind classifyFailure(SQLException failure) {
+    String state = failure.getSQLState();
+    if (state == null) {
+      boolean isClosed = String.valueOf(failure.getMessage()).endsWith("is closed");
+      return isClosed ? FailureKind.CONNECTION : FailureKind.STATEMENT;
+    }
+    if (state.startsWith("08")) {
+      return FailureKind.CONNECTION;
+    }
+    if (state.startsWith("40")) {
+      return FailureKind.TRANSACTION_ROLLBACK;
+    }
+    return state.startsWith("22") || state.startsWith("23")
+        ? FailureKind.CONSTRAINT
+        : FailureKind.STATEMENT;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.quorate.jdbc.internal.migration;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.core.CatalogReader;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
+import dev.quorate.jdbc.internal.undo.MigrationGuard;
+import dev.quorate.jdbc.internal.undo.UndoTable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import javax.sql.DataSource;
+
+/** Runs a migration with connections of its own while no global transaction has written. */
+public final class OutsideMigration {
+  private final Connection lockConnection;
+  private final Dialect dialect;
+  private final UndoFence fence;
+  private boolean hasFinished;
+
+  private OutsideMigration(DataSource database, Connection lockConnection) throws SQLException {
+    this.lockConnection = lockConnection;
+    dialect = Dialects.findProvider(lockConnection.getMetaData()).createDialect(lockConnection);
+    fence = new UndoFence(database, dialect);
+  }
+
+  /**
+   * Delays new branches, waits up to {@code timeout} until the undo records have been settled, and
+   * runs {@code migration}. If this process dies meanwhile, or {@code migration} throws a {@link
+   * CancellationException} because its work may continue, branches fail until a later call ends.
+   *
+   * @param database lends two connections in autocommit mode
+   * @throws SQLException with SQLSTATE 40001 if records remain at the timeout
+   */
+  public static void runMigration(DataSource database, Duration timeout, Runnable migration)
+      throws SQLException, IOException {
+    try (Connection connection = database.getConnection()) {
+      new OutsideMigration(database, connection).runLocked(database, timeout, migration);
+    }
+  }
+
+  private void runLocked(DataSource database, Duration timeout, Runnable migration)
+      throws SQLException, IOException {
+    TableName undoTable = new TableName(dialect.getHomeSchema(), UndoTable.NAME);
+    if (dialect.loadTable(lockConnection, undoTable).isEmpty()) {
+      throw new SQLException(
+          "The account finds no table %s. Use the URL and schema of the service. In a new database, first run the output of `quorate schema`"
+              .formatted(undoTable),
+          "42S02");
+    }
+    MigrationGuard guard =
+        new MigrationGuard(
+            lockConnection,
+            database,
+            dialect,
+            this::readRecords,
+            MigrationEffects.UNKNOWN,
+            timeout);
+    if (dialect.getSingleWriter().isPresent()) {
+      String file =
+          Queries.queryString(
+              lockConnection, "SELECT file FROM pragma_database_list WHERE name = 'main'");
+      try (FileChannel channel = FileChannel.open(Path.of(file + "-migrate"), CREATE, WRITE);
+          FileLock ignored = channel.lock()) {
+        runFenced(guard, migration);
+      }
+      return;
+    }
+    guard.awaitCurrentWriters();
+    try {
+      guard.runUnderSessionLock(lockConnection, () -> runFenced(guard, migration));
+    } catch (SQLException failure) {
+      // Only the release of the lock can fail after the migration, if its session has ended.
+      if (!hasFinished) {
+        throw failure;
+      }
+    }
+  }
+
+  private void runFenced(MigrationGuard guard, Runnable migration) throws SQLException {
+    fence.addFence();
+    boolean mayStillRun = false;
+    try {
+      guard.awaitCurrentWriters();
+      migration.run();
+    } catch (CancellationException cancellation) {
+      mayStillRun = true;
+      throw cancellation;
+    } finally {
+      if (!mayStillRun) {
+        removeFence();
+      }
+    }
+    hasFinished = true;
+  }
+
+  private void removeFence() throws SQLException {
+    try {
+      fence.removeFence();
+    } catch (SQLException failure) {
+      throw new SQLException(
+          "The migration has ended, but global transactions cannot write until `quorate migrate JDBC_URL -- true` succeeds: "
+              + failure.getMessage(),
+          failure.getSQLState(),
+          failure);
+    }
+  }
+
+  private <T> T readRecords(CatalogReader.CatalogQuery<T> query) throws SQLException {
+    return query.runQuery(lockConnection);
+  }
+}

@@ -1,0 +1,588 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.client.internal.participant.HeaderVerification;
+import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
+import dev.quorate.jdbc.internal.capture.MarginConflictException;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.product.FailureKind;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.StaleSchemaException;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.undo.Change.RowChange;
+import dev.quorate.protocol.LockKey;
+import java.sql.SQLException;
+import java.sql.SQLIntegrityConstraintViolationException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one step that locks or writes, and never waits for another global transaction while it holds
+ * database locks, because those could block that one's undo where no deadlock detector looks. If a
+ * {@link CommitConditions condition} is not met, it rolls back, waits without a connection, and
+ * replays the earlier steps.
+ */
+final class StepRunner {
+  static final int MAX_FAILED_ATTEMPT_COUNT = 3;
+
+  private final Participant participant;
+  private final Dialect dialect;
+  private final SessionHolder holder;
+  private final ReplayLog log;
+  private final CommitConditions conditions;
+  private final ReadTracker reads;
+  private final @Nullable BranchLocks branch;
+  private final Step step;
+  private final boolean precedesCommit;
+  private final GlobalWait wait;
+  private final DebitPermit debitPermit;
+  private Capture capture;
+  private boolean isReplayPending;
+
+  /** Whether the step runs before it has asked for its locks. */
+  private boolean isOptimistic;
+
+  /** Whether the next attempt is a locking read that may return before it has its lock. */
+  private boolean isProvisionalRead;
+
+  private int failedAttemptCount;
+  private @Nullable FailedDebitCheck debitCheck;
+  private boolean hasRepeatedSkippingRead;
+  private boolean hasAwaitedOutage;
+
+  /** The step's previous attempt, if that failed. */
+  private @Nullable FailedStep failedAttempt;
+
+  /** Why the step is given up. It is thrown once the earlier steps are restored. */
+  private @Nullable SQLException cancellation;
+
+  StepRunner(
+      Participant participant,
+      SessionHolder holder,
+      ReplayLog log,
+      CommitConditions conditions,
+      Step step,
+      boolean precedesCommit) {
+    this.participant = participant;
+    this.holder = holder;
+    this.log = log;
+    this.conditions = conditions;
+    this.step = step;
+    this.precedesCommit = precedesCommit;
+    dialect = participant.sessions().getDialect();
+    reads = conditions.getReads();
+    branch = conditions.getLocks() instanceof BranchLocks branchLocks ? branchLocks : null;
+    if (branch != null) {
+      branch.beginStep(step);
+    }
+    wait = new GlobalWait(participant, holder, conditions, step.getWaitLimit());
+    debitPermit = new DebitPermit(participant.hotRows().getFailedDebitQueues());
+    capture = new Capture(holder, participant.catalog().getSchema(), branch);
+  }
+
+  /** After a failure: whether the earlier steps were rolled back and are not restored. */
+  boolean hasLostEarlierSteps() {
+    return isReplayPending;
+  }
+
+  /** After a failure: whether a part of the step is applied. */
+  boolean hasPartialEffects() {
+    return capture.hasWritten();
+  }
+
+  /** After a failure: whether the database transaction is as it was before the step. */
+  boolean isCancelled() {
+    return cancellation != null;
+  }
+
+  /** Returns once the earlier steps have their locks and valid reads. */
+  void confirmConditions() throws SQLException {
+    if (!confirmOrWait(conditions.getUnconfirmedLocks(precedesCommit))) {
+      runStep();
+    }
+  }
+
+  /** Rolls back, and runs the steps of the log again with fresh definitions. */
+  void replayTransaction(StaleSchemaException cause, ReplayWait wait) throws SQLException {
+    participant.catalog().invalidateSchema();
+    rollBackForReplay(cause);
+    wait.awaitReplay();
+    runStep();
+  }
+
+  /** Runs the steps of the log again, after another runner's {@link #rollBackForReplay}. */
+  void resumeTransaction() throws SQLException {
+    isReplayPending = true;
+    log.checkReplayable(null);
+    runStep();
+  }
+
+  void runStep() throws SQLException {
+    for (boolean isDone = false; !isDone; ) {
+      try {
+        if (branch != null && !isReplayPending) {
+          acquirePredictedLocks(branch);
+          if (step.onlyPredictsLocks() && !isReplayPending) {
+            return;
+          }
+        }
+        awaitDebitPermit();
+        boolean isFirstDeclaration =
+            step.getAccess() == Step.Access.DECLARATION
+                && log.getSteps().isEmpty()
+                && !holder.isInTransaction();
+        isDone = attemptStep();
+        if (isDone && isFirstDeclaration) {
+          holder.rollBackForRetry(); // Later reads must see the writers that it has waited for.
+        }
+      } catch (MarginConflictException conflict) {
+        rollBackForReplay(conflict);
+        wait.awaitEarlierAmounts(requireNonNull(branch), conflict.getEntry());
+      } catch (SQLException failure) {
+        if (!prepareRetry(failure)) {
+          throw failure instanceof ConcurrentInsertException attempt
+              ? attempt.getFinalFailure()
+              : failure;
+        }
+        rollBackForReplay(failure);
+      } finally {
+        debitPermit.releasePermit();
+      }
+    }
+  }
+
+  /** A transaction that cannot release its connection gains nothing by waiting. */
+  private void awaitDebitPermit() throws SQLException {
+    if (branch != null
+        && !debitPermit.tryAcquire(capture)
+        && log.isRecording()
+        && !holder.isPinned()) {
+      if (holder.isInTransaction()) {
+        rollBackForReplay(null);
+      }
+      debitPermit.awaitPermit(wait, branch);
+    }
+  }
+
+  private void acquirePredictedLocks(BranchLocks branchLocks) throws SQLException {
+    Session session = holder.findSession();
+    PoolQueue.checkDeadline(branchLocks.getContext());
+    if (session == null) {
+      participant.sessions().checkAvailable();
+      participant.poolQueue().checkAdmission(branchLocks.getContext());
+    }
+    // A request after the write would hold the only write lock of a single-writer database.
+    boolean isSingleWriter = dialect.getSingleWriter().isPresent();
+    isProvisionalRead = !isSingleWriter && mayReadProvisionally();
+    if (isProvisionalRead) {
+      return;
+    }
+    isOptimistic = !isSingleWriter && log.isRecording() && !step.expectsContention(capture);
+    if (isOptimistic && (precedesCommit || !step.onlyInserts(capture))) {
+      // An existing row that the parameters name is never written before its lock is held.
+      step.predictLocks(capture, false);
+      isOptimistic = branchLocks.areExclusive(capture.getLocks().getWriteKeys());
+    } else {
+      predictLocks(session);
+    }
+    if (isOptimistic) {
+      return;
+    }
+    LockSet predicted = capture.getLocks();
+    // Likewise, other transactions wait for the database lock of a row that is only reserved.
+    boolean sendsAllMarks = branchLocks.sendsMarksWith(predicted);
+    boolean includesMarks =
+        precedesCommit || isSingleWriter || predicted.getWriteKeys().isEmpty() || sendsAllMarks;
+    LockSet missing =
+        branchLocks.findMissingLocks(includesMarks ? predicted : predicted.withoutMarks());
+    if (CommitConditions.isEmpty(missing)) {
+      return;
+    }
+    if (holder.isInUse() || holder.isInTransaction() || !mayWait()) {
+      missing.addAll(conditions.getUnconfirmedLocks(sendsAllMarks));
+      confirmOrWait(missing);
+      return;
+    }
+    isReplayPending = true;
+    if (wait.awaitConditions(missing)) {
+      isReplayPending = false;
+    } else {
+      rollBackForReplay(null);
+    }
+  }
+
+  private boolean mayReadProvisionally() throws SQLException {
+    if (!mayReturnProvisionally() || !step.locksOneRow(capture)) {
+      return false;
+    }
+    step.predictLocks(capture, false);
+    return capture.getLocks().getWriteKeys().stream()
+        .noneMatch(participant.contendedRows()::containsRow);
+  }
+
+  /** See {@link dev.quorate.jdbc.DataSourceOptions.Builder#returnProvisionalResults}. */
+  private boolean mayReturnProvisionally() {
+    return participant.returnsProvisionalResults()
+        && !precedesCommit
+        && log.isRecording()
+        && keepsRowLocks();
+  }
+
+  /** A rollback to a savepoint frees the row locks that keep an undo from completing unnoticed. */
+  private boolean keepsRowLocks() {
+    return !log.hasSavepoint()
+        && !holder.isSessionModified() // As by SAVEPOINT in SQL.
+        && step.getWaitLimit().equals(WaitLimit.NONE);
+  }
+
+  /** Ends the transaction that a preliminary read has begun, if any. */
+  private void predictLocks(@Nullable Session session) throws SQLException {
+    if (session != null && session.isInTransaction()) {
+      // A preliminary read must not take InnoDB's snapshot ahead of the application's first read.
+      boolean wouldTakeSnapshot =
+          dialect.locksBeyondSnapshot() && !holder.hasStatementSnapshots() && !reads.hasOwnReads();
+      step.predictLocks(capture, !session.isWriting() && !wouldTakeSnapshot);
+      return;
+    }
+    try {
+      step.predictLocks(capture, true);
+    } finally {
+      holder.rollBackForRetry();
+    }
+  }
+
+  /** Returns false if the database transaction was rolled back and another attempt is due. */
+  private boolean attemptStep() throws SQLException {
+    if (isReplayPending) {
+      reads.checkComparable(step.getRead());
+      reads.repeatEndedReads();
+    }
+    Schema schema = beginTransaction();
+    if (schema == null) {
+      rollBackForReplay(null);
+      return false;
+    }
+    if (isReplayPending) {
+      replayEarlierSteps(schema);
+      holder.recordReplay();
+      isReplayPending = false;
+    }
+    capture = new Capture(holder, schema, branch);
+    capture.setReplayable(log.isRecording());
+    debitPermit.prepareCapture(capture);
+    if (debitCheck != null && debitCheck.needsRowLocks()) {
+      capture.requireDebitLocks();
+    }
+    if (cancellation != null) {
+      throw cancellation;
+    }
+    try {
+      step.execute(capture);
+    } catch (SQLException failure) {
+      if (branch == null && step.isRefused()) {
+        cancelStep(failure);
+        if (capture.hasWritten()) {
+          rollBackForReplay(failure);
+        }
+      } else if (confirmFailure(failure)) {
+        throw failure;
+      }
+      return false;
+    }
+    failedAttempt = null;
+    verifyDeclarations(step);
+    if (!confirmFailedDebits(/* mayBeAborted= */ false)) {
+      return false;
+    }
+    reads.addRead(step);
+    reads.completeOverloadCheck();
+    if (!hasRepeatedSkippingRead && isSkippingReadStale()) {
+      hasRepeatedSkippingRead = true;
+      rollBackForReplay(null);
+      return false;
+    }
+    conditions.addLocks(capture.getLocks());
+    if (isProvisionalRead) {
+      return confirmFoundRow();
+    } else if (isOptimistic && step.hasRepeatableResult() && mayReturnProvisionally()) {
+      return true;
+    }
+    LockSet missing = conditions.getUnconfirmedLocks(precedesCommit);
+    if (precedesCommit || !(missing.isEmpty() || mayDeferLocks(missing)) || needsValidation()) {
+      return confirmOrWait(
+          branch != null && branch.sendsMarksWith(missing)
+              ? conditions.getUnconfirmedLocks(true)
+              : missing);
+    }
+    if (!missing.isEmpty()
+        && (capture.getChanges().isEmpty()
+            || !capture.getChanges().stream()
+                .allMatch(change -> change instanceof RowChange row && row.before() == null))) {
+      conditions.recordUnconfirmedRows();
+    }
+    return true;
+  }
+
+  /** An absent row has no database lock, so its query must follow the grant of the global one. */
+  private boolean confirmFoundRow() throws SQLException {
+    if (step.hasFoundRow()) {
+      return true;
+    }
+    isProvisionalRead = false;
+    LockSet missing = conditions.getLocks().findMissingLocks(capture.getLocks());
+    rollBackForReplay(null);
+    wait.awaitConditions(missing);
+    return false;
+  }
+
+  /**
+   * Returns whether {@code missing} may wait for the request before the commit. No other
+   * transaction may have written under it, or the step's count could depend on an undecided write.
+   */
+  private boolean mayDeferLocks(LockSet missing) {
+    if (branch == null || !isOptimistic) {
+      return false;
+    }
+    branch.recordInsertedRows(capture);
+    return keepsRowLocks() && step.hasRepeatableResult() && branch.areExclusive(missing);
+  }
+
+  /** Returns the definitions to use, or null if the open transaction cannot write. */
+  private @Nullable Schema beginTransaction() throws SQLException {
+    Session session = holder.prepareSnapshot();
+    if (step.getAccess() != Step.Access.READ) {
+      participant.guard().verifySession(session);
+      if (branch != null) {
+        participant.guard().checkDurability(holder);
+      }
+    }
+    session.setIdleTimeout(branch == null ? null : branch.getContext().getRemainingTime());
+    if (!session.isInTransaction() && !isReplayPending) {
+      step.prepareSession(capture);
+    }
+    boolean isVerified = session.isWriting() || step.getAccess() == Step.Access.READ;
+    if (step.getAccess() == Step.Access.READ) {
+      session.beginRead();
+    } else if (!session.beginWrite(participant.lockWaitTimeout())) {
+      return null;
+    }
+    return isVerified
+        ? participant.catalog().getSchema()
+        : participant.catalog().getVerifiedSchema(session);
+  }
+
+  private void replayEarlierSteps(Schema schema) throws SQLException {
+
+    List<Step> steps = log.getSteps();
+    for (int index = 0; index < steps.size(); index++) {
+      Step earlier = steps.get(index);
+      capture = new Capture(holder, schema, branch);
+      SQLException violation = null;
+      boolean isSame = false;
+      try {
+        isSame = earlier.replay(capture);
+      } catch (SQLException failure) {
+        if (!FailedStep.dependsOnRows(failure, dialect)) {
+          throw holder.getLastKey().translateFailure(failure);
+        }
+        violation = failure;
+      }
+      if (!isSame) {
+        throw SqlErrors.createSerializationFailure(
+            "it was replayed after a conflict, and call " + (index + 1) + " had another result",
+            violation);
+      }
+      reads.addRead(earlier);
+      if (!(earlier instanceof FailedStep)) {
+        verifyDeclarations(earlier);
+        conditions.addLocks(capture.getLocks());
+      }
+    }
+  }
+
+  /** Returns whether the application gets {@code failure}, which no undone write has caused. */
+  private boolean confirmFailure(SQLException failure) throws SQLException {
+    FailedStep previous = failedAttempt;
+    failedAttempt = new FailedStep(step, failure);
+    if (!FailedStep.dependsOnRows(failure, dialect)) {
+      return true;
+    }
+    verifyExclusions(step.getRead(), /* mayBeAborted= */ true);
+    // The wrapper's own violation of a bound, unlike PostgreSQL's error, leaves the transaction
+    // open.
+    if (!confirmFailedDebits(!(failure instanceof SQLIntegrityConstraintViolationException))) {
+      return false;
+    }
+    failedAttempt.recordRead(capture, previous);
+    reads.addRead(step);
+    LockSet missing = conditions.getUnconfirmedLocks(false);
+    return (missing.isEmpty() && !needsValidation()) || confirmOrWait(missing);
+  }
+
+  /** Returns false if the database transaction was rolled back and another attempt is due. */
+  private boolean confirmFailedDebits(boolean mayBeAborted) throws SQLException {
+    RecordedRead read = step.getRead();
+    debitPermit.recordResult(!capture.getFailedDebits().isEmpty());
+    if (read == null || capture.getFailedDebits().isEmpty()) {
+      return true;
+    }
+    if (debitCheck == null) {
+      debitCheck = new FailedDebitCheck(participant, holder, conditions.getLocks(), wait);
+    }
+    if (debitCheck.areFailuresFinal(capture, read, mayBeAborted)) {
+      return true;
+    }
+    rollBackForReplay(null);
+    debitCheck.awaitBlockers();
+    return false;
+  }
+
+  private void verifyDeclarations(Step executed) throws SQLException {
+    RecordedRead read = executed.getRead();
+    if (read != null && read.hasSnapshotBeforeDeclarations()) {
+      throw new StaleSchemaException(
+          "The resource's declarations have changed since the transaction's snapshot");
+    }
+    verifyExclusions(read, /* mayBeAborted= */ false);
+  }
+
+  private void verifyExclusions(@Nullable RecordedRead read, boolean mayBeAborted)
+      throws SQLException {
+    ReadPlan plan = read == null ? null : read.findPlanWithExclusion();
+    if (plan != null) {
+      participant.exclusionLease().verifyExclusions(participant, holder, plan, mayBeAborted);
+    }
+  }
+
+  /** SKIP LOCKED must not wait for the writers of its unlocked rows, but can run again at once. */
+  private boolean isSkippingReadStale() throws SQLException {
+    RecordedRead read = step.getRead();
+    return read != null
+        && step.getWaitLimit().policy() == WaitPolicy.SKIP_LOCKED
+        && log.isRecording()
+        && conditions.needsValidation(read)
+        && !conditions.tryConfirm(new LockSet(), List.of(read))
+        && read.isStale();
+  }
+
+  private boolean needsValidation() throws SQLException {
+    RecordedRead read = step.getRead();
+    return read != null
+        && step.getWaitLimit().policy() != WaitPolicy.SKIP_LOCKED
+        && conditions.needsValidation(read);
+  }
+
+  /** Returns false if the database transaction was rolled back and another attempt is due. */
+  private boolean confirmOrWait(LockSet missing) throws SQLException {
+    RecordedRead read = step.getRead();
+    // Only the step's own rows decide whether it fails or skips.
+    List<RecordedRead> dueReads =
+        mayWait()
+            ? reads.listReads()
+            : read != null && needsValidation() ? List.of(read) : List.of();
+    boolean isConfirmed;
+    try (OutageRelease release = new OutageRelease(holder, () -> rollBackForReplay(null))) {
+      if (branch == null && mayWait() && log.isRecording() && !hasAwaitedOutage) {
+        release.scheduleRelease(participant.queryValidator().computeOutageDelayNanos());
+      }
+      isConfirmed = conditions.tryConfirm(missing, dueReads);
+      if (release.hasRolledBack()) {
+        hasAwaitedOutage =
+            true; // A coordinator that is always slow must not cause endless replays.
+        return false;
+      }
+    }
+    if (isConfirmed) {
+      if (precedesCommit && branch != null && step.getAccess() == Step.Access.WRITE) {
+        HeaderVerification.verifyHeader(branch.getContext()); // A write may need no lock.
+      }
+      return true;
+    } else if (conditions.areDeclarationsOutdated()) {
+      rollBackForReplay(null);
+      return false;
+    }
+    reads.logImprecision(dueReads);
+    rollBackForReplay(null);
+    wait.checkDeadline();
+    if (step.getWaitLimit().policy() == WaitPolicy.NOWAIT) {
+      cancelStep(
+          dialect.createNowaitFailure(
+              "An undecided global transaction holds or has changed rows of a query with NOWAIT"));
+    } else if (mayWait()
+        || !step.skipRows(conditions.getLocks().findLockedKeys(missing.getWriteKeys()))) {
+      recordContention(missing);
+      wait.awaitConditions(missing.withoutMarks());
+    }
+    return false;
+  }
+
+  private void recordContention(LockSet missing) throws SQLException {
+    if (branch != null
+        && !missing.getWriteKeys().isEmpty()
+        && dialect.getSingleWriter().isEmpty()) {
+      Set<LockKey> lockedKeys = branch.findLockedKeys(missing.getWriteKeys());
+      if (participant.returnsProvisionalResults()) {
+        lockedKeys.forEach(participant.contendedRows()::addRow);
+      }
+      step.recordContention(capture, lockedKeys);
+      for (Step earlier : log.getSteps()) {
+        earlier.recordContention(capture, lockedKeys);
+      }
+    }
+  }
+
+  private void cancelStep(SQLException cause) {
+    cancellation = cause;
+    RecordedRead read = step.getRead();
+    if (read != null) {
+      read.discardKeys();
+    }
+  }
+
+  private boolean mayWait() {
+    return step.getWaitLimit().policy() == WaitPolicy.WAIT;
+  }
+
+  void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
+    isReplayPending = true;
+    debitPermit.releasePermit();
+    boolean wasInTransaction = holder.isInTransaction();
+    holder.prepareReplay();
+    holder.rollBackForRetry();
+    conditions.discardWrites();
+    Session session = wasInTransaction ? holder.findSession() : null;
+    if (session != null && dialect.wasRollbackIncomplete(session.getConnectionForSettings())) {
+      log.discardSteps("it wrote a table without transactions, which keeps that write");
+    }
+    if (wasInTransaction) {
+      log.checkReplayable(cause);
+      log.restoreSession(holder);
+    }
+  }
+
+  /** Returns whether another attempt may succeed, and discards definitions that may be stale. */
+  private boolean prepareRetry(SQLException failure) {
+    boolean isStale =
+        failure instanceof StaleSchemaException
+            || (failedAttemptCount == 0 && dialect.classifyFailure(failure) == FailureKind.SCHEMA);
+    if (isStale) {
+      participant.catalog().invalidateSchema();
+    }
+    // A locking scan can deadlock with another transaction's undo, which the caller cannot avoid.
+    return (isStale || dialect.isDeadlock(failure) || failure instanceof ConcurrentInsertException)
+        && ++failedAttemptCount < MAX_FAILED_ATTEMPT_COUNT;
+  }
+
+  /** Runs between a rollback and its replay. */
+  @FunctionalInterface
+  interface ReplayWait {
+    void awaitReplay() throws SQLException;
+  }
+}

@@ -1,0 +1,426 @@
+package dev.quorate.jdbc.internal.undo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.jdbc.internal.catalog.TablePolicy;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.product.Identifier;
+import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.core.CatalogReader;
+import dev.quorate.jdbc.internal.sql.ConditionalCreation;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
+import dev.quorate.jdbc.internal.sql.MigrationEffects.Kind;
+import dev.quorate.jdbc.internal.undo.MigrationLock.Scope;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one statement that could invalidate an undo, or read a value that is undone, under a {@link
+ * MigrationLock} and once no undo record names its tables.
+ */
+public final class MigrationGuard {
+  /** Takes SQLite's write lock. */
+  public static final String SQLITE_LOCK_SQL = "DELETE FROM main." + UndoTable.NAME + " WHERE 0";
+
+  /** Catalogs, and the tables of Quorate and of migration tools, which no branch writes. */
+  private static final Pattern SYSTEM_TABLE =
+      Pattern.compile(
+          "(?i)(pg_catalog|information_schema|performance_schema|mysql|sys)\\..*|.*\\.(quorate_.*|sqlite_.*|flyway_schema_history|databasechangelog(lock)?)");
+
+  /** The transaction of a record may itself wait for a branch that the lock delays. */
+  private static final Duration MIN_LOCKED_WAIT = Duration.ofSeconds(1);
+
+  /**
+   * Each attempt doubles its wait up to this, since transactions can be slower than the minimum.
+   */
+  private static final Duration MAX_LOCKED_WAIT = Duration.ofSeconds(4);
+
+  private static final long POLL_INTERVAL_MS = 20;
+
+  /** The guarded statement. */
+  @FunctionalInterface
+  public interface GuardedStatement {
+    void runStatement() throws SQLException;
+  }
+
+  private static final class WriterTimeoutException extends SQLTransientException {
+    private static final long serialVersionUID = 1;
+
+    WriterTimeoutException(String message) {
+      super(message, "40001");
+    }
+  }
+
+  private final Connection connection;
+  private final DataSource lockPool;
+  private final Dialect dialect;
+  private final CatalogReader recordReader;
+  private final long deadlineNanos;
+  private final Kind kind;
+  private final Set<TableName> tables = new HashSet<>();
+  private boolean mayConcernAnyTable;
+
+  /**
+   * {@code recordReader} must see all committed rows, whatever {@code connection} has locked.
+   * {@code lockPool} lends a second connection behind a pooler such as PgBouncer.
+   */
+  public MigrationGuard(
+      Connection connection,
+      DataSource lockPool,
+      Dialect dialect,
+      CatalogReader recordReader,
+      MigrationEffects effects,
+      Duration timeout)
+      throws SQLException {
+    this.connection = connection;
+    this.lockPool = lockPool;
+    this.dialect = dialect;
+    this.recordReader = recordReader;
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+    kind = effects.kind();
+    mayConcernAnyTable = kind == Kind.UNKNOWN;
+    for (RelationName name : Set.copyOf(effects.relations())) {
+      TableName resolved =
+          dialect.resolveTable(connection, name.schema(), name.name()).orElse(null);
+      if (resolved != null) {
+        for (TableName table : resolveIndex(resolved)) {
+          addTable(table);
+        }
+      }
+    }
+    mayConcernAnyTable = mayConcernAnyTable || callsStoredFunction(effects.calls());
+  }
+
+  /**
+   * Returns null unless {@code sql} is a {@code CREATE TABLE IF NOT EXISTS} that needs a guard, and
+   * its table exists. A service runs such a schema script at every start, while other instances
+   * write. The result replaces {@code sql} and needs no guard, even after a concurrent DROP.
+   */
+  public static @Nullable String findNonCreatingSql(
+      Connection connection, Dialect dialect, String sql) throws SQLException {
+    ConditionalCreation creation = ConditionalCreation.parseStatement(sql, dialect.getSyntax());
+    if (creation == null
+        || MigrationEffects.findEffects(sql, dialect.getSyntax()).kind() != Kind.DEFINITION) {
+      return null;
+    }
+    RelationName name = creation.table();
+    Identifier schema = findCreationSchema(connection, dialect, name);
+    return dialect.resolveTable(connection, schema, name.name()).isPresent()
+        ? creation.nonCreatingSql()
+        : null;
+  }
+
+  /** A table of that name later in the search path does not prevent the creation. */
+  private static @Nullable Identifier findCreationSchema(
+      Connection connection, Dialect dialect, RelationName name) throws SQLException {
+    if (name.schema() != null) {
+      return name.schema();
+    }
+    return switch (dialect.getConstraintControl()) {
+      case MYSQL -> null;
+      case SQLITE -> new Identifier("main", true);
+      case POSTGRESQL ->
+          new Identifier(
+              Queries.queryString(connection, "SELECT coalesce(current_schema(), 'pg_catalog')"),
+              true);
+    };
+  }
+
+  /**
+   * Returns {@code effects}, with a new column of a table without a key as a change of its
+   * definition. An undo could not tell its row from one that differs only in that column, except by
+   * SQLite's row id.
+   */
+  public static MigrationEffects resolveAdditions(
+      Connection connection, Dialect dialect, MigrationEffects effects) throws SQLException {
+    MigrationEffects resolved = effects;
+    for (MigrationEffects.Addition addition : effects.additions()) {
+      RelationName name = addition.table();
+      TableName table =
+          addition.addsColumn() && dialect.getSingleWriter().isEmpty()
+              ? dialect.resolveTable(connection, name.schema(), name.name()).orElse(null)
+              : null;
+      if (table != null
+          && dialect.loadTable(connection, table).filter(TablePolicy::isKeyless).isPresent()) {
+        resolved = resolved.addDefinitionChange(name);
+      }
+    }
+    return resolved;
+  }
+
+  /** Returns {@code effects}, or those on any table if their guard would query the catalog. */
+  public static MigrationEffects avoidCatalogQueries(Dialect dialect, MigrationEffects effects) {
+    return effects.relations().isEmpty() && listUnknownFunctions(dialect, effects.calls()).isEmpty()
+        ? effects
+        : MigrationEffects.UNKNOWN;
+  }
+
+  private boolean hasTimedOut() {
+    return System.nanoTime() - deadlineNanos >= 0;
+  }
+
+  /** Returns whether the statement concerns no table that a branch can write. */
+  public boolean isEmpty() {
+    return tables.isEmpty() && !mayConcernAnyTable;
+  }
+
+  /** Waits, without a lock, for the transactions that have a record of the tables now. */
+  public void awaitCurrentWriters() throws SQLException {
+    Set<Long> transactionIds = findWriters();
+    while (!transactionIds.isEmpty()) {
+      pauseBeforePoll();
+      transactionIds.retainAll(findWriters());
+    }
+  }
+
+  /**
+   * Like {@link #awaitCurrentWriters}, and also waits for those of other tables until the timeout.
+   */
+  public void awaitWritersOfAllTables() throws SQLException {
+    Set<Long> transactionIds = findWriters(/* includesAnyTable= */ true);
+    while (!transactionIds.isEmpty() && !hasTimedOut()) {
+      sleepPollInterval();
+      transactionIds.retainAll(findWriters(/* includesAnyTable= */ true));
+    }
+    awaitCurrentWriters();
+  }
+
+  public boolean hasWriters() throws SQLException {
+    return !findWriters().isEmpty();
+  }
+
+  /** Follows {@link #awaitCurrentWriters}. It fails with 40001 if writers remain at the timeout. */
+  public void runStatement(boolean isInTransaction, GuardedStatement statement)
+      throws SQLException {
+    if (dialect.getConstraintControl() == ConstraintControl.MYSQL
+        || (!isInTransaction && (kind == Kind.CONCURRENT || kind == Kind.UNKNOWN))) {
+      runUnderSessionLock(connection, statement);
+    } else {
+      runLocked(
+          connection, isInTransaction ? Scope.OPEN_TRANSACTION : Scope.NEW_TRANSACTION, statement);
+    }
+  }
+
+  /**
+   * Like {@link #runStatement}, for a statement that may begin or end transactions. On MariaDB and
+   * MySQL it commits the open transaction of {@code lockConnection}.
+   */
+  public void runUnderSessionLock(Connection lockConnection, GuardedStatement statement)
+      throws SQLException {
+    switch (dialect.getConstraintControl()) {
+      case MYSQL -> runLocked(lockConnection, Scope.SESSION, statement);
+      case SQLITE -> statement.runStatement();
+      case POSTGRESQL -> {
+        if (isEmpty()
+            || Dialects.findProvider(lockConnection.getMetaData())
+                .getServerInspector()
+                .keepsServer(lockConnection)) {
+          runLocked(lockConnection, Scope.SESSION, statement);
+        } else {
+          // Behind a pooler, the release of a session lock could reach another session.
+          try (Connection other = lockPool.getConnection()) {
+            other.setAutoCommit(true);
+            runLocked(other, Scope.IDLE_TRANSACTION, statement);
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Takes the lock for the rest of the open PostgreSQL transaction, once no record names the
+   * tables. It fails with 40001 if writers remain at the timeout.
+   */
+  public void lockTransaction() throws SQLException {
+    awaitCurrentWriters();
+    runLocked(connection, Scope.OPEN_TRANSACTION, () -> {});
+  }
+
+  /** Like {@link #lockTransaction}, but returns false at the timeout. */
+  public boolean tryLockTransaction() throws SQLException {
+    try {
+      lockTransaction();
+      return true;
+    } catch (WriterTimeoutException timeout) {
+      return false;
+    }
+  }
+
+  private void runLocked(Connection lockConnection, Scope scope, GuardedStatement statement)
+      throws SQLException {
+    if (isEmpty()) {
+      statement.runStatement();
+      return;
+    }
+    boolean locksAnyTable = mayConcernAnyTable;
+    for (long waitNanos = MIN_LOCKED_WAIT.toNanos();
+        ;
+        waitNanos = Math.min(2 * waitNanos, MAX_LOCKED_WAIT.toNanos())) {
+      MigrationKeys keys =
+          new MigrationKeys(dialect, locksAnyTable ? Set.of() : tables, locksAnyTable);
+      MigrationLock lock = new MigrationLock(lockConnection, dialect, keys, scope);
+      if (tryRunLocked(lock, locksAnyTable, waitNanos, statement)) {
+        lock.releaseLock(/* keepsChanges= */ true);
+        return;
+      }
+      lock.abandonLock();
+      pauseBeforePoll();
+      awaitCurrentWriters();
+      // A transaction with a record of one table may wait for the key of another. The key of all
+      // tables does not delay it, but needs the end of unrelated writers, so attempts alternate.
+      locksAnyTable = mayConcernAnyTable || (tables.size() > 1 && !locksAnyTable);
+    }
+  }
+
+  private boolean tryRunLocked(
+      MigrationLock lock, boolean locksAnyTable, long waitNanos, GuardedStatement statement)
+      throws SQLException {
+    try {
+      if (!lock.tryAcquireLock()) {
+        return false;
+      }
+      // SQLite's lock also stops phase two.
+      long endNanos = System.nanoTime() + (dialect.getSingleWriter().isPresent() ? 0 : waitNanos);
+      while (!findWriters(locksAnyTable).isEmpty()) {
+        if (System.nanoTime() - endNanos >= 0 || hasTimedOut()) {
+          return false;
+        }
+        sleepPollInterval();
+      }
+      lock.keepLock();
+      statement.runStatement();
+      return true;
+    } catch (SQLException | RuntimeException | Error failure) {
+      lock.releaseAfterFailure(failure);
+      throw failure;
+    }
+  }
+
+  /**
+   * Returns the table of a unique index, nothing for another index, on which no undo depends, and
+   * otherwise {@code relation} itself.
+   */
+  private List<TableName> resolveIndex(TableName relation) throws SQLException {
+    if (dialect.getConstraintControl() != ConstraintControl.POSTGRESQL) {
+      return List.of(relation);
+    }
+    return Queries.queryRows(
+        connection,
+        """
+        SELECT n.nspname, t.relname FROM pg_class c
+        JOIN pg_namespace n ON n.oid = c.relnamespace
+        LEFT JOIN pg_index i ON i.indexrelid = c.oid
+        JOIN pg_class t ON t.oid = coalesce(i.indrelid, c.oid)
+        WHERE n.nspname = ? AND c.relname = ? AND i.indisunique IS NOT FALSE
+        """,
+        row -> new TableName(row.getString(1), row.getString(2)),
+        relation.schema(),
+        relation.name());
+  }
+
+  private void addTable(TableName name) throws SQLException {
+    if (tables.contains(name)
+        || SYSTEM_TABLE.matcher(name.schema() + "." + name.name()).matches()) {
+      return;
+    }
+    TableMetadata table = dialect.loadTable(connection, name).orElse(null);
+    if (table == null) {
+      return;
+    }
+    // A view or a partition stands for other tables.
+    mayConcernAnyTable |= !table.readDefinition().sources().isEmpty();
+    if (table.refusalReason() == null) {
+      tables.add(table.name());
+      mayConcernAnyTable |=
+          kind == Kind.DATA && !(table.foreignKeys().isEmpty() && table.triggerNames().isEmpty());
+    }
+  }
+
+  private boolean callsStoredFunction(List<Call> calls) throws SQLException {
+    List<String> names = listUnknownFunctions(dialect, calls);
+    return !names.isEmpty()
+        && requireNonNull(dialect.getStoredCode()).findFunctions(connection, names).stream()
+            .anyMatch(function -> !function.schema().equals("pg_catalog"));
+  }
+
+  private static List<String> listUnknownFunctions(Dialect dialect, List<Call> calls) {
+    StoredCode storedCode = dialect.getStoredCode();
+    if (storedCode == null) {
+      return List.of();
+    }
+    List<String> names = new ArrayList<>();
+    for (Call call : calls) {
+      String name = dialect.foldIdentifier(call.name());
+      if (!call.isPlain() || !storedCode.isBuiltInFunction(name, call.hasArguments())) {
+        names.add(name);
+      }
+    }
+    return names.stream().distinct().toList();
+  }
+
+  /** Returns the ids of the transactions with a record of the tables, or of any table. */
+  private Set<Long> findWriters() throws SQLException {
+    return findWriters(mayConcernAnyTable);
+  }
+
+  private Set<Long> findWriters(boolean includesAnyTable) throws SQLException {
+    Set<Long> transactionIds = new HashSet<>();
+    if (includesAnyTable || !tables.isEmpty()) {
+      String sql =
+          "SELECT transaction_id, payload FROM %s WHERE payload IS NOT NULL"
+              .formatted(
+                  dialect.quoteTable(new TableName(dialect.getHomeSchema(), UndoTable.NAME)));
+      recordReader.readCatalog(
+          reader ->
+              Queries.queryRows(
+                  reader,
+                  sql,
+                  row ->
+                      (includesAnyTable || namesTable(row.getBytes(2)))
+                          && transactionIds.add(row.getLong(1))));
+    }
+    return transactionIds;
+  }
+
+  private boolean namesTable(byte[] payload) throws SQLException {
+    return UndoEncoding.decodeInHomeSchema(payload, dialect.getHomeSchema())
+        .listChanges(Change.class)
+        .stream()
+        .anyMatch(change -> tables.contains(change.layout().table()));
+  }
+
+  private void pauseBeforePoll() throws SQLException {
+    if (hasTimedOut()) {
+      throw new WriterTimeoutException(
+          "The statement could invalidate the undo of a global transaction that has written %s, and that did not end within the lock wait timeout"
+              .formatted(mayConcernAnyTable ? "this database" : tables));
+    }
+    sleepPollInterval();
+  }
+
+  static void sleepPollInterval() throws SQLException {
+    try {
+      Thread.sleep(POLL_INTERVAL_MS);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new SQLException(
+          "Interrupted while waiting for a migration lock", "HY008", interrupted);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.quorate.jdbc.internal.undo;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.product.Identifier;
+import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.core.CatalogReader;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps two resources, whose locks do not exclude each other, from writing one schema. A resource
+ * names itself in {@code quorate_owner} of each schema besides its home schema before a branch
+ * writes there.
+ *
+ * <p>A claim is stored before it looks for a {@code quorate_resource}, and a starting instance
+ * creates that table before it looks for a claim. So at least one of two competitors fails.
+ * Thread-safe.
+ */
+public final class SchemaOwners {
+  public static final String NAME = "quorate_owner";
+
+  private static final int MAX_CLAIM_ATTEMPT_COUNT = 3;
+
+  private record Owner(String resourceName, String clusterId) {}
+
+  private final Dialect dialect;
+  private final Owner owner;
+  private final boolean createsTables;
+  private final Set<String> ownedSchemas = ConcurrentHashMap.newKeySet();
+
+  public SchemaOwners(
+      Dialect dialect, String resourceName, String clusterId, boolean createsTables) {
+    this.dialect = dialect;
+    this.createsTables = createsTables;
+    owner = new Owner(resourceName, clusterId);
+    ownedSchemas.add(dialect.getHomeSchema());
+  }
+
+  /** Fails if another resource has claimed the home schema. */
+  public void verifyHomeSchema(Connection connection) throws SQLException {
+    Owner stored = findOwner(connection, dialect.getHomeSchema());
+    if (stored != null && !stored.equals(owner)) {
+      throw new SQLNonTransientException(
+          "Resource %s cannot use schema %s, because %s"
+              .formatted(
+                  owner.resourceName,
+                  dialect.getHomeSchema(),
+                  describeClaim(dialect.getHomeSchema(), stored)),
+          "55000");
+    }
+  }
+
+  /**
+   * Precedes a branch's write to {@code table}. It runs SQL once for each schema, on a connection
+   * of {@code outside} in autocommit mode.
+   */
+  public void claimSchema(TableName table, CatalogReader outside) throws SQLException {
+    // The other schemas of SQLite belong to one connection.
+    if (ownedSchemas.contains(table.schema()) || dialect.getSingleWriter().isPresent()) {
+      return;
+    }
+    Optional<String> problem =
+        outside.readCatalog(connection -> tryClaim(connection, table.schema()));
+    if (problem.isPresent()) {
+      throw SqlErrors.createRefusal(
+          "a write to " + table + " in a global transaction, because " + problem.get());
+    }
+    ownedSchemas.add(table.schema());
+  }
+
+  /** Returns why the resource does not own {@code schema}. */
+  private Optional<String> tryClaim(Connection connection, String schema) throws SQLException {
+    String failureMessage = "the creation of tables is disabled";
+    Owner stored = findOwner(connection, schema);
+    for (int attemptCount = 0;
+        stored == null
+            && createsTables
+            && attemptCount < MAX_CLAIM_ATTEMPT_COUNT
+            && !dialect.isOtherHomeSchema(connection, schema);
+        attemptCount++) {
+      try {
+        for (String sql : listClaimStatements(schema)) {
+          Queries.executeSql(connection, sql);
+        }
+      } catch (SQLException failure) {
+        failureMessage = String.valueOf(failure.getMessage()); // Another instance may have won.
+      }
+      stored = findOwner(connection, schema);
+    }
+    if (dialect.isOtherHomeSchema(connection, schema)) {
+      return Optional.of("its schema belongs to another resource; use that resource's data source");
+    } else if (stored == null) {
+      return Optional.of(
+          "this resource could not claim that schema (%s). Run these statements, and grant SELECT on the table: %s"
+              .formatted(failureMessage, String.join("; ", listClaimStatements(schema))));
+    }
+    return stored.equals(owner) ? Optional.empty() : Optional.of(describeClaim(schema, stored));
+  }
+
+  private List<String> listClaimStatements(String schema) {
+    return List.of(
+        "CREATE TABLE IF NOT EXISTS "
+            + quoteName(schema)
+            + " (id INT PRIMARY KEY, resource_name VARCHAR(128) NOT NULL, cluster_id VARCHAR(128) NOT NULL)",
+        "INSERT INTO %s VALUES (1, '%s', '%s')"
+            .formatted(quoteName(schema), owner.resourceName, owner.clusterId.replace("'", "''")));
+  }
+
+  private @Nullable Owner findOwner(Connection connection, String schema) throws SQLException {
+    if (dialect
+        .resolveTable(connection, new Identifier(schema, true), new Identifier(NAME, true))
+        .isEmpty()) {
+      return null;
+    }
+    String sql = "SELECT resource_name, cluster_id FROM " + quoteName(schema);
+    return Queries.queryRows(connection, sql, row -> new Owner(row.getString(1), row.getString(2)))
+        .stream()
+        .findFirst()
+        .orElse(null);
+  }
+
+  private String describeClaim(String schema, Owner stored) {
+    return "resource %s of cluster %s writes that schema. To reassign it, deploy that service without those writes, wait until its transactions are settled, and drop %s"
+        .formatted(stored.resourceName, stored.clusterId, quoteName(schema));
+  }
+
+  private String quoteName(String schema) {
+    return dialect.quoteTable(new TableName(schema, NAME));
+  }
+}
