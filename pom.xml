@@ -350,10 +350,10 @@
     <profile>
       <id>seata</id>
       <modules>
-        <module>seata-comparison/server</module>
-        <module>seata-comparison/driver</module>
-        <module>seata-comparison/checkout-adapter</module>
-        <module>seata-comparison/checkout-driver</module>
+        <module>verification/seata-comparison/server</module>
+        <module>verification/seata-comparison/driver</module>
+        <module>verification/seata-comparison/checkout-adapter</module>
+        <module>verification/seata-comparison/checkout-driver</module>
       </modules>
     </profile>
 

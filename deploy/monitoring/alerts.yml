@@ -1,5 +1,5 @@
 # Prometheus alert rules for one cluster whose scrape job is named "quorate".
-# docs/monitoring.md says what to do about each alert.
+# docs/operations/monitoring.md says what to do about each alert.
 groups:
   - name: quorate
     rules:

@@ -4,7 +4,7 @@
 root_directory=$(cd -P "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)
 script_name=$(basename "$0")
 work_directory=$root_directory/build/$script_name
-module_directory=$work_directory/seata-comparison
+module_directory=$work_directory/verification/seata-comparison
 # shellcheck source=scripts/lib/toolchain.sh
 source "$root_directory/scripts/lib/toolchain.sh"
 
@@ -15,7 +15,7 @@ namespace_command+=(sh -c 'ip link set lo up && exec "$@"' sh)
 
 list_source_files() {
   (cd "$root_directory" && find . \( -name target -o -path ./build -o -name .git \) -prune -o -type f \
-    \( -name pom.xml -o -path '*/src/main/*' -o -path './seata-comparison/*.options' \) -print0 | LC_ALL=C sort -z)
+    \( -name pom.xml -o -path '*/src/main/*' -o -path './verification/seata-comparison/*.options' \) -print0 | LC_ALL=C sort -z)
 }
 
 # Builds a private copy of the sources, so that classes compiled without lint stay out of the modules.
@@ -26,10 +26,10 @@ build_modules() {
   require_maven
   echo "$script_name: building; the first build downloads Seata (log: $log_file)" >&2
   mkdir -p "$work_directory"
-  rm -rf "$work_directory"/source-checksum "$work_directory"/{*,*/*}/{src,target/lib,target/*.jar}
+  rm -rf "$work_directory"/source-checksum "$work_directory"/{*,*/*,*/*/*}/{src,target/lib,target/*.jar}
   list_source_files | tar -C "$root_directory" --null -T - -cf - | tar -xf - -C "$work_directory"
   (cd "$work_directory" && run_maven -Pseata -DskipTests -DskipLint -Dmaven.javadoc.skip -T1C \
-    -pl "seata-comparison/server,$modules" -am package) </dev/null >"$log_file" 2>&1 ||
+    -pl "verification/seata-comparison/server,$modules" -am package) </dev/null >"$log_file" 2>&1 ||
     exit_with_error "the build failed; see $log_file"
   echo "$checksum" >"$work_directory/source-checksum"
 }

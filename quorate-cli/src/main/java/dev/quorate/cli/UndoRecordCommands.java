@@ -1,6 +1,5 @@
 package dev.quorate.cli;
 
-import dev.quorate.jdbc.internal.repair.BranchRepairs;
 import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.toMap;
 
@@ -8,10 +7,11 @@ import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.coordinator.GroupInspector.Outcome;
 import dev.quorate.coordinator.GroupInspector.ParticipationState;
 import dev.quorate.coordinator.GroupInspector.TransactionView;
-import dev.quorate.jdbc.internal.tcc.ActionRepair;
 import dev.quorate.jdbc.internal.core.BranchRepair;
-import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
 import dev.quorate.jdbc.internal.core.Resolution;
+import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
+import dev.quorate.jdbc.internal.repair.BranchRepairs;
+import dev.quorate.jdbc.internal.tcc.ActionRepair;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.admin.ResourceAdmin;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the stack shows a stage, so each write and call inspects it. That inspection resolves no
  * methods unless it finds a class that can run stages, and ends at the frame of an {@link Anchor}.
- * See journal/stack-inspection.md.
+ * See journal/decisions/jdbc/stack-inspection.md.
  */
 final class FutureStages {
   private static final StackWalker WALKER =

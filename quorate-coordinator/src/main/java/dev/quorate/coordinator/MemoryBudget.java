@@ -4,7 +4,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The heap that the replicated state of all groups of one node may use: transactions, locks, marks,
- * waiters, outcomes and phase-two backlogs. It is thread-safe. See journal/memory-budget.md.
+ * waiters, outcomes and phase-two backlogs. It is thread-safe. See
+ * journal/decisions/coordinator/memory-budget.md.
  */
 public final class MemoryBudget {
   private final int nodeId;

@@ -9,11 +9,15 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.RowKey;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dependency directions of the modules, and the determinism that the simulator relies on. */
 class ArchitectureTest {
@@ -21,6 +25,13 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.quorate");
+
+  private static final DescribedPredicate<JavaClass> JDBC_CORE =
+      JavaClass.Predicates.resideInAnyPackage(
+              "dev.quorate.jdbc.internal.core", "dev.quorate.jdbc.internal.product")
+          .or(
+              JavaClass.Predicates.belongToAnyOf(
+                  DataSourceOptions.class, QuorateConnection.class, RowKey.class));
 
   @ParameterizedTest
   @CsvSource({
@@ -47,6 +58,32 @@ class ArchitectureTest {
         .resideInAPackage("dev.quorate." + module + "..")
         .should()
         .onlyDependOnClassesThat(isAllowed)
+        .check(CLASSES);
+  }
+
+  /** The undo wrapper has all packages that belong to neither the core nor a listed kind. */
+  @ParameterizedTest
+  @ValueSource(strings = {"tcc", "outbox"})
+  void kindOfBranchDependsOnlyOnJdbcCore(String kind) {
+    DescribedPredicate<JavaClass> isOfKind =
+        JavaClass.Predicates.resideInAnyPackage(
+            "dev.quorate.jdbc." + kind + "..", "dev.quorate.jdbc.internal." + kind + "..");
+    classes()
+        .that(isOfKind.or(JDBC_CORE))
+        .should()
+        .onlyDependOnClassesThat(
+            isOfKind
+                .or(JDBC_CORE)
+                .or(JavaClass.Predicates.resideOutsideOfPackage("dev.quorate.jdbc..")))
+        .check(CLASSES);
+    noClasses()
+        .that(
+            JavaClass.Predicates.resideInAPackage("dev.quorate.jdbc..")
+                .and(DescribedPredicate.not(isOfKind)))
+        .and()
+        .resideOutsideOfPackage("dev.quorate.jdbc.internal.repair")
+        .should()
+        .dependOnClassesThat(isOfKind)
         .check(CLASSES);
   }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a {@code QuorateDataSource}; {@link Builder} describes each. The reservable
  * columns, version columns, modification times and excluded tables apply to all instances of the
- * database; see docs/declarations.md.
+ * database; see docs/guides/declarations.md.
  *
  * <p>A table is named {@code table} or {@code schema.table}, without quotes. Names of tables and
  * columns match regardless of case, and an unqualified table name matches in every schema.
@@ -128,7 +128,7 @@ public record DataSourceOptions(
      * <p>It lifts a hot row's limit of one commit per lock hold time. It is off by default because
      * other writes of the row, and transactions that read the column, wait for every undecided
      * addition; declare it for counters with over a hundred writes per second. See
-     * journal/reservable-columns.md.
+     * journal/decisions/hot-rows/reservable-columns.md.
      */
     public Builder addReservableColumn(String table, String column, long lowerBound) {
       reservableColumns.add(new ReservableColumn(table, column, BigDecimal.valueOf(lowerBound)));
@@ -175,7 +175,7 @@ public record DataSourceOptions(
     /**
      * Lists the tables without optimistic locking. In any other, a global transaction cannot update
      * an undeclared numeric column with a name such as {@code version}, because a missing {@link
-     * #addVersionColumn} can lose an update. See journal/version-columns.md.
+     * #addVersionColumn} can lose an update. See journal/decisions/undo/version-columns.md.
      */
     public Builder requireVersionDeclarations(List<String> unversionedTables) {
       this.unversionedTables = unversionedTables;
@@ -207,7 +207,7 @@ public record DataSourceOptions(
      *
      * <p>That raises one row's rate about tenfold. It is off by default because a trigger that
      * reads a session setting, such as an audit's user, would see that of the other transaction.
-     * See journal/combined-debits.md.
+     * See journal/decisions/hot-rows/combined-debits.md.
      */
     public Builder declareTriggersCombinable(String table) {
       tablesWithCombinableTriggers.add(table);
@@ -250,7 +250,7 @@ public record DataSourceOptions(
      * dev.quorate.client.TransactionContext#openLocalScope a local scope}. By default it is
      * refused, except to an excluded table, because a write that has lost its transaction would
      * survive the rollback. Use it only until a service's local writes are declared. See
-     * journal/scopes.md.
+     * journal/decisions/jdbc/scopes.md.
      */
     public Builder disableStrictMode() {
       isStrict = false;
@@ -262,7 +262,7 @@ public record DataSourceOptions(
      * their global locks. It then waits for the coordinator only before a write by primary key, and
      * at its commit. It is off by default because a conflict then fails with SQLSTATE 40001 where
      * the statement would have waited. Turn it on for long transactions over rows that are rarely
-     * contended, if the caller retries. See journal/provisional-results.md.
+     * contended, if the caller retries. See journal/decisions/jdbc/provisional-results.md.
      */
     public Builder returnProvisionalResults() {
       returnsProvisionalResults = true;
@@ -311,7 +311,8 @@ public record DataSourceOptions(
      *
      * <p>Use it with SQLite, where a write on a second connection empties the page cache of the
      * first. It is off by default because an undo then queues for the pool, and a database server
-     * configures the session for every batch. See journal/service-event-loops.md.
+     * configures the session for every batch. See
+     * journal/decisions/verification/service-event-loops.md.
      */
     public Builder borrowPhaseTwoConnectionPerBatch() {
       retainsPhaseTwoConnection = false;

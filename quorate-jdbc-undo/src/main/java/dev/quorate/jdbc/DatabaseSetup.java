@@ -5,25 +5,25 @@ import dev.quorate.jdbc.internal.catalog.Agreement;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.DeclarationSource;
 import dev.quorate.jdbc.internal.catalog.Declarations;
-import dev.quorate.jdbc.internal.dialect.ConstraintControl;
-import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.dialect.DialectProvider;
-import dev.quorate.jdbc.internal.dialect.Dialects;
-import dev.quorate.jdbc.internal.product.TableName;
-import dev.quorate.jdbc.internal.migration.DdlGuard;
 import dev.quorate.jdbc.internal.core.CheckpointTable;
 import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.core.DatabaseGuard;
 import dev.quorate.jdbc.internal.core.DurabilityCheck;
+import dev.quorate.jdbc.internal.core.ResourceTable;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.DialectProvider;
+import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.migration.DdlGuard;
+import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.session.SequenceRebase;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.transaction.Participant.PoolDefaults;
-import dev.quorate.jdbc.internal.core.ResourceTable;
 import dev.quorate.jdbc.internal.undo.SchemaOwners;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
-import dev.quorate.jdbc.internal.session.SequenceRebase;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.util.ArrayList;
@@ -71,7 +71,14 @@ record DatabaseSetup(
       }
       provider.getServerInspector().checkReplicationFormat(connection);
       ResourceTable.supplyClusterId(connection, dialect, client);
-      guard = new DatabaseGuard(client, name, UndoTable.NAME, dialect, connection.getMetaData(), SequenceRebase.createListener(dialect, provider.getServerInspector()));
+      guard =
+          new DatabaseGuard(
+              client,
+              name,
+              UndoTable.NAME,
+              dialect,
+              connection.getMetaData(),
+              SequenceRebase.createListener(dialect, provider.getServerInspector()));
       if (options.checksDurability()) {
         guard.monitorDurability(pool, dialect);
       }

@@ -1,8 +1,8 @@
 package dev.quorate.jdbc;
 
+import dev.quorate.jdbc.internal.core.CheckpointTable;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
-import dev.quorate.jdbc.internal.core.CheckpointTable;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

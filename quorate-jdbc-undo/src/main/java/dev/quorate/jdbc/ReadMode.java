@@ -4,7 +4,7 @@ import dev.quorate.jdbc.internal.reads.ValidationLevel;
 
 /**
  * What a query outside a global transaction may return. A comment in the query, such as {@code
- * quorate:provisional}, overrides the mode of its thread. See docs/reads.md.
+ * quorate:provisional}, overrides the mode of its thread. See docs/concepts/reads.md.
  */
 public enum ReadMode {
   /** The query may return writes that are undone later. A later write validates the result. */

@@ -1,18 +1,18 @@
 package dev.quorate.jdbc;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.core.ConnectionLease;
+import dev.quorate.jdbc.internal.core.ResourceTable;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.proxy.LogicalConnection;
-import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.Participant.PoolDefaults;
 import dev.quorate.jdbc.internal.transaction.PoolServers.Routing;
 import dev.quorate.jdbc.internal.transaction.QueryValidator;
-import dev.quorate.jdbc.internal.core.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoScanner;
 import java.sql.Connection;
 import java.sql.SQLException;

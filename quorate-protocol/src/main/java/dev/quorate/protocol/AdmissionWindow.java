@@ -10,7 +10,7 @@ import java.util.List;
  *
  * <p>The window shrinks only under congestion (see {@link CongestionMeter}), never because work is
  * slow. An instance belongs to one thread, and its times are from any one monotonic clock. See
- * journal/overload.md.
+ * journal/decisions/runtime/overload.md.
  *
  * @param <T> a request to start work
  */

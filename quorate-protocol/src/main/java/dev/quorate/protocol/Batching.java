@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 /**
  * The one rule for the waits that form batches on a caller's path: each has a limit at full load,
  * which the leader's <em>batch level</em> scales. The level follows the node's request rate, from
- * 0, at which nothing waits, to {@link #FULL_LEVEL}. See journal/batch-level.md.
+ * 0, at which nothing waits, to {@link #FULL_LEVEL}. See journal/decisions/runtime/batch-level.md.
  */
 public final class Batching {
   public static final int FULL_LEVEL = 100;

@@ -1,6 +1,6 @@
 package dev.quorate.protocol;
 
-/** The format versions that this release can run at. See docs/upgrades.md. */
+/** The format versions that this release can run at. See docs/operations/upgrades.md. */
 public final class FormatVersions {
   /** The version of release 0.3, which an upgraded cluster keeps until an operator switches it. */
   public static final int V3 = 3;

@@ -2,7 +2,7 @@ package dev.quorate.protocol;
 
 /**
  * The time scales on which clients and leaders react to failures. They assume that a round trip and
- * an fsync together take under {@link #PROBE_MS}. See journal/constants.md.
+ * an fsync together take under {@link #PROBE_MS}. See journal/decisions/coordinator/constants.md.
  */
 public final class Timeouts {
   /** The pause before repeating an attempt that failed at once. */

@@ -127,7 +127,7 @@ public final class QuorateServer implements AutoCloseable {
   /**
    * Waits until the replay has ended, or the node has failed. A node that listened earlier could
    * win an election and then not serve, for a time that grows with its state, and the clients'
-   * handshakes would slow the replay. See journal/restart-time.md.
+   * handshakes would slow the replay. See journal/decisions/consensus/restart-time.md.
    */
   private void awaitReplay() {
     ReplayProgress progress = new ReplayProgress();

@@ -12,7 +12,7 @@ import java.lang.annotation.Target;
  *
  * <p>Put it on a {@code @TransactionalEventListener} method, on {@code afterCommit} or {@code
  * afterCompletion} of a {@code TransactionSynchronization}, or on their class. Without it, a
- * listener's event is stored, and a synchronization is refused. See docs/events.md.
+ * listener's event is stored, and a synchronization is refused. See docs/guides/events.md.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

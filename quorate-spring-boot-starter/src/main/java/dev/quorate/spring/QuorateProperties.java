@@ -16,7 +16,8 @@ import org.springframework.boot.context.properties.ConfigurationProperties;
 import org.springframework.boot.context.properties.bind.DefaultValue;
 
 /**
- * The {@code quorate.*} properties, which docs/spring.md describes. An unknown one is an error.
+ * The {@code quorate.*} properties, which docs/guides/spring.md describes. An unknown one is an
+ * error.
  *
  * @param clientFile a {@code client.toml}, instead of {@code seeds}, {@code tls} and {@code client}
  * @param startWithoutCoordinator whether the service starts, and serves queries, if no seed answers

@@ -102,7 +102,9 @@ class OrderEventService {
     }
   }
 
-  /** The polling relay of docs/events.md. The unwrapped pool takes the part of the broker. */
+  /**
+   * The polling relay of docs/guides/events.md. The unwrapped pool takes the part of the broker.
+   */
   void pollMessages() {
     try {
       JdbcTemplate broker = new JdbcTemplate(jdbc.getDataSource().unwrap(HikariDataSource.class));

@@ -12,7 +12,7 @@ import dev.quorate.protocol.CongestionMeter;
  * do not affect. A queue lengthens that gradually. A jump means that the work itself has changed,
  * and becomes part of the base. The time that a slow log adds is no queue either. Work that slows
  * down gradually looks exactly like a queue, so the tolerance grows with the timeouts. See
- * journal/overload.md.
+ * journal/decisions/runtime/overload.md.
  */
 final class CompletionMeter {
   private static final int TARGET_EXCESS_MS = 500;

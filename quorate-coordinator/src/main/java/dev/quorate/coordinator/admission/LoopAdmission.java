@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  *
  * <p>A begin does not name its databases, so the window ignores a queue that only some branches
  * meet. The client of that database limits those. Times are those of {@link #getTimeMs}. See
- * journal/overload.md and journal/admission-per-loop.md.
+ * journal/decisions/runtime/overload.md and journal/decisions/runtime/admission-per-loop.md.
  */
 public final class LoopAdmission implements AdmissionWindow.Listener<LoopAdmission.PendingBegin> {
   /** A transaction meets this wait for an event loop about twenty times. */

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /**
  * The unusual events that the leaders of one node have seen. Nothing here is replicated or decides
  * a result, and a transaction that commits quickly adds no record. It is thread-safe. See
- * journal/transaction-diagnosis.md.
+ * journal/decisions/operations/transaction-diagnosis.md.
  */
 public final class DiagnosticLog {
   /** A transaction is slow from this time between its begin and its decision. */

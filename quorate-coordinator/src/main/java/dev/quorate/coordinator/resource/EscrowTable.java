@@ -17,7 +17,7 @@ import java.util.List;
 /**
  * The sums of the debits and of the credits that are held for each counter of one resource (C1).
  * Amounts conflict with nothing. A participant compares their <b>margin</b> with the counter's
- * distance from its bounds. See journal/escrow.md.
+ * distance from its bounds. See journal/decisions/hot-rows/escrow.md.
  */
 public final class EscrowTable {
   /** Leaves room for the amounts of one log entry, so that no snapshot needs the last sequence. */

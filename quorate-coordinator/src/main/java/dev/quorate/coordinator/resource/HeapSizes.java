@@ -2,7 +2,8 @@ package dev.quorate.coordinator.resource;
 
 /**
  * The bytes of heap that each part of a resource takes, with compressed references and with hash
- * tables that have just doubled. journal/memory-budget.md compares them with measurements.
+ * tables that have just doubled. journal/decisions/coordinator/memory-budget.md compares them with
+ * measurements.
  */
 final class HeapSizes {
   static final long RESOURCE = 8 << 10;

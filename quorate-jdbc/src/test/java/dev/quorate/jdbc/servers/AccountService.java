@@ -13,17 +13,17 @@ import java.sql.SQLException;
 import java.util.List;
 
 /** A service instance at any URL, whose database has one account. */
-final class AccountService implements AutoCloseable {
-  final QuorateClient client = TestCluster.connectClient();
-  final HikariDataSource pool = new HikariDataSource();
+public final class AccountService implements AutoCloseable {
+  public final QuorateClient client = TestCluster.connectClient();
+  public final HikariDataSource pool = new HikariDataSource();
 
-  final QuorateDataSource dataSource;
+  public final QuorateDataSource dataSource;
 
-  AccountService(String resourceName, String url) throws SQLException {
+  public AccountService(String resourceName, String url) throws SQLException {
     this(resourceName, url, DataSourceOptions.builder());
   }
 
-  AccountService(String resourceName, String url, DataSourceOptions.Builder options)
+  public AccountService(String resourceName, String url, DataSourceOptions.Builder options)
       throws SQLException {
     pool.setJdbcUrl(url);
     pool.setMinimumIdle(0);
@@ -38,14 +38,14 @@ final class AccountService implements AutoCloseable {
   }
 
   /** Creates the account with a balance of 100. */
-  static void createAccount(String url) throws SQLException {
+  public static void createAccount(String url) throws SQLException {
     executeSql(
         url,
         "CREATE TABLE account (id INT PRIMARY KEY, balance INT)",
         "INSERT INTO account VALUES (1, 100)");
   }
 
-  static void executeSql(String url, String... statements) throws SQLException {
+  public static void executeSql(String url, String... statements) throws SQLException {
     try (Connection connection = DriverManager.getConnection(url)) {
       for (String sql : statements) {
         Queries.executeSql(connection, sql);
@@ -53,22 +53,22 @@ final class AccountService implements AutoCloseable {
     }
   }
 
-  static List<String> queryRows(String url, String sql) throws SQLException {
+  public static List<String> queryRows(String url, String sql) throws SQLException {
     try (Connection connection = DriverManager.getConnection(url)) {
       return Queries.queryRows(connection, sql, ScratchDatabase::formatRow);
     }
   }
 
-  static int readBalance(String url) throws SQLException {
+  public static int readBalance(String url) throws SQLException {
     return Integer.parseInt(queryRows(url, "SELECT balance FROM account").get(0));
   }
 
   /** Returns an undecided transaction that has debited 10. */
-  GlobalTransaction debitAccount() throws SQLException {
+  public GlobalTransaction debitAccount() throws SQLException {
     return prepareWrite("UPDATE account SET balance = balance - 10 WHERE id = 1");
   }
 
-  GlobalTransaction prepareWrite(String sql) throws SQLException {
+  public GlobalTransaction prepareWrite(String sql) throws SQLException {
     GlobalTransaction transaction = client.beginAsync(TestCluster.TIMEOUT.multipliedBy(5)).join();
     try (TransactionContext.Scope ignored = transaction.getContext().bind();
         Connection connection = dataSource.getConnection()) {

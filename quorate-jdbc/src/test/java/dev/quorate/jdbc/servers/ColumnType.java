@@ -10,11 +10,12 @@ import java.util.List;
  *
  * @param canBeKey whether the type can be a primary key; if so, no two values are equal
  */
-record ColumnType(String definition, boolean canBeKey, List<String> values) {
+public record ColumnType(String definition, boolean canBeKey, List<String> values) {
   private static final String KEY_PREFIX = "key ";
 
   /** Returns the types of {@code database}, after it has created the user-defined ones. */
-  static List<ColumnType> installTypes(ScratchDatabase database) throws IOException, SQLException {
+  public static List<ColumnType> installTypes(ScratchDatabase database)
+      throws IOException, SQLException {
     Engine engine = database.getEngine();
     if (engine == Engine.POSTGRESQL) {
       database.execute(
@@ -36,7 +37,7 @@ record ColumnType(String definition, boolean canBeKey, List<String> values) {
     return types;
   }
 
-  boolean isVector() {
+  public boolean isVector() {
     return definition.startsWith("vector");
   }
 

@@ -13,9 +13,9 @@ import java.util.stream.LongStream;
  * The serial history of one counter: the net amounts of its commits. An amount is pending from its
  * request to its reply, and may take effect at any time in between. Thread-safe.
  */
-final class CounterOracle {
+public final class CounterOracle {
   /** The decided value at the start of a statement, and the amounts that it lacks. */
-  record Start(long value, Set<Integer> pendingIndexes, int nextIndex) {}
+  public record Start(long value, Set<Integer> pendingIndexes, int nextIndex) {}
 
   private final long maxValue;
   private final List<Long> amounts = new ArrayList<>();
@@ -23,20 +23,20 @@ final class CounterOracle {
   private final Set<Integer> pendingIndexes = new HashSet<>();
   private long value;
 
-  CounterOracle(long initialValue, long maxValue) {
+  public CounterOracle(long initialValue, long maxValue) {
     value = initialValue;
     this.maxValue = maxValue;
   }
 
   /** Precedes the commit of one or two additions, and returns its index. */
-  synchronized int beginCommit(long firstAmount, long amount) {
+  public synchronized int beginCommit(long firstAmount, long amount) {
     firstAmounts.add(firstAmount);
     pendingIndexes.add(amounts.size());
     amounts.add(amount);
     return amounts.size() - 1;
   }
 
-  synchronized void endCommit(int index, boolean isCommitted) {
+  public synchronized void endCommit(int index, boolean isCommitted) {
     pendingIndexes.remove(index);
     value += isCommitted ? amounts.get(index) : 0;
     Start now = beginStatement();
@@ -44,16 +44,16 @@ final class CounterOracle {
     assertThat(computeMinValue(now)).as("value after %s", amounts).isLessThanOrEqualTo(maxValue);
   }
 
-  synchronized long getValue() {
+  public synchronized long getValue() {
     return value;
   }
 
-  synchronized Start beginStatement() {
+  public synchronized Start beginStatement() {
     return new Start(value, Set.copyOf(pendingIndexes), amounts.size());
   }
 
   /** Returns the highest value of any serial order of the commits that overlap a statement. */
-  synchronized long computeMaxValue(Start start) {
+  public synchronized long computeMaxValue(Start start) {
     return start.value + streamOverlappingAmounts(start).filter(amount -> amount > 0).sum();
   }
 
@@ -61,14 +61,14 @@ final class CounterOracle {
    * Like {@link #computeMaxValue}. A query may also run between the additions of a transaction that
    * commits.
    */
-  synchronized long computeMaxReadValue(Start start) {
+  public synchronized long computeMaxReadValue(Start start) {
     return start.value
         + streamOverlappingIndexes(start)
             .mapToLong(index -> Math.max(0, Math.max(firstAmounts.get(index), amounts.get(index))))
             .sum();
   }
 
-  synchronized long computeMinValue(Start start) {
+  public synchronized long computeMinValue(Start start) {
     return start.value + streamOverlappingAmounts(start).filter(amount -> amount < 0).sum();
   }
 

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A loopback address in front of database servers, like the virtual address of a failover pair. */
-final class DatabaseProxy implements AutoCloseable {
+public final class DatabaseProxy implements AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final ServerSocket listener = new ServerSocket(0, 0, LOOPBACK);
@@ -16,26 +16,26 @@ final class DatabaseProxy implements AutoCloseable {
   private final Set<Socket> silentSockets = ConcurrentHashMap.newKeySet();
   private volatile int targetPort;
 
-  DatabaseProxy(int targetPort) throws IOException {
+  public DatabaseProxy(int targetPort) throws IOException {
     this.targetPort = targetPort;
     new Thread(this::acceptConnections).start();
   }
 
-  String convertUrl(String serverUrl) {
+  public String convertUrl(String serverUrl) {
     return serverUrl.replaceFirst(":\\d+/", ":" + listener.getLocalPort() + "/");
   }
 
   /** Applies to new connections. */
-  void setTargetPort(int port) {
+  public void setTargetPort(int port) {
     targetPort = port;
   }
 
   /** Makes the current connections half-open: they stay established and deliver nothing. */
-  void silenceConnections() {
+  public void silenceConnections() {
     silentSockets.addAll(sockets);
   }
 
-  void closeConnections() throws IOException {
+  public void closeConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }

@@ -67,11 +67,11 @@ public enum Engine {
   }
 
   /** Returns the server that all tests of this JVM share. */
-  DatabaseServer getServer() {
+  public DatabaseServer getServer() {
     return SERVERS.computeIfAbsent(product, Engine::startServer);
   }
 
-  String getJdbcUrl(String database) {
+  public String getJdbcUrl(String database) {
     return getServer().getJdbcUrl(database).replaceFirst("^jdbc:\\w+", "jdbc:" + urlScheme)
         + (usesConnectorJ() ? "&sslMode=DISABLED" : "");
   }

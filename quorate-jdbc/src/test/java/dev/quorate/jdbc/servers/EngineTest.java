@@ -12,52 +12,52 @@ import org.junit.jupiter.params.ParameterizedClass;
  * with {@code @MethodSource}.
  */
 @ParameterizedClass
-abstract class EngineTest {
-  @Parameter Engine engine;
+public abstract class EngineTest {
+  @Parameter public Engine engine;
 
-  WrappedDatabase wrapped;
-  ScratchDatabase database;
+  public WrappedDatabase wrapped;
+  public ScratchDatabase database;
 
   @BeforeEach
-  void createDatabase() throws Exception {
+  public void createDatabase() throws Exception {
     wrapped = new WrappedDatabase(new ScratchDatabase(engine), pool -> {}, createOptions());
     database = wrapped.getDatabase();
   }
 
-  DataSourceOptions.Builder createOptions() {
+  public DataSourceOptions.Builder createOptions() {
     return DataSourceOptions.builder();
   }
 
   @AfterEach
-  void dropDatabase() throws Exception {
+  public void dropDatabase() throws Exception {
     wrapped.close();
   }
 
   /** Creates {@code stock} with the rows (1, 10, 1), (2, 20, 2) and (3, 30, 2). */
-  void createStock() throws SQLException {
+  public void createStock() throws SQLException {
     database.execute(
         "CREATE TABLE stock (id INTEGER PRIMARY KEY, quantity INT, depot INT)",
         "INSERT INTO stock VALUES (1, 10, 1), (2, 20, 2), (3, 30, 2)");
   }
 
   /** Returns the definition of a primary key {@code id} that the database generates. */
-  String getGeneratedKeyDefinition() {
+  public String getGeneratedKeyDefinition() {
     return chooseSql(
         "id INTEGER PRIMARY KEY",
         "id BIGINT GENERATED ALWAYS AS IDENTITY PRIMARY KEY",
         "id BIGINT AUTO_INCREMENT PRIMARY KEY");
   }
 
-  String chooseSql(String sqlite, String postgresql, String mysqlFamily) {
+  public String chooseSql(String sqlite, String postgresql, String mysqlFamily) {
     return engine == Engine.SQLITE ? sqlite : chooseSql(postgresql, mysqlFamily);
   }
 
-  String chooseSql(String standard, String mysqlFamily) {
+  public String chooseSql(String standard, String mysqlFamily) {
     return engine.isMysqlFamily() ? mysqlFamily : standard;
   }
 
   /** Converts standard double quotes to the engine's identifier quotes. */
-  String convertQuotes(String sql) {
+  public String convertQuotes(String sql) {
     return chooseSql(sql, sql.replace('"', '`'));
   }
 }

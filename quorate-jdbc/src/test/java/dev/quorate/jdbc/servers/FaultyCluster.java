@@ -22,8 +22,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Three nodes in a child process, which can all be killed, paused or partitioned. */
-final class FaultyCluster implements AutoCloseable {
-  enum Fault {
+public final class FaultyCluster implements AutoCloseable {
+  public enum Fault {
     KILL,
     PAUSE,
     /** No node exchanges a byte with a client or another node. */
@@ -40,7 +40,7 @@ final class FaultyCluster implements AutoCloseable {
   private final Process process;
   private final List<String> seeds;
 
-  FaultyCluster() throws IOException {
+  public FaultyCluster() throws IOException {
     Path directory = Files.createTempDirectory(Path.of("target"), "cluster-");
     process =
         new ProcessBuilder(
@@ -81,7 +81,7 @@ final class FaultyCluster implements AutoCloseable {
     }
   }
 
-  ClientConfig.Builder createClientConfig() {
+  public ClientConfig.Builder createClientConfig() {
     return ClientConfig.builder()
         .setSeeds(seeds)
         .setConnectTimeout(TestCluster.TIMEOUT)
@@ -89,7 +89,7 @@ final class FaultyCluster implements AutoCloseable {
         .setRequestTimeout(TestCluster.TIMEOUT);
   }
 
-  void startFault(Fault fault) throws IOException, InterruptedException {
+  public void startFault(Fault fault) throws IOException, InterruptedException {
     if (fault == Fault.PAUSE) {
       sendSignal("STOP");
     } else {
@@ -97,7 +97,7 @@ final class FaultyCluster implements AutoCloseable {
     }
   }
 
-  void endFault(Fault fault) throws IOException, InterruptedException {
+  public void endFault(Fault fault) throws IOException, InterruptedException {
     if (fault == Fault.PAUSE) {
       sendSignal("CONT");
     } else {

@@ -6,16 +6,16 @@ import java.lang.reflect.Proxy;
 import java.util.concurrent.Callable;
 
 /** Dynamic proxies that observe calls. */
-final class Interceptors {
+public final class Interceptors {
   private Interceptors() {}
 
   /** Wraps one call; {@code invocation} runs it. */
-  interface Interceptor {
+  public interface Interceptor {
     Object interceptCall(Method method, Object[] arguments, Callable<Object> invocation)
         throws Exception;
   }
 
-  static <T> T createProxy(Class<T> type, Object target, Interceptor interceptor) {
+  public static <T> T createProxy(Class<T> type, Object target, Interceptor interceptor) {
     return type.cast(
         Proxy.newProxyInstance(
             Interceptors.class.getClassLoader(),

@@ -30,11 +30,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Computes read keys and marks on a bare database, and matches them as the coordinator does. */
-final class KeyMatcher implements AutoCloseable {
+public final class KeyMatcher implements AutoCloseable {
   /** The result of a statement, its keys, and the locks and marks of its changes. */
-  record Observation(List<String> rows, ReadKeys keys, LockSet locks) {
+  public record Observation(List<String> rows, ReadKeys keys, LockSet locks) {
     /** Returns whether the statement waits for an undecided transaction with {@code writer}. */
-    boolean dependsOn(LockSet writer) {
+    public boolean dependsOn(LockSet writer) {
       return matchesWriter(keys.getKeys(), writer)
           || !Collections.disjoint(locks.getWriteKeys(), writer.getWriteKeys())
           || !Collections.disjoint(locks.getWriteKeys(), writer.getReservationKeys())
@@ -49,7 +49,7 @@ final class KeyMatcher implements AutoCloseable {
   private final ReadAnalyzer analyzer;
   private final String namespace;
 
-  KeyMatcher(
+  public KeyMatcher(
       ScratchDatabase database, List<Declarations.Counter> counters, String... excludedTables)
       throws SQLException {
     this.database = database;
@@ -67,12 +67,12 @@ final class KeyMatcher implements AutoCloseable {
     analyzer = new ReadAnalyzer(dialect, catalog);
   }
 
-  ReadPlan planReads(String sql) throws SQLException {
+  public ReadPlan planReads(String sql) throws SQLException {
     return analyzer.planReads(() -> session, namespace, sql);
   }
 
   /** Runs {@code call} in a transaction of its own, and finds its changes to {@code tableNames}. */
-  Observation observeCall(SqlCall call, List<String> tableNames, boolean commits)
+  public Observation observeCall(SqlCall call, List<String> tableNames, boolean commits)
       throws SQLException {
     StatementRead read = planReads(call.sql()).beginRead(call.getParameters());
     Connection connection = database.getConnection();
@@ -108,7 +108,7 @@ final class KeyMatcher implements AutoCloseable {
     }
   }
 
-  ReadKeys computeUncapturedWriteKeys(SqlCall call) throws SQLException {
+  public ReadKeys computeUncapturedWriteKeys(SqlCall call) throws SQLException {
     return planReads(call.sql()).computeUncapturedWriteKeys(() -> session, call.getParameters());
   }
 
@@ -130,7 +130,7 @@ final class KeyMatcher implements AutoCloseable {
     return locks;
   }
 
-  Table findTable(String name) throws SQLException {
+  public Table findTable(String name) throws SQLException {
     return catalog
         .getSchema()
         .resolveTable(
@@ -138,7 +138,7 @@ final class KeyMatcher implements AutoCloseable {
         .orElseThrow();
   }
 
-  static boolean matchesWriter(Set<ReadKey> keys, LockSet writer) {
+  public static boolean matchesWriter(Set<ReadKey> keys, LockSet writer) {
     return keys.stream()
         .anyMatch(
             key ->

@@ -16,7 +16,7 @@ import javax.sql.DataSource;
  * Stops a service instance before one of its statements or commits, as SIGSTOP or a long garbage
  * collection would. Its connections stay open.
  */
-final class PausePoint {
+public final class PausePoint {
   private static final long TIMEOUT_S = 60;
 
   /** It is part of borrowing a connection, and precedes the branch. */
@@ -33,17 +33,17 @@ final class PausePoint {
   @SuppressWarnings("ThreadLocalUsage") // A condition applies to one instance.
   private final ThreadLocal<Callable<Boolean>> replyLossCondition = new ThreadLocal<>();
 
-  DataSource wrapDataSource(DataSource pool) {
+  public DataSource wrapDataSource(DataSource pool) {
     return wrapObject(DataSource.class, pool, "");
   }
 
   /** Passes the SQL of each later execution of a statement to {@code listener}. */
-  void setExecutionListener(Consumer<String> listener) {
+  public void setExecutionListener(Consumer<String> listener) {
     executionListener = listener;
   }
 
   /** Lets {@code callCount} statements and commits pass, and pauses before the next. */
-  void pauseAfter(int callCount) {
+  public void pauseAfter(int callCount) {
     paused = new CompletableFuture<>();
     resumed = new CompletableFuture<>();
     countsOnlyCommits = false;
@@ -51,37 +51,37 @@ final class PausePoint {
   }
 
   /** Moves a pending pause, so that {@code callCount} calls pass from now on. */
-  void skipCalls(int callCount) {
+  public void skipCalls(int callCount) {
     remainingCallCount.set(callCount);
   }
 
-  void pauseBeforeCommit() {
+  public void pauseBeforeCommit() {
     pauseAfter(0);
     countsOnlyCommits = true;
   }
 
-  boolean isPaused() {
+  public boolean isPaused() {
     return paused.isDone();
   }
 
   /** Returns false if {@code work} ended before it reached the pause. */
-  boolean waitUntilPaused(CompletableFuture<?> work) throws Exception {
+  public boolean waitUntilPaused(CompletableFuture<?> work) throws Exception {
     CompletableFuture.anyOf(paused, work).get(TIMEOUT_S, TimeUnit.SECONDS);
     remainingCallCount.set(-1);
     return paused.isDone();
   }
 
   /** Fails the calling thread's first call after which {@code condition} holds. */
-  void loseReplyOnce(Callable<Boolean> condition) {
+  public void loseReplyOnce(Callable<Boolean> condition) {
     replyLossCondition.set(condition);
   }
 
-  void resume() {
+  public void resume() {
     resumed.complete(null);
   }
 
   /** Lets the paused call pass, and pauses before the next. */
-  void resumeForOneCall() {
+  public void resumeForOneCall() {
     CompletableFuture<Void> resumption = resumed;
     pauseAfter(0);
     resumption.complete(null);

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 @Target({ElementType.TYPE, ElementType.METHOD})
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ProvisionalReads.Extension.class)
-@interface ProvisionalReads {
+public @interface ProvisionalReads {
   /** Sets the mode of the test's thread. */
   final class Extension implements BeforeTestExecutionCallback, AfterTestExecutionCallback {
     @Override

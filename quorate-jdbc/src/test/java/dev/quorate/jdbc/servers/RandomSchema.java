@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * Random tables. Each has the columns {@code id}, {@code quantity}, {@code depot}, {@code code} and
  * {@code parent_id}, and others of random types. Keys, cascades and generated columns vary.
  */
-record RandomSchema(List<Table> tables) {
+public record RandomSchema(List<Table> tables) {
   private static final List<String> DELETE_ACTIONS = List.of("RESTRICT", "CASCADE", "SET NULL");
 
   /**
@@ -20,9 +20,10 @@ record RandomSchema(List<Table> tables) {
    *
    * @param hasCompositeKey whether the primary key is {@code (value_0, id)} and not {@code id}
    */
-  record Table(String name, List<ColumnType> types, boolean hasCompositeKey, String definition) {}
+  public record Table(
+      String name, List<ColumnType> types, boolean hasCompositeKey, String definition) {}
 
-  static RandomSchema generate(Engine engine, List<ColumnType> types, Random random) {
+  public static RandomSchema generate(Engine engine, List<ColumnType> types, Random random) {
     List<Table> tables = new ArrayList<>();
     int tableCount = random.nextInt(2, 4);
     for (int index = 0; index < tableCount; index++) {
@@ -31,12 +32,12 @@ record RandomSchema(List<Table> tables) {
     return new RandomSchema(tables);
   }
 
-  static <T> T pickElement(List<T> elements, Random random) {
+  public static <T> T pickElement(List<T> elements, Random random) {
     return elements.get(random.nextInt(elements.size()));
   }
 
   /** Returns whether {@code sql} selects rows by a range or by a column without an index. */
-  boolean needsScan(String sql) {
+  public boolean needsScan(String sql) {
     return sql.contains(" BETWEEN ")
         || (sql.contains("WHERE code = ")
             && tables.stream()
@@ -46,13 +47,13 @@ record RandomSchema(List<Table> tables) {
                             && !table.definition().contains("UNIQUE (code)")));
   }
 
-  void createTables(ScratchDatabase database) throws SQLException {
+  public void createTables(ScratchDatabase database) throws SQLException {
     for (Table table : tables) {
       database.execute(table.definition());
     }
   }
 
-  Map<String, List<String>> dumpTables(ScratchDatabase database) throws SQLException {
+  public Map<String, List<String>> dumpTables(ScratchDatabase database) throws SQLException {
     Map<String, List<String>> rowsByTable = new TreeMap<>();
     for (Table table : tables) {
       rowsByTable.put(table.name(), database.dumpTable(table.name()));

@@ -13,14 +13,14 @@ import java.util.stream.Stream;
  * Three random tables, each of which references the one before it, and a view. Keys, indexes,
  * collations and foreign keys vary. Every column has few values, so that they recur.
  */
-record ReadSchema(boolean hasTextIds, List<String> definitions) {
-  static final List<String> TABLES = List.of("table_0", "table_1", "table_2");
+public record ReadSchema(boolean hasTextIds, List<String> definitions) {
+  public static final List<String> TABLES = List.of("table_0", "table_1", "table_2");
 
   private static final List<String> INDEXES =
       List.of(
           "category", "code", "parent_id", "category, code", "parent_id, category", "amount, code");
 
-  static ReadSchema generate(Engine engine, Random random) {
+  public static ReadSchema generate(Engine engine, Random random) {
     String textType = pickElement(listTextTypes(engine), random);
     boolean hasTextIds = random.nextInt(3) == 0;
     String idType = hasTextIds ? textType : "INT";
@@ -76,11 +76,11 @@ record ReadSchema(boolean hasTextIds, List<String> definitions) {
     return new ReadSchema(hasTextIds, definitions);
   }
 
-  void createTables(ScratchDatabase database) throws SQLException {
+  public void createTables(ScratchDatabase database) throws SQLException {
     database.execute(definitions.toArray(String[]::new));
   }
 
-  static List<List<String>> readRows(ScratchDatabase database) throws SQLException {
+  public static List<List<String>> readRows(ScratchDatabase database) throws SQLException {
     List<List<String>> rows = new ArrayList<>();
     for (String table : TABLES) {
       rows.add(SqlCall.of("SELECT * FROM " + table).execute(database.getConnection()));

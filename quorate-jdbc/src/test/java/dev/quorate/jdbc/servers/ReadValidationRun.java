@@ -38,8 +38,8 @@ import java.util.stream.Stream;
  * between its statements, or when it waits. Only writers that roll back begin after the reader, so
  * every snapshot that it can take has the same committed changes, and it has one correct result.
  */
-final class ReadValidationRun implements AutoCloseable {
-  static final String ORACLE_DESCRIPTION = "differs from the oracle";
+public final class ReadValidationRun implements AutoCloseable {
+  public static final String ORACLE_DESCRIPTION = "differs from the oracle";
   private static final int MAX_SEARCH_COUNT = 20;
 
   /** Further rounds, whose reader rolls back a write that an undecided one may have let match. */
@@ -78,7 +78,7 @@ final class ReadValidationRun implements AutoCloseable {
   private int commitAfterRollbackCount;
 
   /** Unless it {@code validatesReads}, it removes the read keys from every coordinator request. */
-  ReadValidationRun(Engine engine, Random random, boolean validatesReads) throws Exception {
+  public ReadValidationRun(Engine engine, Random random, boolean validatesReads) throws Exception {
     this.random = random;
     this.validatesReads = validatesReads;
     schema = ReadSchema.generate(engine, random);
@@ -93,7 +93,7 @@ final class ReadValidationRun implements AutoCloseable {
   }
 
   /** Returns how many readers have committed in a round in which a writer rolled back. */
-  int runRounds(int roundCount) throws SQLException {
+  public int runRounds(int roundCount) throws SQLException {
     for (int round = 0; round < roundCount + SAVEPOINT_ROUND_COUNT; round++) {
       if (round % 10 == 0) {
         generator.insertRows(oracle, wrapped.getDatabase());

@@ -15,27 +15,27 @@ import java.util.function.Consumer;
  * A TCP proxy for a loopback port that counts round trips: each time that a client sends again
  * after the server has sent.
  */
-final class RoundTripCounter implements AutoCloseable {
+public final class RoundTripCounter implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final AtomicInteger roundTripCount = new AtomicInteger();
   private volatile Consumer<String> requestListener = request -> {};
 
-  RoundTripCounter(int serverPort) throws IOException {
+  public RoundTripCounter(int serverPort) throws IOException {
     runUntilClosed(() -> acceptConnections(serverPort));
   }
 
-  int getPort() {
+  public int getPort() {
     return listener.getLocalPort();
   }
 
   /** Passes what clients send to {@code listener}, which delays it by blocking. */
-  void setRequestListener(Consumer<String> listener) {
+  public void setRequestListener(Consumer<String> listener) {
     requestListener = listener;
   }
 
   /** Returns the number of round trips since the previous call. */
-  int takeCount() {
+  public int takeCount() {
     return roundTripCount.getAndSet(0);
   }
 

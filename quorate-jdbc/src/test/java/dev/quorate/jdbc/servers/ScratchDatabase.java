@@ -121,7 +121,7 @@ public final class ScratchDatabase implements AutoCloseable {
         : "HEX(CAST(`" + name + "` AS BINARY))";
   }
 
-  static String formatRow(ResultSet row) throws SQLException {
+  public static String formatRow(ResultSet row) throws SQLException {
     StringJoiner values = new StringJoiner(",");
     for (int index = 1; index <= row.getMetaData().getColumnCount(); index++) {
       values.add(row.getString(index));

@@ -11,18 +11,18 @@ import java.sql.SQLException;
 import java.util.List;
 
 /** A primary with an account, and its standby. On MariaDB and MySQL the standby is writable. */
-final class ServerPair implements AutoCloseable {
+public final class ServerPair implements AutoCloseable {
   private static final String DATABASE = "shop";
 
-  final DatabaseServer primary;
-  final DatabaseServer standby;
-  final String primaryUrl;
-  final String standbyUrl;
+  public final DatabaseServer primary;
+  public final DatabaseServer standby;
+  public final String primaryUrl;
+  public final String standbyUrl;
 
   private final Engine engine;
 
   /** Starts with asynchronous replication. */
-  ServerPair(Engine engine) throws Exception {
+  public ServerPair(Engine engine) throws Exception {
     this.engine = engine;
     primary =
         DatabaseServer.start(
@@ -37,11 +37,11 @@ final class ServerPair implements AutoCloseable {
     createWait().until(this::hasConnectedStandby);
   }
 
-  static String getUrl(DatabaseServer server) {
+  public static String getUrl(DatabaseServer server) {
     return server.getJdbcUrl(DATABASE);
   }
 
-  void enableSynchronousReplication() throws SQLException {
+  public void enableSynchronousReplication() throws SQLException {
     if (engine == Engine.POSTGRESQL) {
       executeSql(
           primaryUrl,
@@ -71,7 +71,7 @@ final class ServerPair implements AutoCloseable {
   }
 
   /** Lets the standby apply what it has received, and makes it a primary. */
-  void promoteStandby() throws SQLException {
+  public void promoteStandby() throws SQLException {
     if (engine == Engine.POSTGRESQL) {
       executeSql(standbyUrl, "SELECT pg_promote()");
       return;

@@ -38,14 +38,14 @@ public final class ServiceInstance implements AutoCloseable {
   private boolean ignoresCluster;
   private CompletableFuture<?> clusterDelivery = CompletableFuture.completedFuture(null);
 
-  ServiceInstance(
+  public ServiceInstance(
       ScratchDatabase database, Consumer<HikariConfig> poolSettings, DataSourceOptions options)
       throws SQLException {
     this(database, poolSettings, options, /* isStrict= */ false);
   }
 
   /** {@code isStrict} overrides {@code options}. Most tests write locally from any thread. */
-  ServiceInstance(
+  public ServiceInstance(
       ScratchDatabase database,
       Consumer<HikariConfig> poolSettings,
       DataSourceOptions options,
@@ -82,11 +82,11 @@ public final class ServiceInstance implements AutoCloseable {
   }
 
   /** Intercepts the calls of the resource, and of the branches that it opens from now on. */
-  void setCoordinatorInterceptor(Interceptors.Interceptor interceptor) {
+  public void setCoordinatorInterceptor(Interceptors.Interceptor interceptor) {
     coordinatorInterceptor = interceptor;
   }
 
-  PausePoint getPausePoint() {
+  public PausePoint getPausePoint() {
     return pausePoint;
   }
 
@@ -95,7 +95,7 @@ public final class ServiceInstance implements AutoCloseable {
     return conflicts;
   }
 
-  List<Long> getMissingRecordIds() {
+  public List<Long> getMissingRecordIds() {
     return missingRecordIds;
   }
 
@@ -110,7 +110,7 @@ public final class ServiceInstance implements AutoCloseable {
   }
 
   /** The leader repeats the batches that were left unanswered. */
-  synchronized void resumeClusterDeliveries() {
+  public synchronized void resumeClusterDeliveries() {
     ignoresCluster = false;
   }
 

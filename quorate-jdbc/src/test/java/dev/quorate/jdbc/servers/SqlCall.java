@@ -15,18 +15,18 @@ import java.util.function.Consumer;
  *
  * @param maxRowCount how many rows of its result the application reads
  */
-record SqlCall(String sql, List<Object> values, int maxRowCount) {
-  static final List<String> VIOLATION = List.of("constraint violation");
+public record SqlCall(String sql, List<Object> values, int maxRowCount) {
+  public static final List<String> VIOLATION = List.of("constraint violation");
 
-  static SqlCall of(String sql, Object... values) {
+  public static SqlCall of(String sql, Object... values) {
     return new SqlCall(sql, Arrays.asList(values), Integer.MAX_VALUE);
   }
 
-  boolean isWrite() {
+  public boolean isWrite() {
     return sql.matches("(?is)(INSERT|UPDATE|DELETE|MERGE).*");
   }
 
-  Parameters getParameters() {
+  public Parameters getParameters() {
     List<Parameters.Argument> arguments = new ArrayList<>();
     for (Object value : values) {
       arguments.add(
@@ -38,12 +38,12 @@ record SqlCall(String sql, List<Object> values, int maxRowCount) {
   }
 
   /** Returns the sorted rows that the application reads, or the update count. */
-  List<String> execute(Connection connection) throws SQLException {
+  public List<String> execute(Connection connection) throws SQLException {
     return executeObserved(connection, row -> {}, () -> {});
   }
 
   /** Like {@link #execute}, but returns {@link #VIOLATION} for a constraint error. */
-  List<String> executeUnlessViolating(Connection connection) throws SQLException {
+  public List<String> executeUnlessViolating(Connection connection) throws SQLException {
     try {
       return execute(connection);
     } catch (SQLException failure) {
@@ -54,7 +54,7 @@ record SqlCall(String sql, List<Object> values, int maxRowCount) {
     }
   }
 
-  List<String> executeObserved(
+  public List<String> executeObserved(
       Connection connection, Consumer<ResultSet> rowListener, Runnable endListener)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {

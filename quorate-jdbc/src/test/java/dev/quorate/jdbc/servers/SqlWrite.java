@@ -12,18 +12,19 @@ import java.util.stream.IntStream;
  *
  * @param isRolledBackToSavepoint whether it runs after a savepoint that is then restored
  */
-record SqlWrite(String sql, List<List<Integer>> parameterLists, boolean isRolledBackToSavepoint) {
-  static SqlWrite createSingle(String sql) {
+public record SqlWrite(
+    String sql, List<List<Integer>> parameterLists, boolean isRolledBackToSavepoint) {
+  public static SqlWrite createSingle(String sql) {
     return new SqlWrite(sql, List.of(List.of()), false);
   }
 
-  SqlWrite withoutReadValidation() {
+  public SqlWrite withoutReadValidation() {
     return new SqlWrite(
         "/* quorate:unvalidated */ " + sql, parameterLists, isRolledBackToSavepoint);
   }
 
   /** Returns the update count of each parameter list. */
-  List<Integer> execute(Connection connection) throws SQLException {
+  public List<Integer> execute(Connection connection) throws SQLException {
     Savepoint savepoint = isRolledBackToSavepoint ? connection.setSavepoint() : null;
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       boolean isBatch = parameterLists.size() > 1;

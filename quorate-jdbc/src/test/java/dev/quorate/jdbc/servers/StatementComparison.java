@@ -16,7 +16,7 @@ import java.util.List;
  * @param resetStatements precede each run, in its transaction
  * @param observationQueries follow each successful run, in its transaction
  */
-record StatementComparison(
+public record StatementComparison(
     WrappedDatabase wrapped,
     List<String> tables,
     List<String> resetStatements,
@@ -24,7 +24,7 @@ record StatementComparison(
   private static final List<Object> REFUSAL = List.of("0A000/0");
 
   /** Asserts the driver's result in a local and a global transaction, and an exact undo. */
-  void assertEquivalent(String sql, boolean mayBeRefused) throws SQLException {
+  public void assertEquivalent(String sql, boolean mayBeRefused) throws SQLException {
     try (Connection local = wrapped.getInstance().getDataSource().getConnection()) {
       List<Object> expected = runStatement(wrapped.getDatabase().getConnection(), sql, false);
       assertThat(runStatement(local, sql, false)).as("local: %s", sql).isEqualTo(expected);
@@ -36,7 +36,7 @@ record StatementComparison(
   }
 
   /** Asserts that a global rollback restores the tables, and returns the statement's result. */
-  List<Object> assertUndone(String sql) throws SQLException {
+  public List<Object> assertUndone(String sql) throws SQLException {
     List<List<String>> initialRows = wrapped.getDatabase().dumpTables(tables);
     List<Object> result = new ArrayList<>();
     GlobalTransaction transaction = wrapped.beginTransaction();

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Generates deterministic queries and writes on a {@link ReadSchema}. */
-final class StatementGenerator {
+public final class StatementGenerator {
   private static final List<String> TEXTS = List.of("e", "E", "é", "e ", "ch", "z");
   private static final List<String> COLUMNS =
       List.of("id", "id", "id", "parent_id", "parent_id", "category", "code", "tenant", "amount");
@@ -40,13 +40,13 @@ final class StatementGenerator {
     }
   }
 
-  StatementGenerator(Engine engine, ReadSchema schema, Random random) {
+  public StatementGenerator(Engine engine, ReadSchema schema, Random random) {
     this.engine = engine;
     this.schema = schema;
     this.random = random;
   }
 
-  SqlCall generateQuery() {
+  public SqlCall generateQuery() {
     return createCall(
         () ->
             switch (random.nextInt(16)) {
@@ -68,7 +68,7 @@ final class StatementGenerator {
             });
   }
 
-  SqlCall generateLockingRead() {
+  public SqlCall generateLockingRead() {
     return createCall(
         () ->
             switch (random.nextInt(6)) {
@@ -83,7 +83,7 @@ final class StatementGenerator {
   }
 
   /** Gives the tables of all {@code databases} the same rows. */
-  void insertRows(ScratchDatabase... databases) throws SQLException {
+  public void insertRows(ScratchDatabase... databases) throws SQLException {
     for (String table : TABLES) {
       for (int attempt = 0; attempt < 8; attempt++) {
         SqlCall insert = createCall(() -> formatInsert(table));
@@ -95,7 +95,7 @@ final class StatementGenerator {
   }
 
   /** Generates a write that copies values, or may match a row without changing it. */
-  SqlCall generateOtherWrite() {
+  public SqlCall generateOtherWrite() {
     int tableIndex = random.nextInt(TABLES.size());
     Source target = new Source(tableIndex, TABLES.get(tableIndex));
     Source other = new Source((tableIndex + random.nextInt(1, 3)) % TABLES.size(), "other");
@@ -131,7 +131,7 @@ final class StatementGenerator {
   }
 
   /** Generates an update by a unique key that also tests another column. */
-  SqlCall generateGuardedWrite(String table) {
+  public SqlCall generateGuardedWrite(String table) {
     return createCall(
         () ->
             "UPDATE %s SET amount = amount %% 3 + 1 WHERE %1$s.id = %s AND amount = %s"
@@ -139,7 +139,7 @@ final class StatementGenerator {
   }
 
   /** Generates a write that changes every row that it matches. */
-  SqlCall generateWrite() {
+  public SqlCall generateWrite() {
     int tableIndex = random.nextInt(TABLES.size());
     String table = TABLES.get(tableIndex);
     // The key of a referenced table cannot be updated, and it may include the tenant.

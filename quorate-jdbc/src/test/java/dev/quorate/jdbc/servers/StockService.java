@@ -22,18 +22,18 @@ import java.util.concurrent.atomic.AtomicReference;
 import javax.sql.DataSource;
 
 /** A service instance on a table {@code stock}, whose checks and statements a test controls. */
-final class StockService implements AutoCloseable {
-  interface Action {
+public final class StockService implements AutoCloseable {
+  public interface Action {
     void run() throws Exception;
   }
 
   /** The executions of one kind of prepared statement. */
-  static final class Executions {
-    final AtomicInteger count = new AtomicInteger();
+  public static final class Executions {
+    public final AtomicInteger count = new AtomicInteger();
     private final AtomicReference<Action> nextAction = new AtomicReference<>();
 
     /** Runs {@code action} after the next execution, before its caller sees the result. */
-    void runAfterNext(Action action) {
+    public void runAfterNext(Action action) {
       nextAction.set(action);
     }
 
@@ -46,20 +46,20 @@ final class StockService implements AutoCloseable {
     }
   }
 
-  final Executions queries = new Executions();
-  final Executions summaries = new Executions();
-  final Executions listings = new Executions();
-  final Executions checkpointReads = new Executions();
-  final AtomicInteger checkCount = new AtomicInteger();
-  final QuorateClient client;
-  final HikariDataSource pool = new HikariDataSource();
-  final QuorateDataSource dataSource;
+  public final Executions queries = new Executions();
+  public final Executions summaries = new Executions();
+  public final Executions listings = new Executions();
+  public final Executions checkpointReads = new Executions();
+  public final AtomicInteger checkCount = new AtomicInteger();
+  public final QuorateClient client;
+  public final HikariDataSource pool = new HikariDataSource();
+  public final QuorateDataSource dataSource;
 
   private volatile CompletableFuture<Boolean> replyRelease =
       CompletableFuture.completedFuture(true);
 
   /** Takes ownership of {@code client}. */
-  StockService(
+  public StockService(
       QuorateClient client, String resourceName, String url, DataSourceOptions.Builder options)
       throws SQLException {
     this.client = client;
@@ -75,12 +75,12 @@ final class StockService implements AutoCloseable {
     }
   }
 
-  static DataSourceOptions.Builder createOptions() {
+  public static DataSourceOptions.Builder createOptions() {
     return DataSourceOptions.builder().setLockWaitTimeout(Duration.ofSeconds(20));
   }
 
   /** Creates the rows 1 to 4, each with quantity 10. */
-  static void createStock(String url) throws SQLException {
+  public static void createStock(String url) throws SQLException {
     AccountService.executeSql(
         url,
         "CREATE TABLE stock (id INTEGER PRIMARY KEY, quantity INT)",
@@ -88,7 +88,8 @@ final class StockService implements AutoCloseable {
   }
 
   /** Returns the quantity of row {@code id}, or 0 if it is absent. */
-  static int readQuantity(Connection connection, int id, int timeoutSeconds) throws SQLException {
+  public static int readQuantity(Connection connection, int id, int timeoutSeconds)
+      throws SQLException {
     try (PreparedStatement query =
         connection.prepareStatement("SELECT quantity FROM stock WHERE id = ?")) {
       query.setInt(1, id);
@@ -99,27 +100,27 @@ final class StockService implements AutoCloseable {
     }
   }
 
-  static int readQuantity(DataSource source, int id) throws SQLException {
+  public static int readQuantity(DataSource source, int id) throws SQLException {
     try (Connection connection = source.getConnection()) {
       return readQuantity(connection, id, 0);
     }
   }
 
   /** Asserts that a query of row {@code id} waits until its timeout. */
-  static void assertUnreadable(DataSource source, int id) throws SQLException {
+  public static void assertUnreadable(DataSource source, int id) throws SQLException {
     try (Connection connection = source.getConnection()) {
       assertUnreadable(connection, id);
     }
   }
 
-  static void assertUnreadable(Connection connection, int id) {
+  public static void assertUnreadable(Connection connection, int id) {
     assertThatThrownBy(() -> readQuantity(connection, id, 1))
         .isInstanceOf(SQLException.class)
         .hasMessageContainingAll("global transaction", "within");
   }
 
   /** Returns a client whose resources send checks, and poll for no phase-two command. */
-  static QuorateClient disablePhaseTwo(QuorateClient client) {
+  public static QuorateClient disablePhaseTwo(QuorateClient client) {
     return Interceptors.createProxy(
         QuorateClient.class,
         client,
@@ -133,7 +134,7 @@ final class StockService implements AutoCloseable {
         });
   }
 
-  void resetCounts() {
+  public void resetCounts() {
     checkCount.set(0);
     for (Executions executions : List.of(queries, summaries, listings, checkpointReads)) {
       executions.count.set(0);
@@ -141,11 +142,11 @@ final class StockService implements AutoCloseable {
   }
 
   /** Returns an undecided transaction that has set the quantity of row {@code id}. */
-  GlobalTransaction prepareUpdate(int id, int quantity) throws SQLException {
+  public GlobalTransaction prepareUpdate(int id, int quantity) throws SQLException {
     return prepareWrite("UPDATE stock SET quantity = " + quantity + " WHERE id = " + id);
   }
 
-  GlobalTransaction prepareWrite(String sql) throws SQLException {
+  public GlobalTransaction prepareWrite(String sql) throws SQLException {
     GlobalTransaction transaction = beginTransaction();
     try (TransactionContext.Scope ignored = transaction.getContext().bind();
         Connection connection = dataSource.getConnection()) {
@@ -154,20 +155,20 @@ final class StockService implements AutoCloseable {
     return transaction;
   }
 
-  GlobalTransaction beginTransaction() {
+  public GlobalTransaction beginTransaction() {
     return client.beginAsync(TestCluster.TIMEOUT.multipliedBy(5)).join();
   }
 
   /** Withholds the replies to the checks of local queries, while all other requests succeed. */
-  void withholdCheckReplies() {
+  public void withholdCheckReplies() {
     replyRelease = new CompletableFuture<>();
   }
 
-  void releaseCheckReplies() {
+  public void releaseCheckReplies() {
     replyRelease.complete(true);
   }
 
-  DataSource observePool(DataSource target) {
+  public DataSource observePool(DataSource target) {
     return Interceptors.createProxy(
         DataSource.class,
         target,

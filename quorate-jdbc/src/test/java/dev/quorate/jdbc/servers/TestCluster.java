@@ -16,14 +16,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /** The one-node coordinator that all tests of this JVM share. */
-final class TestCluster {
-  static final Duration TIMEOUT = Duration.ofMinutes(1);
+public final class TestCluster {
+  public static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private static final EmbeddedCluster CLUSTER = startCluster();
 
   private TestCluster() {}
 
-  static QuorateClient connectClient() {
+  public static QuorateClient connectClient() {
     return QuorateClient.connect(
         ClientConfig.builder()
             .setSeeds(CLUSTER.getSeeds())
@@ -34,7 +34,7 @@ final class TestCluster {
   }
 
   /** Returns the status of a resource; one that the cluster has not seen is idle. */
-  static ResourceStatus readStatus(String resourceName) throws IOException {
+  public static ResourceStatus readStatus(String resourceName) throws IOException {
     return CLUSTER.getAdminClient().getClusterStatus().groups().stream()
         .flatMap(group -> group.resources().stream())
         .filter(resource -> resource.name().equals(resourceName))
@@ -43,14 +43,14 @@ final class TestCluster {
   }
 
   /** Returns false if the transaction is not parked. */
-  static boolean resolveConflict(String resourceName, long transactionId, UndoOrder.Mode mode)
-      throws IOException {
+  public static boolean resolveConflict(
+      String resourceName, long transactionId, UndoOrder.Mode mode) throws IOException {
     return new TransactionAdmin(CLUSTER.getAdminClient(), TIMEOUT)
         .resolveConflict(new ResourceName(resourceName), transactionId, mode, "test");
   }
 
   /** Waits until the resource has no lock and no pending order. */
-  static void waitUntilIdle(String resourceName) {
+  public static void waitUntilIdle(String resourceName) {
     WrappedDatabase.createWait()
         .until(
             () -> readStatus(resourceName),
@@ -58,7 +58,7 @@ final class TestCluster {
   }
 
   /** Waits until the home group has logged the vote of every branch. */
-  static void waitForVotes(long transactionId) {
+  public static void waitForVotes(long transactionId) {
     TransactionAdmin admin = new TransactionAdmin(CLUSTER.getAdminClient(), TIMEOUT);
     WrappedDatabase.createWait()
         .until(
@@ -68,7 +68,7 @@ final class TestCluster {
   }
 
   /** Runs the command that {@code refusal} recommends. */
-  static void rebindResource(String resourceName, String refusal) throws IOException {
+  public static void rebindResource(String resourceName, String refusal) throws IOException {
     String serverId =
         refusal.replaceFirst(".*resources rebind " + resourceName + " (\\w+)`.*", "$1");
     new ResourceAdmin(CLUSTER.getAdminClient(), TIMEOUT)

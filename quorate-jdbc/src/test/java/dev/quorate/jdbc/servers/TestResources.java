@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reads the text files of this package. */
-final class TestResources {
+public final class TestResources {
   private TestResources() {}
 
   /** Returns the lines of {@code name} that are not comments. */
-  static List<String> readLines(String name) throws IOException {
+  public static List<String> readLines(String name) throws IOException {
     try (InputStream input = TestResources.class.getResourceAsStream(name)) {
       String text = new String(input.readAllBytes(), StandardCharsets.UTF_8);
       return text.lines().filter(line -> !line.startsWith("#")).toList();
@@ -19,7 +19,7 @@ final class TestResources {
   }
 
   /** Returns the indented lines of {@code name} under the headings that name the dialect. */
-  static List<String> readStatements(String name, Engine engine) throws IOException {
+  public static List<String> readStatements(String name, Engine engine) throws IOException {
     List<String> statements = new ArrayList<>();
     boolean isSelected = false;
     for (String line : readLines(name)) {

@@ -10,8 +10,8 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
-import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.server.admin.ResourceStatus;
 import java.io.IOException;
 import java.sql.Connection;
@@ -217,7 +217,7 @@ public final class WrappedDatabase implements AutoCloseable {
     rollBack(second);
   }
 
-  static boolean isConstraintViolation(Throwable failure) {
+  public static boolean isConstraintViolation(Throwable failure) {
     return failure instanceof SQLException sqlFailure
         && (String.valueOf(sqlFailure.getSQLState()).startsWith("23")
             || failure.getMessage().contains("SQLITE_CONSTRAINT"));

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * Generates writes that touch only the ids and unique values of one partition, so that different
  * partitions commute. A write may violate a constraint.
  */
-final class WriteGenerator {
+public final class WriteGenerator {
   private static final int ID_COUNT = 8;
   private static final int DEPOT_COUNT = 3;
   private static final List<String> CODE_LETTERS = List.of("a", "A", "b", "B", "c", "d", "e", "f");
@@ -23,7 +23,7 @@ final class WriteGenerator {
   private final int firstId;
   private final Random random;
 
-  WriteGenerator(Engine engine, RandomSchema schema, int partition, Random random) {
+  public WriteGenerator(Engine engine, RandomSchema schema, int partition, Random random) {
     this.engine = engine;
     this.schema = schema;
     this.firstId = 1 + partition * ID_COUNT;
@@ -31,7 +31,7 @@ final class WriteGenerator {
   }
 
   /** Returns inserts that fill about half of the partition. */
-  List<SqlWrite> generateInitialRows() {
+  public List<SqlWrite> generateInitialRows() {
     return schema.tables().stream()
         .flatMap(
             table ->
@@ -40,7 +40,7 @@ final class WriteGenerator {
         .toList();
   }
 
-  SqlWrite generateWrite() {
+  public SqlWrite generateWrite() {
     Table table = pickElement(schema.tables(), random);
     String update = "UPDATE " + table.name() + " SET " + formatAssignments(table) + " WHERE ";
     String delete = "DELETE FROM " + table.name() + " WHERE ";

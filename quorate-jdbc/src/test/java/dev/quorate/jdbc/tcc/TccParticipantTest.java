@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.tcc;
 
-import dev.quorate.jdbc.internal.repair.BranchRepairs;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CANCEL;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CONFIRM;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.SHIP;
@@ -28,6 +27,7 @@ import dev.quorate.client.tcc.TryRejectedException;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.core.BranchRepair;
 import dev.quorate.jdbc.internal.core.Resolution;
+import dev.quorate.jdbc.internal.repair.BranchRepairs;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.tcc.ExternalSystem.Call;

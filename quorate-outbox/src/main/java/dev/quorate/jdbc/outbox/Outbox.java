@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores events with the transactions of one database, and delivers each at least once if and only
  * if its transaction commits. Any instance that has subscribed to an event's destination may
- * deliver it. It is thread-safe. See docs/events.md.
+ * deliver it. It is thread-safe. See docs/guides/events.md.
  */
 public final class Outbox implements AutoCloseable {
   public static final int MAX_PAYLOAD_BYTES = 1 << 20;

@@ -4,7 +4,7 @@
  *
  * <p>A node opens its storage once, creates one {@link dev.quorate.raft.storage.LogChannel} per
  * event loop, and opens one {@link dev.quorate.raft.storage.GroupStorage} per replica on the
- * channel of its loop. The formats and limits are in {@code docs/storage.md}.
+ * channel of its loop. The formats and limits are in {@code docs/internals/storage.md}.
  */
 @NullMarked
 package dev.quorate.raft.storage;

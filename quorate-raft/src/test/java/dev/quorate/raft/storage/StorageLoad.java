@@ -23,8 +23,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * An open-loop append load on the real disk with real threads, one group per loop. Latency runs
- * from an entry's scheduled time to its durability callback. {@code docs/storage.md} shows how to
- * run it as a benchmark.
+ * from an entry's scheduled time to its durability callback. {@code docs/internals/storage.md}
+ * shows how to run it as a benchmark.
  *
  * @param entriesPerSecond the rate of each loop
  * @param snapshotBytes the size of each group's snapshot

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Divides a node's heap: nearly half for the replicated state, a sixth for log entries, and up to
  * 1/32 for diagnoses. The rest is the young generation and the collector's working space. It is
- * thread-safe. See journal/memory-budget.md.
+ * thread-safe. See journal/decisions/coordinator/memory-budget.md.
  */
 public final class HeapLayout {
   /** Code, connections and queued requests, which do not shrink with the heap. */

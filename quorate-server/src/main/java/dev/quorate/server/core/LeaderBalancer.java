@@ -113,7 +113,8 @@ final class LeaderBalancer {
 
   /**
    * Returns whether this node runs cold code itself. It then cannot carry more than its share, and
-   * transfers a group at once, before clients have connected. See journal/restart-time.md.
+   * transfers a group at once, before clients have connected. See
+   * journal/decisions/consensus/restart-time.md.
    */
   boolean isStarting(long nowMs) {
     return nowMs < startupEndMs;

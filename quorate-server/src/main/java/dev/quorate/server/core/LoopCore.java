@@ -402,7 +402,10 @@ public final class LoopCore {
     return router;
   }
 
-  /** Reading the sockets is the one step without a budget. See journal/needless-elections.md. */
+  /**
+   * Reading the sockets is the one step without a budget. See
+   * journal/decisions/consensus/needless-elections.md.
+   */
   void sendHeartbeatsIfTurnIsLong() {
     long nowMs = runtime.getMonotonicTimeMs();
     if (nowMs - lastFlushMs >= config.raft().heartbeatIntervalMs()) {

@@ -10,7 +10,7 @@ import java.util.Map;
 /**
  * Computes which node should lead each group. The result is a function of the groups' members and
  * loads, and neither depends on who leads, so leaders agree on it without talking. See
- * journal/leadership-by-load.md.
+ * journal/decisions/operations/leadership-by-load.md.
  */
 final class PreferredLeaders {
   /** A move for load must leave both nodes with less than this share of the busier one's load. */

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides which nodes are slow, by the latency with which each would commit as a leader. It
  * compares the members of a group with each other, so a slowdown of all of them has no effect. See
- * journal/gray-failures.md.
+ * journal/decisions/operations/gray-failures.md.
  */
 final class SlowNodeDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlowNodeDetector.class);

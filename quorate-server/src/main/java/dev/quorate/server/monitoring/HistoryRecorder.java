@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Samples the whole cluster for the console. Every node does so, and starts from the history of
- * another, so that no part of the last hour is lost with a node. See journal/console-history.md.
+ * another, so that no part of the last hour is lost with a node. See
+ * journal/decisions/operations/console-history.md.
  */
 public final class HistoryRecorder implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryRecorder.class);

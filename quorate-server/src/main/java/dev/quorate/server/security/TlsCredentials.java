@@ -90,7 +90,8 @@ public final class TlsCredentials {
   /**
    * Creates a context for one side of a node's connections, with the policy of {@link
    * #createParameters}. It uses BoringSSL where that loads, and otherwise the JDK, whose handshakes
-   * cost several times as much until they are compiled. See journal/restart-time.md.
+   * cost several times as much until they are compiled. See
+   * journal/decisions/consensus/restart-time.md.
    */
   public SslContext createChannelContext(boolean isOutgoing) throws SSLException {
     SslContextBuilder builder =

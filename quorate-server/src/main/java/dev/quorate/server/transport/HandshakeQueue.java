@@ -19,7 +19,7 @@ import javax.net.ssl.SSLParameters;
  * reconnecting clients. A peer's handshake starts at once, and the others start one per turn.
  *
  * <p>A peer is recognized by the server name in its ClientHello. That name is not authenticated,
- * and grants nothing but this priority. See journal/reconnection.md.
+ * and grants nothing but this priority. See journal/decisions/runtime/reconnection.md.
  */
 final class HandshakeQueue {
   private static final String PEER_SERVER_NAME = "peer.quorate.invalid";

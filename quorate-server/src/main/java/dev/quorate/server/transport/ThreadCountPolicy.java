@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * Chooses how many threads run a node's event loops. Loops that share a thread also share its
  * wake-ups, packets and fsyncs, so it is the lowest number that keeps up. See
- * journal/shared-threads.md.
+ * journal/decisions/runtime/shared-threads.md.
  */
 final class ThreadCountPolicy {
   static final int INTERVAL_MS = 100;

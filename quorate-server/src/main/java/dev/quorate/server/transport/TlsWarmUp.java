@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs TLS handshakes in memory while a node reads its log, so that their classes are loaded and
- * partly compiled when it listens. It never delays listening. See journal/reconnection.md.
+ * partly compiled when it listens. It never delays listening. See
+ * journal/decisions/runtime/reconnection.md.
  */
 final class TlsWarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsWarmUp.class);

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * A token bucket for the turns of one thread. A turn costs a wake-up, packets and an fsync however
  * little it carries, so their rate sets a node's processor time. The node's batch level scales the
- * interval. See journal/batch-level.md.
+ * interval. See journal/decisions/runtime/batch-level.md.
  */
 final class TurnLimiter {
   /** The interval at the full batch level. */

@@ -72,7 +72,7 @@ class NodeConfigFileTest {
   @ValueSource(strings = {"runtime", "coordinator", "raft", "storage"})
   void documentedDefaultsAreTheDefaults(String tableName) throws IOException {
     String section =
-        Files.readString(Path.of("../docs/configuration.md"))
+        Files.readString(Path.of("../docs/reference/configuration.md"))
             .split(Pattern.quote("## `[" + tableName + "]`"), -1)[1]
             .split("\n## ", -1)[0];
     StringBuilder settings = new StringBuilder();

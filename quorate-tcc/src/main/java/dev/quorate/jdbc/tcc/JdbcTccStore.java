@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.tcc;
 
-import dev.quorate.jdbc.internal.product.DatabaseProduct;
-import dev.quorate.jdbc.internal.product.CoreDialect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.client.PhaseTwoBatch;
@@ -11,13 +9,15 @@ import dev.quorate.client.tcc.TccStore;
 import dev.quorate.client.tcc.TccStoreException;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateConnection;
-import dev.quorate.jdbc.internal.product.FailureKind;
-import dev.quorate.jdbc.internal.product.ServerInspector;
-import dev.quorate.jdbc.internal.product.Queries;
-import dev.quorate.jdbc.internal.product.Queries.RowMapper;
 import dev.quorate.jdbc.internal.core.BranchPredicate;
 import dev.quorate.jdbc.internal.core.DatabaseGuard;
 import dev.quorate.jdbc.internal.core.DurabilityCheck;
+import dev.quorate.jdbc.internal.product.CoreDialect;
+import dev.quorate.jdbc.internal.product.DatabaseProduct;
+import dev.quorate.jdbc.internal.product.FailureKind;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.Queries.RowMapper;
+import dev.quorate.jdbc.internal.product.ServerInspector;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -166,7 +166,8 @@ public final class JdbcTccStore implements TccStore {
                       resourceName,
                       "quorate_tcc_branch",
                       dialect,
-                      connection.getMetaData(), unused -> {});
+                      connection.getMetaData(),
+                      unused -> {});
               created.verifyConnection(connection);
               if (checksDurability) {
                 created.monitorDurability(pool, dialect);
@@ -293,8 +294,7 @@ public final class JdbcTccStore implements TccStore {
     if (options.checksDurability()) {
       DurabilityCheck.checkDatabase(connection, dialect, name);
     }
-    TccTables.ensureTables(
-        connection, dialect, product.getName(), options.createsTables());
+    TccTables.ensureTables(connection, dialect, product.getName(), options.createsTables());
     return dialect;
   }
 

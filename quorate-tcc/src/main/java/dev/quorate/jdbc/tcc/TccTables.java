@@ -1,14 +1,14 @@
 package dev.quorate.jdbc.tcc;
 
-import dev.quorate.jdbc.internal.product.CoreDialect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.BranchRecord.Progress;
-import dev.quorate.jdbc.internal.product.Identifier;
-import dev.quorate.jdbc.internal.product.TableName;
-import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.core.CheckpointTable;
+import dev.quorate.jdbc.internal.product.CoreDialect;
+import dev.quorate.jdbc.internal.product.Identifier;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
 /**
  * Keeps threads off a processor that completes all disk requests, as with a single-queue virtual
  * disk: an event loop that is placed there falls behind, and stays there because it never sleeps.
- * See journal/latency-tail.md.
+ * See journal/measurements/latency-tail.md.
  */
 final class ProcessorAffinity {
   /** A smaller machine loses more with the processor than it gains. */

@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
     usageHelpWidth = 100,
     description = {
       "Run a workload on a new cluster and check the result.",
-      "The last line of the output is a JSON report. The exit code is 0 if the safety checks and the required expectations hold, 1 if not, and 2 for a usage error. See docs/benchmark.md."
+      "The last line of the output is a JSON report. The exit code is 0 if the safety checks and the required expectations hold, 1 if not, and 2 for a usage error. See docs/reference/benchmark.md."
     })
 public final class BenchCommand extends ProcessSubcommand {
   private static final int MAX_NODE_COUNT = 64;

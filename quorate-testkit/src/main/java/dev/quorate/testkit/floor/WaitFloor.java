@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The floor of one wait for the coordinator. A client sends one byte to a leader over loopback TCP.
  * The leader forwards it to a follower, both sync a block on their log threads, and the replies
- * return. One operation is in flight, and none has any logic. See journal/batch-level.md.
+ * return. One operation is in flight, and none has any logic. See
+ * journal/decisions/runtime/batch-level.md.
  */
 public final class WaitFloor {
   private static final int UNSYNCED_REQUEST = 0;

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The measured figures of a load. The component names are the keys of the JSON report, so they must
- * stay stable; {@code docs/benchmark.md} defines each. A figure without samples is null.
+ * stay stable; {@code docs/reference/benchmark.md} defines each. A figure without samples is null.
  */
 public record Figures(
     double offeredPerS,

@@ -1,6 +1,6 @@
 package dev.quorate.testkit.workload;
 
-/** The effect of a fault; {@code docs/benchmark.md} describes each. */
+/** The effect of a fault; {@code docs/reference/benchmark.md} describes each. */
 public enum FaultKind {
   KILL,
   PAUSE,

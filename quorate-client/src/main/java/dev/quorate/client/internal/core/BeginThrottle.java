@@ -9,7 +9,8 @@ import dev.quorate.protocol.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's part in the admission of its begins. It is thread-safe. See journal/overload.md.
+ * A client's part in the admission of its begins. It is thread-safe. See
+ * journal/decisions/runtime/overload.md.
  *
  * <p>While the home group refuses some, it bounds the unanswered ones and refuses the excess in the
  * calling thread. Otherwise waking the callers that retry would saturate the event loop, whose

@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * Limits the branches that a client runs in one group, from the first acquire to the vote, while
  * that client or that leader is overloaded. Refusing begins instead would also refuse the
- * transactions that use neither. See journal/overload.md.
+ * transactions that use neither. See journal/decisions/runtime/overload.md.
  */
 final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
   /** Above the home leaders' target, because a refused branch wastes the branches before it. */

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A begin that travels with its transaction's first acquire, if that goes to the client's home
- * group (R15). Any other need for the id sends it alone. See journal/deferred-begin.md.
+ * group (R15). Any other need for the id sends it alone. See
+ * journal/decisions/coordinator/deferred-begin.md.
  *
  * <p>The methods of {@link DeferredId}, {@link #startAsync} and {@link #cancelBegin} are
  * thread-safe. Only the event loop uses the others.

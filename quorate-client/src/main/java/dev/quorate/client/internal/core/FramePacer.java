@@ -12,8 +12,8 @@ import java.util.Queue;
  * <p>The limit is twice the queueing delay that the requests of one frame meet together, where that
  * delay is the part of the response time above the shortest one. So distance alone holds nothing
  * back, and a busy connection on a congested path has one frame in flight. See
- * journal/frame-pacing.md. The leader's {@link Batching batch level} scales the limit, because
- * under a light load that delay is only the leader's syncs.
+ * journal/decisions/runtime/frame-pacing.md. The leader's {@link Batching batch level} scales the
+ * limit, because under a light load that delay is only the leader's syncs.
  */
 final class FramePacer {
   /** The gain of TCP's smoothed round-trip time. */

@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
  *
  * <p>A move costs TLS handshakes, at a moment when all clients need some. So it is prompt only if a
  * reachable node leads the other group, and during an outage of the whole cluster the client waits
- * in its preferred group. See journal/reconnection.md.
+ * in its preferred group. See journal/decisions/runtime/reconnection.md.
  */
 final class HomeGroupSelector {
   private static final long MIN_MOVE_INTERVAL_NANOS = MILLISECONDS.toNanos(Timeouts.RETRY_MS);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pending verification of an incoming call's header (R14). A node verifies the signature of
  * each acquire and check, so most calls need no request of their own. Thread-safe. See
- * journal/header-verification.md.
+ * journal/decisions/coordinator/header-verification.md.
  */
 public final class HeaderVerification {
   private static final HeaderVerification NONE = new HeaderVerification(null);

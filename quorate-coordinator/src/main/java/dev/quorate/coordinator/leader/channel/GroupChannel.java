@@ -157,7 +157,7 @@ public final class GroupChannel {
   /**
    * Returns whether {@code delivery}, which the other group sent, must be appended. Logging its
    * retransmissions would multiply the load of a leader that is already slow. See
-   * journal/delivery-retransmission.md.
+   * journal/decisions/coordinator/delivery-retransmission.md.
    */
   public boolean receiveDelivery(Delivery delivery) {
     RecentDeliveries.Receipt receipt = receivedDeliveries.findReceipt(delivery);

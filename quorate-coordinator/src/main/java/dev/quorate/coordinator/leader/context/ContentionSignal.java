@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 /**
  * Tells every leader, and through them the clients, which transactions hold a contended lock or are
  * next in its queue. Their other branches and their decision can be in any group, and the row's
- * rate is the inverse of that latency. See journal/urgent-transactions.md.
+ * rate is the inverse of that latency. See journal/decisions/coordinator/urgent-transactions.md.
  */
 public final class ContentionSignal {
   private static final long DURATION_MS = 250;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * queue.
  *
  * <p>A burst may queue for half of the caller's lock wait. A queue that has outlasted that serves
- * no more requests by being long, so it is kept short. See journal/hot-row-admission.md.
+ * no more requests by being long, so it is kept short. See
+ * journal/decisions/hot-rows/hot-row-admission.md.
  */
 public final class QueueAdmission {
   private static final double BURST_WAIT_SHARE = 0.5;

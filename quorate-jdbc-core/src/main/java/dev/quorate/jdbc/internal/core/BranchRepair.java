@@ -4,7 +4,6 @@ import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.util.List;
-import javax.sql.DataSource;
 
 /** An operator's access to the stored branches of a data source, or of a store of actions. */
 public interface BranchRepair extends AutoCloseable {
@@ -42,5 +41,4 @@ public interface BranchRepair extends AutoCloseable {
           "The database belongs to " + kind + " " + stored + ", not to " + expected, "55000");
     }
   }
-
 }

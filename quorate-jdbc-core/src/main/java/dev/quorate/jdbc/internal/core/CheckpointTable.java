@@ -1,11 +1,10 @@
 package dev.quorate.jdbc.internal.core;
 
 import dev.quorate.jdbc.internal.product.CoreDialect;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.protocol.Digests;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.util.Optional;
@@ -69,10 +68,14 @@ public final class CheckpointTable {
   }
 
   /** Returns 0 if the resource has no row. */
-  long readCheckpoint(CoreSession session) throws SQLException { return session.queryRows(readSql, rows -> rows.next() ? rows.getLong(1) : 0L, resourceName, clusterId); }
+  long readCheckpoint(CoreSession session) throws SQLException {
+    return session.queryRows(
+        readSql, rows -> rows.next() ? rows.getLong(1) : 0L, resourceName, clusterId);
+  }
 
-long readCheckpoint(Connection connection) throws SQLException { return readCheckpoint(() -> connection); }
-
+  long readCheckpoint(Connection connection) throws SQLException {
+    return readCheckpoint(() -> connection);
+  }
 
   CheckpointRange createRange(long min, long max) {
     return new CheckpointRange(resourceName, clusterId, min, max);
@@ -171,7 +174,7 @@ long readCheckpoint(Connection connection) throws SQLException { return readChec
 
   private static boolean writeRow(Connection connection, String sql, Object... parameters)
       throws SQLException {
-CoreSession session = () -> connection;
-return session.updateRows(sql, parameters) == 1;
+    CoreSession session = () -> connection;
+    return session.updateRows(sql, parameters) == 1;
   }
 }

@@ -62,7 +62,9 @@ public final class ConnectionLease {
       owner = ownerHandle.get();
       // A pool closes the handle of a connection that it reclaims as abandoned.
       if (owner != null && !isClosed(owner)) {
-        throw new SQLFeatureNotSupportedException("Quorate refuses a data source that returns one connection to two borrowers at a time; wrap a connection pool", "0A000");
+        throw new SQLFeatureNotSupportedException(
+            "Quorate refuses a data source that returns one connection to two borrowers at a time; wrap a connection pool",
+            "0A000");
       }
     } while (!ownerHandle.compareAndSet(owner, handle));
   }
@@ -79,5 +81,4 @@ public final class ConnectionLease {
       return true;
     }
   }
-
 }

@@ -7,20 +7,36 @@ import java.sql.SQLException;
 
 /** A connection whose owner may delay or cache statements. A parameter is a String or a Long. */
 public interface CoreSession {
-/** Returns the connection, after any delayed statement has been sent. */
-Connection getConnection() throws SQLException;
+  /** Returns the connection, after any delayed statement has been sent. */
+  Connection getConnection() throws SQLException;
 
-/** Returns the connection for a call that runs no statement. */
-default Connection getConnectionForSettings() throws SQLException { return getConnection(); }
+  /** Returns the connection for a call that runs no statement. */
+  default Connection getConnectionForSettings() throws SQLException {
+    return getConnection();
+  }
 
-default <T> T queryRows(String sql, ResultReader<T> reader, Object... parameters) throws SQLException {
-try (PreparedStatement statement = getConnection().prepareStatement(sql)) { bindParameters(statement, parameters);
-try (ResultSet rows = statement.executeQuery()) { return reader.readResult(rows); } } }
+  default <T> T queryRows(String sql, ResultReader<T> reader, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
+      bindParameters(statement, parameters);
+      try (ResultSet rows = statement.executeQuery()) {
+        return reader.readResult(rows);
+      }
+    }
+  }
 
-/** Returns the update count. */
-default long updateRows(String sql, Object... parameters) throws SQLException {
-try (PreparedStatement statement = getConnection().prepareStatement(sql)) { bindParameters(statement, parameters); return statement.executeUpdate(); } }
+  /** Returns the update count. */
+  default long updateRows(String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
+      bindParameters(statement, parameters);
+      return statement.executeUpdate();
+    }
+  }
 
-private static void bindParameters(PreparedStatement statement, Object[] parameters) throws SQLException {
-for (int index = 0; index < parameters.length; index++) { statement.setObject(index + 1, parameters[index]); } }
+  private static void bindParameters(PreparedStatement statement, Object[] parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+  }
 }

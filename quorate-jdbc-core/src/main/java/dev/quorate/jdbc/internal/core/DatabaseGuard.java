@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.core;
 
-import dev.quorate.jdbc.internal.product.DatabaseProduct;
-import dev.quorate.jdbc.internal.product.CoreDialect;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.client.DatabaseIdentity;
@@ -10,6 +8,8 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
+import dev.quorate.jdbc.internal.product.CoreDialect;
+import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.product.ServerInspector;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
@@ -18,7 +18,6 @@ import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.sql.SQLTransientException;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +42,7 @@ public final class DatabaseGuard {
 
   /**
    * The checkpoints of 2^20 log entries. A forced recovery skips 32 entries for each millisecond
-   * since the previous one, or since 1970. See journal/testing-migrations.md.
+   * since the previous one, or since 1970. See journal/testing/testing-migrations.md.
    */
   private static final long MAX_CHECKPOINT_LEAD = 1L << 36;
 
@@ -55,16 +54,18 @@ public final class DatabaseGuard {
    */
   private record Route(String server, String description, String endpoint, boolean keepsServer) {}
 
-/** Runs when a server has been accepted in place of another or none, before its first write. */
-@FunctionalInterface
-public interface ServerChangeListener { void prepareServer(Connection connection) throws SQLException; }
+  /** Runs when a server has been accepted in place of another or none, before its first write. */
+  @FunctionalInterface
+  public interface ServerChangeListener {
+    void prepareServer(Connection connection) throws SQLException;
+  }
 
-/**
- * What a statement of the caller can verify in place of this guard.
- *
- * @param serverDescription null if the connection cannot change its server
- */
-public record Expectation(CheckpointRange checkpoint, @Nullable String serverDescription) {}
+  /**
+   * What a statement of the caller can verify in place of this guard.
+   *
+   * @param serverDescription null if the connection cannot change its server
+   */
+  public record Expectation(CheckpointRange checkpoint, @Nullable String serverDescription) {}
 
   private final QuorateClient client;
   private final ResourceName resourceName;
@@ -90,7 +91,8 @@ public record Expectation(CheckpointRange checkpoint, @Nullable String serverDes
       ResourceName resourceName,
       String tableName,
       CoreDialect dialect,
-      DatabaseMetaData database, ServerChangeListener serverChangeListener)
+      DatabaseMetaData database,
+      ServerChangeListener serverChangeListener)
       throws SQLException {
     this.client = client;
     this.resourceName = resourceName;
@@ -99,7 +101,7 @@ public record Expectation(CheckpointRange checkpoint, @Nullable String serverDes
     contentName = dialect.getHomeSchema() + "." + tableName + " in ";
 
     inspector = DatabaseProduct.findProduct(database).getServerInspector();
-this.serverChangeListener = serverChangeListener;
+    this.serverChangeListener = serverChangeListener;
     checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
   }
 
@@ -203,8 +205,7 @@ this.serverChangeListener = serverChangeListener;
    *     #hasRecentCheckpoint}
    */
   public @Nullable Expectation createExpectation(
-      CoreSession session, long minCheckpoint, boolean readsLatestRows)
-      throws SQLException {
+      CoreSession session, long minCheckpoint, boolean readsLatestRows) throws SQLException {
     Route route = findRoute(session.getConnectionForSettings());
     if (route == null || !isAccepted(route)) {
       return null;
@@ -375,7 +376,9 @@ this.serverChangeListener = serverChangeListener;
               checkpoints.readPosition(connection));
       try {
         client.claimDatabase(resourceName, identity);
-        if (!route.server.equals(acceptedServer)) { serverChangeListener.prepareServer(connection); }
+        if (!route.server.equals(acceptedServer)) {
+          serverChangeListener.prepareServer(connection);
+        }
         acceptedServersByEndpoint.put(route.endpoint, route.server);
         claimedCheckpoint = identity.checkpoint();
         acceptedServer = identity.server();

@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.internal.core;
 
-import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.product.CoreDialect;
+import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -30,7 +30,8 @@ public final class DurabilityCheck {
   }
 
   /** Describes each event that can lose a commit, with the setting that allows it. */
-  public static List<String> listRisks(Connection connection, CoreDialect dialect) throws SQLException {
+  public static List<String> listRisks(Connection connection, CoreDialect dialect)
+      throws SQLException {
     List<String> risks = new ArrayList<>();
     dialect.findDurabilityRisk(connection).ifPresent(risk -> risks.add("a power loss: " + risk));
     risks.addAll(listFailoverRisks(connection));

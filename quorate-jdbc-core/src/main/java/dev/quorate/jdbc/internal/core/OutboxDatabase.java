@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.core;
 
 import dev.quorate.jdbc.QuorateConnection;
-import javax.sql.DataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
+import javax.sql.DataSource;
 
 /**
  * All that an outbox needs from its data source. An implementation guarantees that a visible event
@@ -16,16 +16,25 @@ public interface OutboxDatabase {
     T runCall(Connection connection) throws SQLException;
   }
 
-/** A connection whose data source can store events. */
-interface Provider { OutboxDatabase createOutboxDatabase(); }
+  /** A connection whose data source can store events. */
+  interface Provider {
+    OutboxDatabase createOutboxDatabase();
+  }
 
-/** {@code source} is one of Quorate's data sources, or delegates to one. */
-static OutboxDatabase findDatabase(DataSource source) throws SQLException {
-try (Connection connection = source.getConnection()) {
-Connection unwrapped = connection.isWrapperFor(QuorateConnection.class) ? connection.unwrap(QuorateConnection.class) : connection;
-if (unwrapped instanceof Provider provider) { return provider.createOutboxDatabase(); }
-throw new IllegalArgumentException("An outbox needs a QuorateDataSource, and got a " + source.getClass().getName());
-} }
+  /** {@code source} is one of Quorate's data sources, or delegates to one. */
+  static OutboxDatabase findDatabase(DataSource source) throws SQLException {
+    try (Connection connection = source.getConnection()) {
+      Connection unwrapped =
+          connection.isWrapperFor(QuorateConnection.class)
+              ? connection.unwrap(QuorateConnection.class)
+              : connection;
+      if (unwrapped instanceof Provider provider) {
+        return provider.createOutboxDatabase();
+      }
+      throw new IllegalArgumentException(
+          "An outbox needs a QuorateDataSource, and got a " + source.getClass().getName());
+    }
+  }
 
   String getResourceName();
 

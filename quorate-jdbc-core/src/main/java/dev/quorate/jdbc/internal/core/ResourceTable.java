@@ -1,12 +1,12 @@
 package dev.quorate.jdbc.internal.core;
 
-import dev.quorate.jdbc.internal.product.CoreDialect;
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
+import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.FailureKind;
-import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -36,14 +36,17 @@ public final class ResourceTable {
   }
 
   /** Passes the stored cluster id to a {@code client} that has not discovered its cluster. */
-  public static void supplyClusterId(Connection connection, CoreDialect dialect, QuorateClient client)
-      throws SQLException {
+  public static void supplyClusterId(
+      Connection connection, CoreDialect dialect, QuorateClient client) throws SQLException {
     try {
       client.getClusterId();
     } catch (QuorateException notConnected) {
       TableName table = new TableName(dialect.getHomeSchema(), NAME);
       List<String> clusterIds =
-          dialect.resolveTable(connection, new Identifier(table.schema(), true), new Identifier(NAME, true)).isEmpty()
+          dialect
+                  .resolveTable(
+                      connection, new Identifier(table.schema(), true), new Identifier(NAME, true))
+                  .isEmpty()
               ? List.of()
               : Queries.queryStrings(
                   connection,
@@ -68,7 +71,10 @@ public final class ResourceTable {
       return term.getAsLong();
     }
     try {
-      session.updateRows("INSERT INTO " + sqlName + " (id, resource_name, cluster_id, term) VALUES (1, ?, ?, 0)", resourceName, clusterId);
+      session.updateRows(
+          "INSERT INTO " + sqlName + " (id, resource_name, cluster_id, term) VALUES (1, ?, ?, 0)",
+          resourceName,
+          clusterId);
     } catch (SQLException failure) {
       if (dialect.classifyFailure(failure) != FailureKind.DUPLICATE_KEY) {
         throw failure;

@@ -4,8 +4,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
-  /** Reads a whole result. */
-  @FunctionalInterface
-  public interface ResultReader<T extends @Nullable Object> {
-    T readResult(ResultSet rows) throws SQLException;
-  }
+/** Reads a whole result. */
+@FunctionalInterface
+public interface ResultReader<T extends @Nullable Object> {
+  T readResult(ResultSet rows) throws SQLException;
+}

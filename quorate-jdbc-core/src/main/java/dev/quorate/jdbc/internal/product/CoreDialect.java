@@ -2,11 +2,6 @@ package dev.quorate.jdbc.internal.product;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLTimeoutException;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +50,8 @@ public interface CoreDialect {
     return valueSql;
   }
 
-/** Returns whether the database has one write lock, and no replication. */
-default boolean hasSingleWriter() { return false; }
+  /** Returns whether the database has one write lock, and no replication. */
+  default boolean hasSingleWriter() {
+    return false;
+  }
 }

@@ -49,7 +49,8 @@ public final class Drivers {
   }
 
   /** Returns whether the driver has received {@code connectionId} in its handshake. */
-  public static boolean hasHandshakeId(Connection connection, String connectionId) throws SQLException {
+  public static boolean hasHandshakeId(Connection connection, String connectionId)
+      throws SQLException {
     Connection driverConnection = connection.unwrap(Connection.class);
     Class<?> type = driverConnection.getClass();
     String methodName = type.getName().startsWith("org.mariadb.") ? "getThreadId" : "getId";

@@ -1,29 +1,25 @@
 package dev.quorate.jdbc.internal.product;
 
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Savepoint;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.EnumSet;
+import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import java.sql.SQLFeatureNotSupportedException;
 
 /** PostgreSQL 14 or later. */
 public class PostgresqlCoreDialect implements CoreDialect {
-private static final int MIN_MAJOR_VERSION = 14;
+  private static final int MIN_MAJOR_VERSION = 14;
 
-private final String homeSchema;
+  private final String homeSchema;
 
-protected PostgresqlCoreDialect(String homeSchema) { this.homeSchema = homeSchema; }
+  protected PostgresqlCoreDialect(String homeSchema) {
+    this.homeSchema = homeSchema;
+  }
 
-/** Refuses an old server, and returns the schema for Quorate's tables. */
-public static String readHomeSchema(Connection connection) throws SQLException {
+  /** Refuses an old server, and returns the schema for Quorate's tables. */
+  public static String readHomeSchema(Connection connection) throws SQLException {
     int majorVersion = connection.getMetaData().getDatabaseMajorVersion();
     if (majorVersion < MIN_MAJOR_VERSION) {
       throw new SQLFeatureNotSupportedException(
@@ -43,8 +39,8 @@ public static String readHomeSchema(Connection connection) throws SQLException {
     if (homeSchema.isEmpty()) {
       throw new SQLException("The connection's search_path names no existing schema", "3F000");
     }
-return homeSchema;
-}
+    return homeSchema;
+  }
 
   @Override
   public String quoteIdentifier(String catalogName) {
@@ -69,8 +65,7 @@ return homeSchema;
   public Optional<TableName> resolveTable(
       Connection connection, @Nullable Identifier schema, Identifier name) throws SQLException {
     String qualifier = schema == null ? "" : quoteIdentifier(foldIdentifier(schema)) + ".";
-    return resolveTable(
-        connection, qualifier + quoteIdentifier(foldIdentifier(name)));
+    return resolveTable(connection, qualifier + quoteIdentifier(foldIdentifier(name)));
   }
 
   @Override
@@ -147,5 +142,4 @@ return homeSchema;
         .stream()
         .findFirst();
   }
-
 }

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 
 /**
  * The settings of a primary whose semi-synchronous replication is enabled. See
- * journal/semi-synchronous-replication.md.
+ * journal/decisions/jdbc/semi-synchronous-replication.md.
  *
  * @param prefix of the variables, which MariaDB and MySQL's two plugins spell differently
  * @param replicaTerm the word for a replica in those names

@@ -3,10 +3,7 @@ package dev.quorate.jdbc.internal.product;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** SQLite 3.37 or later. */
@@ -23,17 +20,19 @@ public class SqliteCoreDialect implements CoreDialect {
   private static final int SQLITE_CONSTRAINT = 19;
   private static final int SQLITE_MISMATCH = 20;
 
-protected SqliteCoreDialect(Connection connection) throws SQLException {
+  protected SqliteCoreDialect(Connection connection) throws SQLException {
     int version =
         100 * connection.getMetaData().getDatabaseMajorVersion()
             + connection.getMetaData().getDatabaseMinorVersion();
     if (version < 337) {
       throw new SQLFeatureNotSupportedException("Quorate needs SQLite 3.37 or later", "0A000");
     }
-}
+  }
 
-@Override
-public boolean hasSingleWriter() { return true; }
+  @Override
+  public boolean hasSingleWriter() {
+    return true;
+  }
 
   /** SQLite folds the case of ASCII letters only. */
   public static String foldCase(String text) {
@@ -120,5 +119,4 @@ public boolean hasSingleWriter() { return true; }
         ? FailureKind.DUPLICATE_KEY
         : FailureKind.CONSTRAINT;
   }
-
 }

@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.jdbc.internal.catalog.Table;
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.Scripts;

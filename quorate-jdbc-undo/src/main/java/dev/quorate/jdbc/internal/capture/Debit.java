@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An execution of a statement that debits or credits one row, which the database transaction of
- * another execution on that row can apply. See journal/combined-debits.md.
+ * another execution on that row can apply. See journal/decisions/hot-rows/combined-debits.md.
  */
 public final class Debit {
   /** Concurrent debits are unlikely to exhaust a row that can serve this many. */

@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Whether the lock request of one statement carries its branch's marks, as learned from the earlier
- * branches that ran it. Thread-safe. See journal/statement-waits.md.
+ * branches that ran it. Thread-safe. See journal/decisions/jdbc/statement-waits.md.
  */
 public final class MarkTiming {
   private enum State {

@@ -50,7 +50,9 @@ public sealed interface Plan permits Plan.Unmodified, Plan.Uncaptured, Plan.Writ
     WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
         throws SQLException;
 
-    /** Runs the statement once for each of {@code entries}. See journal/batches.md. */
+    /**
+     * Runs the statement once for each of {@code entries}. See journal/decisions/undo/batches.md.
+     */
     default List<WriteResult> executeBatch(
         Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
       List<WriteResult> results = new ArrayList<>(entries.size());

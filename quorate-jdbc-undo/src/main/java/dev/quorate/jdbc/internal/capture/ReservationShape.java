@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether an execution of a statement commutes with other reservations, and logs why not.
- * See journal/reservable-columns.md.
+ * See journal/decisions/hot-rows/reservable-columns.md.
  */
 final class ReservationShape {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReservationShape.class);

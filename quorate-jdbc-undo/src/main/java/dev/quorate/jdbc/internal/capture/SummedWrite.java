@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One statement that replaces the additions of a combined commit's followers. It matches its row
- * only if each of them would, in any order. See journal/combined-debits.md.
+ * only if each of them would, in any order. See journal/decisions/hot-rows/combined-debits.md.
  */
 public final class SummedWrite {
   private SummedWrite() {}

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Detects writes to what may be an undeclared version. See journal/version-columns.md. */
+/**
+ * Detects writes to what may be an undeclared version. See
+ * journal/decisions/undo/version-columns.md.
+ */
 final class UndeclaredVersions {
   private static final Logger LOGGER = LoggerFactory.getLogger(UndeclaredVersions.class);
 

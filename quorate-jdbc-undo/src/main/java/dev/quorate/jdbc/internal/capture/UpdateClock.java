@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@code ON UPDATE CURRENT_TIMESTAMP} value of one update on MariaDB or MySQL. The query for
  * the before images also reads the server's clock, and the update assigns that time, so that the
- * commit need not read it back. See journal/update-times.md.
+ * commit need not read it back. See journal/decisions/undo/update-times.md.
  */
 final class UpdateClock {
   private static final Pattern PRECISION = Pattern.compile("\\((\\d)\\)");

@@ -2,14 +2,14 @@ package dev.quorate.jdbc.internal.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.ValidityCondition;
 import dev.quorate.jdbc.internal.dialect.WriteCountQueries;
-import dev.quorate.jdbc.internal.core.CatalogReader;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.session.DefinitionLocks.CheckedStatement;
 import dev.quorate.jdbc.internal.session.DefinitionLocks.Spelling;
 import dev.quorate.jdbc.internal.session.Session;

@@ -110,7 +110,8 @@ public final class Catalog {
 
   /**
    * Renews the definitions in use, so that no statement waits for them. They are kept, with their
-   * plans, if the database's catalog is unchanged. See journal/definition-refresh.md.
+   * plans, if the database's catalog is unchanged. See
+   * journal/decisions/migrations/definition-refresh.md.
    */
   public void refreshSchema(Session session) throws SQLException {
     Generation source = getGeneration();

@@ -14,7 +14,7 @@ import java.util.Set;
 
 /**
  * Addresses the rows of a table without a key by their values. Equal rows are interchangeable, so
- * such a table is a multiset. See journal/statement-capture.md.
+ * such a table is a multiset. See journal/decisions/undo/statement-capture.md.
  */
 public record KeylessRows(Table table) {
   private static final int MAX_COLUMN_COUNT = 8;

@@ -2,8 +2,8 @@ package dev.quorate.jdbc.internal.catalog;
 
 import dev.quorate.client.Mark;
 import dev.quorate.client.ReadKey;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.protocol.LockKey;
 import java.util.Comparator;
 import java.util.List;

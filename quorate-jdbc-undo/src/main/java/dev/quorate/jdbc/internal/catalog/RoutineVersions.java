@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * The routines from which the read plans of one {@link Schema} were derived. On PostgreSQL, a new
  * overload, operator or cast changes what a statement reads although no routine of its plan has
  * changed. They are compared again whenever the fingerprint of all stored code changes, so that
- * unrelated DDL invalidates no plan. Thread-safe. See journal/new-overloads.md.
+ * unrelated DDL invalidates no plan. Thread-safe. See
+ * journal/decisions/migrations/new-overloads.md.
  */
 public final class RoutineVersions {
   /** The key of the functions of operators and casts. No routine has this name. */

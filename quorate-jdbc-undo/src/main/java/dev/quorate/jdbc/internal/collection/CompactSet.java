@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A set in insertion order that is small while it has few elements. A branch creates dozens of
  * sets, most of them empty, and a {@link LinkedHashSet} with one element takes 180 bytes. See
- * journal/branch-allocation.md. Not thread-safe.
+ * journal/decisions/coordinator/branch-allocation.md. Not thread-safe.
  */
 public final class CompactSet<T> extends AbstractSet<T> {
   /** Up to this size, the elements are in an array that is searched linearly. */

@@ -4,7 +4,8 @@ import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the database refuse a statement before it runs any stored code. See journal/code-guard.md.
+ * Makes the database refuse a statement before it runs any stored code. See
+ * journal/decisions/migrations/code-guard.md.
  */
 public interface CodeGuard {
   /**

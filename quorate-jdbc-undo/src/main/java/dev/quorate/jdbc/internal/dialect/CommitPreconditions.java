@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the database must confirm before a transaction that has written commits. The statement that
- * commits carries it, and has no effect if a part fails. See journal/commit-preconditions.md.
+ * commits carries it, and has no effect if a part fails. See
+ * journal/decisions/jdbc/commit-preconditions.md.
  *
  * @param definitionChecks empty without {@link Dialect#getDefinitionProbes}
  * @param migrationKeys the advisory locks that no migration may hold; empty without {@code
@@ -28,7 +29,6 @@ public record CommitPreconditions(
 
   /** Occurs in the message of the failure of any part besides {@code definitionChecks}. */
   public static final String FAILURE_TEXT = "quorate_precondition_failed";
-
 
   /** A driver may append the statement to any message, so {@code sqlState} must match too. */
   public static boolean isFailure(SQLException failure, String sqlState) {

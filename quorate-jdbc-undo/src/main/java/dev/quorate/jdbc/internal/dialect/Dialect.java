@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.internal.dialect;
 
 import dev.quorate.jdbc.internal.product.CoreDialect;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.product.Identifier;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Dialect extends CoreDialect {
   SqlSyntax getSyntax();
-
-
 
   /**
    * Returns a form in which two names of a column or an alias are equal exactly if the database
@@ -63,7 +61,6 @@ public interface Dialect extends CoreDialect {
 
   /** Restores a result of {@link #readNamespace}, in autocommit mode. */
   void restoreNamespace(Connection connection, String namespace) throws SQLException;
-
 
   /** Reads the current definition of {@code table}; empty if it does not exist. */
   Optional<TableMetadata> loadTable(Connection connection, TableName table) throws SQLException;
@@ -109,7 +106,6 @@ public interface Dialect extends CoreDialect {
   default String getParentLockingClause() {
     return getLockingClause(null);
   }
-
 
   /** Returns whether {@code kind} accepts RETURNING and returns one row per counted row. */
   boolean supportsReturning(WriteKind kind);
@@ -241,7 +237,6 @@ public interface Dialect extends CoreDialect {
   /** Returns the size of the largest undo payload that one statement can insert. */
   long getMaxUndoPayloadBytes();
 
-
   /** Returns whether DDL that copies a child table can wait for the rows of its parent. */
   default boolean locksParentRowsInDdl() {
     return false;
@@ -257,7 +252,6 @@ public interface Dialect extends CoreDialect {
 
   /** Must precede an undo insert while {@link #isSequenceAdvancePending}. */
   default void completeSequenceAdvance(Connection connection) throws SQLException {}
-
 
   CommitSql getCommitSql();
 
@@ -286,7 +280,6 @@ public interface Dialect extends CoreDialect {
   default boolean canLockRecordWithCommit() {
     return false;
   }
-
 
   /** Returns whether the database itself chose the transaction as the victim of a deadlock. */
   default boolean isDeadlock(SQLException failure) {
@@ -317,7 +310,6 @@ public interface Dialect extends CoreDialect {
   default boolean canReadUncommitted() {
     return false;
   }
-
 
   /**
    * Returns the start of a statement that makes the server end the open transaction, and no later
@@ -361,7 +353,6 @@ public interface Dialect extends CoreDialect {
   default boolean canSetSessionTime() {
     return false;
   }
-
 
   /**
    * Returns a query with a statement to end each session of the same account that blocks {@code

@@ -3,7 +3,6 @@ package dev.quorate.jdbc.internal.dialect;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.product.ServerInspector;
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -15,7 +14,9 @@ public interface DialectProvider {
 
   DatabaseProduct getProduct();
 
-default ServerInspector getServerInspector() { return getProduct().getServerInspector(); }
+  default ServerInspector getServerInspector() {
+    return getProduct().getServerInspector();
+  }
 
   /**
    * Returns idempotent DDL, without terminators, for these tables in the default schema.
@@ -60,5 +61,4 @@ default ServerInspector getServerInspector() { return getProduct().getServerInsp
    * from {@code connection}, but must not retain it. The wrapper's tables may not exist yet.
    */
   Dialect createDialect(Connection connection) throws SQLException;
-
 }

@@ -3,7 +3,6 @@ package dev.quorate.jdbc.internal.dialect;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import java.util.ServiceLoader;
 
@@ -20,8 +19,11 @@ public final class Dialects {
     return PROVIDERS;
   }
 
-public static DialectProvider findProvider(DatabaseMetaData database) throws SQLException {
-DatabaseProduct product = DatabaseProduct.findProduct(database);
-return PROVIDERS.stream().filter(provider -> provider.getProduct() == product).findFirst().orElseThrow();
-}
+  public static DialectProvider findProvider(DatabaseMetaData database) throws SQLException {
+    DatabaseProduct product = DatabaseProduct.findProduct(database);
+    return PROVIDERS.stream()
+        .filter(provider -> provider.getProduct() == product)
+        .findFirst()
+        .orElseThrow();
+  }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies without a round trip that {@link Dialect#inspectBorrowedConnection} would return an
- * expected namespace. Thread-safe. See journal/predicted-namespace.md.
+ * expected namespace. Thread-safe. See journal/decisions/jdbc/predicted-namespace.md.
  */
 public interface NamespaceChecks {
   /** Returns a query that fails in another namespace; null if the driver sends no scripts. */

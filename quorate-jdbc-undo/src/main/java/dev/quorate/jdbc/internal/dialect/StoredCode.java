@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.internal.dialect;
 
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.product.Identifier;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

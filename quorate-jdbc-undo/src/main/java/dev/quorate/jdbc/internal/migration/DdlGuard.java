@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * PostgreSQL event triggers that reject DDL which could invalidate an unsettled undo record. They
  * judge the catalog changes of the transaction, so they need no cooperation from its client. DDL
  * through the wrapper passes, because the wrapper has waited for the records. See
- * journal/outside-migrations.md.
+ * journal/decisions/migrations/outside-migrations.md.
  */
 public final class DdlGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(DdlGuard.class);

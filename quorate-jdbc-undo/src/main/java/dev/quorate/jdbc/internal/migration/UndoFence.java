@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.internal.migration;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.sql.Connection;
 import java.sql.SQLException;

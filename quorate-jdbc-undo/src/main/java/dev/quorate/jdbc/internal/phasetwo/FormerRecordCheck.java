@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.jdbc.internal.core.ResourceTable;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
-import dev.quorate.jdbc.internal.core.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoEncoding;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.sql.SQLException;

@@ -1,31 +1,30 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.core.Resolution;
-import dev.quorate.jdbc.internal.core.BranchRepair;
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Declarations;
 import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.core.BranchRepair;
+import dev.quorate.jdbc.internal.core.CheckpointTable;
+import dev.quorate.jdbc.internal.core.Resolution;
+import dev.quorate.jdbc.internal.core.ResourceTable;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.product.Queries;
-import dev.quorate.jdbc.internal.core.CheckpointTable;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.ChangeFormat;
 import dev.quorate.jdbc.internal.undo.EventRows;
 import dev.quorate.jdbc.internal.undo.RecordedTypes;
-import dev.quorate.jdbc.internal.core.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLNonTransientException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordRepair implements BranchRepair {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-
 
   private final PhaseTwoSession sessions;
   private final String clusterId;
@@ -212,7 +210,6 @@ public final class RecordRepair implements BranchRepair {
     }
     return schema;
   }
-
 
   private <T> T runTransaction(PhaseTwoSession.SessionAction<T> action) throws SQLException {
     return sessions.runAction(

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
-import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.phasetwo.RowOperation.Write;
+import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.undo.References;

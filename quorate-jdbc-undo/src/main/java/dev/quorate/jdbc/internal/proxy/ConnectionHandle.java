@@ -1,11 +1,11 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import dev.quorate.jdbc.internal.core.OutboxDatabase;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.RowKey;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
+import dev.quorate.jdbc.internal.core.OutboxDatabase;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.transaction.SavepointStep;
 import java.sql.Array;
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * The JDBC methods of a {@link LogicalConnection}. It is public because frameworks call methods
  * that they have looked up in a connection's class.
  */
-public final class ConnectionHandle extends JdbcWrapper implements OutboxDatabase.Provider, QuorateConnection {
+public final class ConnectionHandle extends JdbcWrapper
+    implements OutboxDatabase.Provider, QuorateConnection {
   private final LogicalConnection connection;
 
   ConnectionHandle(LogicalConnection connection) {
@@ -52,8 +53,10 @@ public final class ConnectionHandle extends JdbcWrapper implements OutboxDatabas
     return unwrapped instanceof ConnectionHandle handle ? handle.connection : null;
   }
 
-@Override
-public OutboxDatabase createOutboxDatabase() { return new WrappedOutboxDatabase(connection.getParticipant()); }
+  @Override
+  public OutboxDatabase createOutboxDatabase() {
+    return new WrappedOutboxDatabase(connection.getParticipant());
+  }
 
   @Override
   Wrapper findDelegate() throws SQLException {

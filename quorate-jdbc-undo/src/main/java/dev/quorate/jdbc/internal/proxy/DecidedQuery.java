@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query outside global transactions until its result contains only decided writes. See
- * journal/decided-reads.md.
+ * journal/decisions/reads/decided-reads.md.
  */
 final class DecidedQuery {
   /** After this many runs, a range is validated row by row, and the application gets a copy. */

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;

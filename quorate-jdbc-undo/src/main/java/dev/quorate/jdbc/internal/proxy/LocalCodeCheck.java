@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notices that a query outside global transactions has run stored code that its read plan does not
- * know, such as a new overload. That run depends on every writer. See journal/new-overloads.md.
+ * know, such as a new overload. That run depends on every writer. See
+ * journal/decisions/migrations/new-overloads.md.
  */
 final class LocalCodeCheck {
   private LocalCodeCheck() {}

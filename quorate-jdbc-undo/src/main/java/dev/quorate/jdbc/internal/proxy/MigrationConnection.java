@@ -2,13 +2,13 @@ package dev.quorate.jdbc.internal.proxy;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.product.FailureKind;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.product.Queries;
-import dev.quorate.jdbc.internal.core.CatalogReader;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.sql.QueryStructure;
 import dev.quorate.jdbc.internal.sql.Scripts;

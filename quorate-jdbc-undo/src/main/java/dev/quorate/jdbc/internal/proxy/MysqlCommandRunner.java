@@ -29,7 +29,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * Runs one connection's statements that MariaDB and MySQL may commit by themselves, outside a
  * global transaction. None changes or publishes a row before its validation. See
- * journal/self-committing-statements.md.
+ * journal/decisions/jdbc/self-committing-statements.md.
  */
 final class MysqlCommandRunner {
   /** ER_DBACCESS_DENIED_ERROR. */

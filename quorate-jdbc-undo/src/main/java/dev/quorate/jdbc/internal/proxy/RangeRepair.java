@@ -2,10 +2,10 @@ package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.reads.RowKeys.TableRow;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.BufferedRows.Cell;
-import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Validates a range row by row, for a table so busy that every run contains an insert that is
  * undone. After the undo, it omits the rows that no longer exist. All returned rows come from one
- * run, and therefore from one snapshot. See journal/busy-ranges.md.
+ * run, and therefore from one snapshot. See journal/decisions/reads/busy-ranges.md.
  */
 final class RangeRepair {
   /** Bounds the lookups on the connection of phase two, as after a lost undo history. */

@@ -1,10 +1,10 @@
 package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.core.OutboxDatabase;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.Participant;
@@ -23,8 +23,9 @@ final class WrappedOutboxDatabase implements OutboxDatabase {
   private final Participant participant;
   private final Dialect dialect;
 
-WrappedOutboxDatabase(Participant participant) { this.participant = participant;
- dialect = participant.sessions().getDialect();
+  WrappedOutboxDatabase(Participant participant) {
+    this.participant = participant;
+    dialect = participant.sessions().getDialect();
   }
 
   @Override

@@ -8,7 +8,9 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.function.Supplier;
 
-/** Refuses a write that may have lost its global transaction. See journal/scopes.md. */
+/**
+ * Refuses a write that may have lost its global transaction. See journal/decisions/jdbc/scopes.md.
+ */
 final class WriteScopes {
   private WriteScopes() {}
 
@@ -45,7 +47,7 @@ final class WriteScopes {
               + description.get()
               + "). If it belongs to a global transaction, its thread or request has lost that transaction: submit the task through TransactionContext.wrapExecutor, or pass on the "
               + TransactionContext.TRANSACTION_ID_HEADER
-              + " header. If it should commit by itself, annotate the bean's method or class with @LocalWrites, or run it in TransactionContext.runLocal. A future's callback needs its own declaration. If the table belongs to a library, such as Quartz, list it in excluded-tables. See docs/scopes.md");
+              + " header. If it should commit by itself, annotate the bean's method or class with @LocalWrites, or run it in TransactionContext.runLocal. A future's callback needs its own declaration. If the table belongs to a library, such as Quartz, list it in excluded-tables. See docs/guides/scopes.md");
     }
   }
 
@@ -54,11 +56,11 @@ final class WriteScopes {
     if (!TransactionContext.hasBinding()
         && Thread.currentThread().getName().startsWith("ShardingSphere-")) {
       throw SqlErrors.createRefusal(
-          "a write without a declared scope on a thread of ShardingSphere. Propagation to its executor needs transmittable-thread-local 2.14 in Quorate's class loader. See docs/scopes.md");
+          "a write without a declared scope on a thread of ShardingSphere. Propagation to its executor needs transmittable-thread-local 2.14 in Quorate's class loader. See docs/guides/scopes.md");
     }
     if (TransactionContext.isInUnscopedCoroutine()) {
       throw SqlErrors.createRefusal(
-          "a write without a declared scope in a Kotlin coroutine. Add TransactionCoroutineContext.captureScope() to the coroutine's context. If the write should commit by itself, use @LocalWrites or TransactionContext.runLocal. See docs/scopes.md");
+          "a write without a declared scope in a Kotlin coroutine. Add TransactionCoroutineContext.captureScope() to the coroutine's context. If the write should commit by itself, use @LocalWrites or TransactionContext.runLocal. See docs/guides/scopes.md");
     }
   }
 }

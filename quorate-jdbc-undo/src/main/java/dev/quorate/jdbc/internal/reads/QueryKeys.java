@@ -20,7 +20,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that one run of a local query validates before it returns. See journal/decided-reads.md.
+ * The keys that one run of a local query validates before it returns. See
+ * journal/decisions/reads/decided-reads.md.
  *
  * @param needsRows whether {@link #computeForRows} must replace these keys, which cover any result
  */

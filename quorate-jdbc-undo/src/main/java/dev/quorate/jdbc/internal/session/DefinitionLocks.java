@@ -1,8 +1,9 @@
 package dev.quorate.jdbc.internal.session;
 
-import dev.quorate.jdbc.internal.core.CatalogReader;
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.jdbc.internal.core.CatalogReader;
+import dev.quorate.jdbc.internal.core.ResultReader;
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
@@ -10,7 +11,6 @@ import dev.quorate.jdbc.internal.dialect.ImplicitCall;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.ValidityCondition;
 import dev.quorate.jdbc.internal.session.PreparedProbes.Probe;
-import dev.quorate.jdbc.internal.core.ResultReader;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Locks a table against DDL and verifies its cached definition before a branch writes to it,
  * because no rollback reverts what a new trigger does outside the transaction. The check travels
- * with the session's next statement where possible. See journal/definition-changes.md.
+ * with the session's next statement where possible. See
+ * journal/decisions/migrations/definition-changes.md.
  */
 @SuppressWarnings("ReferenceEquality") // Two generations of one table's definition are distinct.
 public final class DefinitionLocks {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the server end one write transaction if it stays idle, so that a paused instance cannot
  * block an undo. The setting never outlives the transaction: other clients share the session. It
- * travels with other statements where possible. See journal/session-transparency.md.
+ * travels with other statements where possible. See journal/decisions/jdbc/session-transparency.md.
  */
 final class IdleTimeout {
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);

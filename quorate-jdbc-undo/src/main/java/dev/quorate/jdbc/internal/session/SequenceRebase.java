@@ -1,14 +1,14 @@
 package dev.quorate.jdbc.internal.session;
 
 import dev.quorate.jdbc.internal.core.DatabaseGuard;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.ServerInspector;
 import dev.quorate.jdbc.internal.product.TableName;
-import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.Connection;
-import dev.quorate.jdbc.internal.dialect.Dialect;
 import java.sql.SQLException;
-import java.util.Optional;
 import java.sql.SQLTransientException;
+import java.util.Optional;
 
 /**
  * Keeps the undo records of a dump before those of the server that it is restored to, whose {@code
@@ -33,10 +33,17 @@ public record SequenceRebase(String tableSql, String sourceSql) {
             .formatted(tableSql, maximumSql));
   }
 
-/** Returns the listener that makes new undo records follow those that a server already has. */
-public static DatabaseGuard.ServerChangeListener createListener(Dialect dialect, ServerInspector inspector) {
-String sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), "quorate_undo"));
-Optional<SequenceRebase> rebase = inspector.findSequenceSourceSql().map(source -> new SequenceRebase(sqlName, source));
-return connection -> { dialect.advanceUndoSequence(connection); if (rebase.isPresent()) { rebase.get().rebaseRecords(connection); } };
-}
+  /** Returns the listener that makes new undo records follow those that a server already has. */
+  public static DatabaseGuard.ServerChangeListener createListener(
+      Dialect dialect, ServerInspector inspector) {
+    String sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), "quorate_undo"));
+    Optional<SequenceRebase> rebase =
+        inspector.findSequenceSourceSql().map(source -> new SequenceRebase(sqlName, source));
+    return connection -> {
+      dialect.advanceUndoSequence(connection);
+      if (rebase.isPresent()) {
+        rebase.get().rebaseRecords(connection);
+      }
+    };
+  }
 }

@@ -1,11 +1,11 @@
 package dev.quorate.jdbc.internal.session;
 
-import dev.quorate.jdbc.internal.core.ResultReader;
-import dev.quorate.jdbc.internal.core.CoreSession;
-import dev.quorate.jdbc.internal.core.ConnectionLease;
-import dev.quorate.jdbc.internal.core.CatalogReader;
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.jdbc.internal.core.CatalogReader;
+import dev.quorate.jdbc.internal.core.ConnectionLease;
+import dev.quorate.jdbc.internal.core.CoreSession;
+import dev.quorate.jdbc.internal.core.ResultReader;
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SingleWriter;
@@ -41,7 +41,6 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
     READING,
     WRITING
   }
-
 
   /** Reads the results of an executed statement, and closes those that it opens. */
   @FunctionalInterface
@@ -455,11 +454,16 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
     sender.cancelStatement();
   }
 
-@Override
-public <T> T queryRows(String sql, ResultReader<T> reader, Object... parameters) throws SQLException { return executeQuery(new SqlBuilder(sql).addObjects(parameters), reader); }
+  @Override
+  public <T> T queryRows(String sql, ResultReader<T> reader, Object... parameters)
+      throws SQLException {
+    return executeQuery(new SqlBuilder(sql).addObjects(parameters), reader);
+  }
 
-@Override
-public long updateRows(String sql, Object... parameters) throws SQLException { return executeUpdate(new SqlBuilder(sql).addObjects(parameters)); }
+  @Override
+  public long updateRows(String sql, Object... parameters) throws SQLException {
+    return executeUpdate(new SqlBuilder(sql).addObjects(parameters));
+  }
 
   public long executeUpdate(SqlBuilder sql) throws SQLException {
     return executeStatement(

@@ -289,7 +289,6 @@ public final class SessionSource {
     return known;
   }
 
-
   private static void closeAfterFailure(@Nullable Connection connection, SQLException failure) {
     try {
       if (connection != null) {

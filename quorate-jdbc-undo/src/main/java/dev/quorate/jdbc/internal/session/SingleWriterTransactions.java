@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.internal.session;
 
-import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.dialect.SingleWriter;
+import dev.quorate.jdbc.internal.product.FailureKind;
 import java.sql.SQLException;
 import java.time.Duration;
 

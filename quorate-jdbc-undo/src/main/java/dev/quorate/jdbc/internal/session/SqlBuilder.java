@@ -91,6 +91,15 @@ public final class SqlBuilder {
     }
   }
 
-/** Binds each value, a String or a Long, to the next parameter. */
-SqlBuilder addObjects(Object... values) { for (Object value : values) { if (value instanceof Long number) { addLong(number); } else { addBinding((statement, index) -> statement.setString(index, (String) value)); } } return this; }
+  /** Binds each value, a String or a Long, to the next parameter. */
+  SqlBuilder addObjects(Object... values) {
+    for (Object value : values) {
+      if (value instanceof Long number) {
+        addLong(number);
+      } else {
+        addBinding((statement, index) -> statement.setString(index, (String) value));
+      }
+    }
+    return this;
+  }
 }

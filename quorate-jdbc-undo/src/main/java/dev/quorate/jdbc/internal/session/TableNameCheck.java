@@ -2,8 +2,8 @@ package dev.quorate.jdbc.internal.session;
 
 import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.Assertion;
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.SQLException;
 import java.util.Collections;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Proves that a transaction has written no more rows than were captured, on a database that cannot
  * lock functions against DDL. The server's counters include earlier transactions, so they are read
- * with the first statement and compared with the commit. See journal/database-cost.md.
+ * with the first statement and compared with the commit. See journal/measurements/database-cost.md.
  */
 public final class WriteCounter {
   private final Session session;

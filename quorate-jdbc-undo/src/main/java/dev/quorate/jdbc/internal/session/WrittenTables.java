@@ -1,15 +1,15 @@
 package dev.quorate.jdbc.internal.session;
 
-import dev.quorate.jdbc.internal.core.CatalogReader;
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.DefinitionVersion;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.PreparedProbes.Probe;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cached definitions on which the writes of one database transaction relied. The transaction's
  * locks keep DDL off those tables, so a definition that is current before the commit was current at
- * every write. See journal/definition-changes.md.
+ * every write. See journal/decisions/migrations/definition-changes.md.
  */
 public final class WrittenTables {
 

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /**
  * Finds the columns to which an update trigger assigns the current time whenever values change. A
  * condition on a particular value, as for {@code sold_out_at}, makes a column the time of an event
- * instead. See journal/modification-times.md.
+ * instead. See journal/decisions/undo/modification-times.md.
  */
 public final class ClockAssignments {
   private static final Pattern CLOCK =

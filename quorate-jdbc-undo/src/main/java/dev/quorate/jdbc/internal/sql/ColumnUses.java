@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.internal.sql;
 
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.product.Identifier;
 import java.sql.SQLException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;

@@ -6,7 +6,7 @@ import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code CREATE TABLE IF NOT EXISTS} with a list of columns. See journal/testing-commit.md.
+ * {@code CREATE TABLE IF NOT EXISTS} with a list of columns. See journal/testing/testing-commit.md.
  *
  * @param nonCreatingSql behaves like the statement if {@code table} exists, and otherwise fails
  */

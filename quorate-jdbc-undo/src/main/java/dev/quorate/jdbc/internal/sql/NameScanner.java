@@ -1,10 +1,10 @@
 package dev.quorate.jdbc.internal.sql;
 
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.StatementNames;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;

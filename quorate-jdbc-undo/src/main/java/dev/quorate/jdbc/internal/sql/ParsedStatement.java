@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.internal.sql;
 
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.sql.Operand.ColumnReference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 /**
  * The rules by which release 0.3 recognizes modification times. Its undo parks a transaction if any
  * other column has a later time, so a branch relies on no other before format version 4. See
- * journal/testing-upgrade.md.
+ * journal/testing/testing-upgrade.md.
  */
 public final class Release03Times {
   /** Completes the description of a modification time that these rules do not cover. */

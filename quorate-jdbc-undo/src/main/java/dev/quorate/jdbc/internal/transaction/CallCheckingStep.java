@@ -14,8 +14,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a step only if it can reach no function that may write. See journal/definition-changes.md
- * and journal/code-guard.md.
+ * Runs a step only if it can reach no function that may write. See
+ * journal/decisions/migrations/definition-changes.md and
+ * journal/decisions/migrations/code-guard.md.
  */
 public final class CallCheckingStep implements Step {
 

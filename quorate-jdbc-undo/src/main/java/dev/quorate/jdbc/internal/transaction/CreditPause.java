@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds back the new credits of some rows for one run of a local query, whose earlier runs have
  * each met a credit that was undone (C4). Debits continue. The run is validated as usual, so a
- * pause only makes it succeed. See journal/escrow.md.
+ * pause only makes it succeed. See journal/decisions/hot-rows/escrow.md.
  */
 public final class CreditPause implements AutoCloseable {
   /** Bounds a pause whose query is slow, or whose instance stops. */

@@ -5,9 +5,9 @@ import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.phasetwo.UndoTrial;
+import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.PreconditionException;
 import dev.quorate.jdbc.internal.session.Session;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The database's part of one local commit, which follows the coordinator's confirmation: verify,
  * write the undo record, commit. A stage that needs a replay throws, and {@link #runCommit} has the
- * only loop. See journal/commit-preconditions.md.
+ * only loop. See journal/decisions/jdbc/commit-preconditions.md.
  */
 final class DatabaseCommit {
   /** What the transaction has done, and so what its commit must verify. */

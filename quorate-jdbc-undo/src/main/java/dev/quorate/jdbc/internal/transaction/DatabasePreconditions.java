@@ -1,13 +1,13 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.core.DatabaseGuard;
 import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
 import dev.quorate.jdbc.internal.dialect.CommitSql;
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
-import dev.quorate.jdbc.internal.core.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import java.sql.Connection;
-import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +30,18 @@ record DatabasePreconditions(Participant participant, SessionHolder holder) {
         || (sql.abortsOnFailure() && !(isReplayable && hasStatementSnapshots))) {
       return null;
     }
-    DatabaseGuard.Expectation expected = participant.guard().createExpectation(session, participant.resource().getMinCheckpoint(), hasStatementSnapshots);
-if (expected == null) { return null; }
-CommitPreconditions combined = new CommitPreconditions(Checks.NONE, keys.listKeys(), expected.checkpoint(), expected.serverDescription());
-return sql.canVerify(combined) ? combined : null;
+    DatabaseGuard.Expectation expected =
+        participant
+            .guard()
+            .createExpectation(
+                session, participant.resource().getMinCheckpoint(), hasStatementSnapshots);
+    if (expected == null) {
+      return null;
+    }
+    CommitPreconditions combined =
+        new CommitPreconditions(
+            Checks.NONE, keys.listKeys(), expected.checkpoint(), expected.serverDescription());
+    return sql.canVerify(combined) ? combined : null;
   }
 
   /** Returns false if a migration holds one of {@code keys}, and fails for a wrong database. */

@@ -6,9 +6,9 @@ import dev.quorate.client.ReadStatus;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.FailedDebit;
+import dev.quorate.jdbc.internal.core.CatalogReader.CatalogQuery;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.product.TableName;
-import dev.quorate.jdbc.internal.core.CatalogReader.CatalogQuery;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
  * <p>A debit gets its marks before it runs, so the holders of a sold-out row's marks include the
  * buyers that have failed too. They must not wait for each other. So the coordinator lists the
  * holders, and their undo records show which of them have subtracted from the row. See
- * journal/failed-debits.md.
+ * journal/decisions/hot-rows/failed-debits.md.
  */
 final class FailedDebitCheck {
   /** Bounds a wait that the coordinator's deadlock detection does not see. */

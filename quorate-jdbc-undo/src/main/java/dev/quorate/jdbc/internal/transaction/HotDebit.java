@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * A debit that is the first write of its local transaction. On a contended row it is postponed to
  * the commit, where the first of them leads a group: once it has the row's database lock, it
  * applies the debits that arrived meanwhile in its own transaction. Whatever else happens, a debit
- * runs as an ordinary step. See journal/combined-debits.md.
+ * runs as an ordinary step. See journal/decisions/hot-rows/combined-debits.md.
  */
 public final class HotDebit {
   /** A leader may wait for a lock that a follower holds, which no deadlock detector can see. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Notices that DDL has added an overload, an operator or a cast through which a local write without
  * a code guard may have read any table. Its query travels with that write. See
- * journal/new-overloads.md.
+ * journal/decisions/migrations/new-overloads.md.
  */
 final class OverloadCheck {
   private @Nullable Snapshot firstSnapshot;

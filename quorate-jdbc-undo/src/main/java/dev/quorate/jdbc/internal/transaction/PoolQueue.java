@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A borrower waits for a part of its remaining time only. A timeout shows an overload rather
  * than a burst, and the queue is then kept as short as the pool's, until the pool has no waiter.
- * See journal/pool-queue.md. Thread-safe.
+ * See journal/decisions/jdbc/pool-queue.md. Thread-safe.
  */
 public final class PoolQueue {
   /** A wait leaves most of the remaining time to the transaction's other branches. */

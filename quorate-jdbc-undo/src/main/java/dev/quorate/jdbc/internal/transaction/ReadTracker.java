@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The reads on which the writes of one local transaction may be based: its own, and those of the
- * ended local transactions of its context. See journal/read-validation-in-the-wrapper.md.
+ * ended local transactions of its context. See
+ * journal/decisions/reads/read-validation-in-the-wrapper.md.
  */
 public final class ReadTracker {
   /**

@@ -17,7 +17,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Validates scans in the background as soon as they have ended. The coordinator ignores writers
  * that follow a request's arrival (V6), whereas the request of a later write would include them.
- * Safety does not depend on it. See journal/bug-fixes20-03-later-writers-fail-scan.md. Thread-safe.
+ * Safety does not depend on it. See journal/bugs/reads/fixes20-03-later-writers-fail-scan.md.
+ * Thread-safe.
  */
 final class ScanValidator {
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.session.Diagnostics;
 import dev.quorate.jdbc.internal.session.ReplanException;
 import dev.quorate.jdbc.internal.session.Session;

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.product.TableName;
-import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import java.sql.SQLException;

@@ -4,10 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.product.TableName;
-import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Before a branch commits, finds the foreign-key values that its undo must leave without a parent.
- * Later they would look like a conflict. See journal/undo-and-constraints.md.
+ * Later they would look like a conflict. See journal/decisions/undo/undo-and-constraints.md.
  */
 final class OrphanSearch {
   private static final int MAX_LOOKUPS_PER_QUERY = 200;

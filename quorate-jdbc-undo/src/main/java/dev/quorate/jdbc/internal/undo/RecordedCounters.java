@@ -2,8 +2,8 @@ package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.catalog.Declarations.RecordedCounter;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.SQLDataException;
 import java.sql.SQLException;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The foreign-key values that a sequence of changes creates and removes. Reverting the changes in
  * reverse order satisfies a foreign key only if it held before each of them. See
- * journal/undo-and-constraints.md.
+ * journal/decisions/undo/undo-and-constraints.md.
  */
 public final class References {
 

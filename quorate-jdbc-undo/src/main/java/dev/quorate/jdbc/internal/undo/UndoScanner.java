@@ -1,10 +1,10 @@
 package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.client.ReadKey;
-import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.TableName;
-import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.core.CheckpointTable;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

@@ -4,10 +4,10 @@ import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.catalog.VersionColumn;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.DecimalCodec;
 import dev.quorate.jdbc.internal.dialect.support.IntegerCodec;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Arithmetic on version columns. Like a Java integer, a version continues at its type's minimum
- * after the maximum. See journal/version-columns.md.
+ * after the maximum. See journal/decisions/undo/version-columns.md.
  */
 public final class Versions {
   private record Range(BigInteger min, BigInteger max) {

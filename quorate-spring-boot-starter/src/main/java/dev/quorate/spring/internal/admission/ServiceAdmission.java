@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The queues of a service are in its web server, its pools, its databases and the services that
  * it calls, where nothing measures them. So the evidence is that the service keeps falling behind,
- * which slow work alone does not cause. See journal/service-admission.md.
+ * which slow work alone does not cause. See journal/decisions/runtime/service-admission.md.
  */
 public final class ServiceAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceAdmission.class);

@@ -14,7 +14,7 @@ import org.springframework.transaction.IllegalTransactionStateException;
 /**
  * The entities that code can reach across a suspension of one global transaction. The current
  * persistence context does not manage them, so a change without a merge would be lost. It fails the
- * transaction instead. See journal/spring-suspension.md.
+ * transaction instead. See journal/decisions/spring/spring-suspension.md.
  */
 public final class UnmanagedEntities {
   private final TransactionContext context;

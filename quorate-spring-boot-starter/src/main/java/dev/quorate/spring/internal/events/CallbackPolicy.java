@@ -14,7 +14,10 @@ import org.springframework.transaction.event.TransactionalApplicationListener;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.util.ClassUtils;
 
-/** Decides which callbacks may wait in memory for a global commit. docs/events.md has the rules. */
+/**
+ * Decides which callbacks may wait in memory for a global commit. docs/guides/events.md has the
+ * rules.
+ */
 public final class CallbackPolicy {
   private final List<String> declaredPrefixes;
   private final Map<Class<?>, Boolean> acceptanceByClass = new ConcurrentHashMap<>();

@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Limits the second-level cache to tables that global transactions do not write. Any instance may
- * apply an undo, without Hibernate, so no cache learns of it. See journal/spring-hibernate.md.
+ * apply an undo, without Hibernate, so no cache learns of it. See
+ * journal/decisions/spring/spring-hibernate.md.
  */
 final class SecondLevelCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(SecondLevelCache.class);

@@ -81,7 +81,7 @@ public record ResourceDeclarations(List<String> sharedNames, List<String> hidden
       return false;
     }
     throw new IllegalTransactionStateException(
-        "Cannot suspend the caller's transaction scope, because the resource '%1$s' of type %2$s is bound to the thread and may hold its state. Add '%1$s' to quorate.shared-resources if the called code must see it, like a tenant key, or to quorate.hidden-resources if it belongs to one transaction, like a message buffer. See docs/scopes.md"
+        "Cannot suspend the caller's transaction scope, because the resource '%1$s' of type %2$s is bound to the thread and may hold its state. Add '%1$s' to quorate.shared-resources if the called code must see it, like a tenant key, or to quorate.hidden-resources if it belongs to one transaction, like a message buffer. See docs/guides/scopes.md"
             .formatted(key.getClass() == Object.class ? names.get(1) : names.get(0), names.get(1)));
   }
 

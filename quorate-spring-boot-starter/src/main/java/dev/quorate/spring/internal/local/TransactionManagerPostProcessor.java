@@ -20,7 +20,7 @@ import org.springframework.transaction.support.AbstractPlatformTransactionManage
  *
  * <p>A {@code TransactionExecutionListener} sees neither a transaction's propagation nor the
  * synchronizations that its last flush registers, and a proxy cannot intercept the public methods,
- * which are final. See journal/spring-local-transactions.md.
+ * which are final. See journal/decisions/spring/spring-local-transactions.md.
  */
 public final class TransactionManagerPostProcessor implements BeanPostProcessor {
   private static final CallbackFilter FILTER =

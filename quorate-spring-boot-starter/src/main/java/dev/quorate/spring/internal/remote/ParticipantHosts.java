@@ -82,7 +82,7 @@ public record ParticipantHosts(
     if (externalLength == 0
         || findLongestMatch(hosts.participantPatterns, address) > externalLength) {
       throw new IllegalTransactionStateException(
-          "Quorate refuses a call to %s without a declared scope in a Kotlin coroutine. Add TransactionCoroutineContext.captureScope() to the coroutine's context. If the call belongs to no global transaction, use @LocalWrites or TransactionContext.runLocal. If the host is no participant, list it in quorate.external-hosts. See docs/scopes.md"
+          "Quorate refuses a call to %s without a declared scope in a Kotlin coroutine. Add TransactionCoroutineContext.captureScope() to the coroutine's context. If the call belongs to no global transaction, use @LocalWrites or TransactionContext.runLocal. If the host is no participant, list it in quorate.external-hosts. See docs/guides/scopes.md"
               .formatted(address));
     }
   }

@@ -1,16 +1,16 @@
 package dev.quorate.jdbc.internal.tcc;
 
-import dev.quorate.jdbc.internal.product.DatabaseProduct;
-import dev.quorate.jdbc.internal.core.BranchRepair;
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.BranchRecord.Progress;
 import dev.quorate.client.tcc.BranchRecord.TryState;
 import dev.quorate.client.tcc.TccStore;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.core.BranchRepair;
+import dev.quorate.jdbc.internal.core.Resolution;
+import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.Queries;
-import dev.quorate.jdbc.internal.core.Resolution;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.TransactionIds;
 import java.sql.Connection;

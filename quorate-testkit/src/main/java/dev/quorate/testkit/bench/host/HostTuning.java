@@ -36,7 +36,10 @@ public record HostTuning(
     return Math.clamp(Math.min(countProcessors() / 8, instanceCount / 16), 1, 4);
   }
 
-  /** Few, busy carriers of virtual threads sleep less. See journal/sqlite-stand-in.md. */
+  /**
+   * Few, busy carriers of virtual threads sleep less. See
+   * journal/decisions/verification/sqlite-stand-in.md.
+   */
   int computeCarrierThreadCount() {
     return Math.max(4, countProcessors() * 3 / 4 / computeServiceProcessCount());
   }
@@ -49,7 +52,7 @@ public record HostTuning(
   /**
    * An event loop that runs SQLite or memory participants allocates up to 200 MB/s. It gets a young
    * generation that lasts about a second, in huge pages that are touched before the load starts.
-   * See journal/load-process-cpu.md.
+   * See journal/measurements/load-process-cpu.md.
    */
   static List<String> listBusyLoopHeapOptions(int loopCount) {
     int threadCount = Math.min(loopCount, countProcessors());

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Sizes the event loops of the service and load processes. A loop that is mostly idle pays a
  * wake-up for each request, which slows every process of its machine. See
- * journal/checkout-accounting.md.
+ * journal/measurements/checkout-accounting.md.
  */
 record WorkerLoops(HostContext context) {
   // About half of the transactions per second that saturate a loop.
@@ -19,7 +19,7 @@ record WorkerLoops(HostContext context) {
 
   /**
    * Returns the loops of a service process that also run its SQLite branches. They take about two
-   * thirds of a checkout's processor time; see journal/peak-rate.md.
+   * thirds of a checkout's processor time; see journal/measurements/peak-rate.md.
    */
   int computeDatabaseLoopCount(int databaseCount) {
     int loopCount =

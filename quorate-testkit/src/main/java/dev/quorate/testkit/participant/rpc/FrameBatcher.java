@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A quiet channel sends at once. A busy one sends on a timer, so that its senders do not wake
  * the loop; a wake-up costs more than the message. One process stands for dozens of machines, so
- * frames are also a fraction of the round trip apart. See journal/sqlite-stand-in.md.
+ * frames are also a fraction of the round trip apart. See
+ * journal/decisions/verification/sqlite-stand-in.md.
  */
 final class FrameBatcher {
   private static final int MAX_FRAME_BYTES = 256 << 20;

@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadFactory;
 /**
  * Runs each task on a virtual thread whose carrier is one event loop. Blocking JDBC code then waits
  * for its global locks without a thread wake-up, and a database stays in one processor's cache. See
- * journal/service-event-loops.md.
+ * journal/decisions/verification/service-event-loops.md.
  *
  * <p>A task stalls the loop while it blocks in native code. It must not contend for a lock that the
  * loop's own code takes too, such as the logger's: the loop could queue behind the task, which only

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Copies a SQLite database's WAL into its main file in the background, as a database server does.
  *
  * <p>SQLite's automatic checkpoint runs inside a commit and stalls the only writer for two fsyncs
- * of megabytes. See journal/sqlite-stand-in.md.
+ * of megabytes. See journal/decisions/verification/sqlite-stand-in.md.
  */
 final class SqliteCheckpointer implements Runnable, AutoCloseable {
   static final long INTERVAL_MS = 250;

@@ -1,11 +1,11 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
+import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.dialect.mysql.MysqlCatalog.Constraint;
 import dev.quorate.jdbc.internal.product.InformationSchema;
 import dev.quorate.jdbc.internal.product.MysqlErrors;
-import dev.quorate.jdbc.internal.dialect.ForeignKey;
-import dev.quorate.jdbc.internal.product.TableName;
-import dev.quorate.jdbc.internal.dialect.mysql.MysqlCatalog.Constraint;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;

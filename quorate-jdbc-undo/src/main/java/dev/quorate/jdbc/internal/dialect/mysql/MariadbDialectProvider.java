@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import dev.quorate.jdbc.internal.product.ServerProduct;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.ServerProduct;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

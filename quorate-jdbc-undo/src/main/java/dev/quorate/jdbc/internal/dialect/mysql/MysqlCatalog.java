@@ -1,25 +1,25 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import dev.quorate.jdbc.internal.product.InformationSchema;
-import dev.quorate.jdbc.internal.product.MysqlErrors;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Comparison;
 import dev.quorate.jdbc.internal.dialect.DefinitionVersion;
-import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.ReadDefinition;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.UndoLimits;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.CatalogRows;
 import dev.quorate.jdbc.internal.dialect.support.IntegerCodec;
+import dev.quorate.jdbc.internal.product.FailureKind;
+import dev.quorate.jdbc.internal.product.InformationSchema;
+import dev.quorate.jdbc.internal.product.MysqlErrors;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -85,7 +85,6 @@ final class MysqlCatalog {
     codecs = new MysqlCodecs(settings);
     comparisons = new MysqlComparisons(codecs);
   }
-
 
   Optional<TableMetadata> loadTable(Connection connection, TableName name) throws SQLException {
     Optional<Table> table = findTable(connection, name);
@@ -482,7 +481,8 @@ final class MysqlCatalog {
 
   /**
    * MariaDB opens every table for this query anyway, so it returns all of their foreign keys. It
-   * omits a table that DDL keeps locked; see journal/bug-mariadb-catalog-skips-table.md.
+   * omits a table that DDL keeps locked; see
+   * journal/bugs/migrations/mariadb-catalog-skips-table.md.
    */
   private List<Constraint> readConstraints(Connection connection, TableName table)
       throws SQLException {

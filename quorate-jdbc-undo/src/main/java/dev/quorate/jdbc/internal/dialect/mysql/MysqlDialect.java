@@ -1,9 +1,5 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import dev.quorate.jdbc.internal.product.MysqlCoreDialect;
-import dev.quorate.jdbc.internal.product.InformationSchema;
-import dev.quorate.jdbc.internal.product.Drivers;
-import dev.quorate.jdbc.internal.product.MysqlErrors;
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.CommitSql;
@@ -11,17 +7,21 @@ import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
-import dev.quorate.jdbc.internal.product.FailureKind;
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.NamespaceChecks;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.product.Drivers;
+import dev.quorate.jdbc.internal.product.FailureKind;
+import dev.quorate.jdbc.internal.product.Identifier;
+import dev.quorate.jdbc.internal.product.InformationSchema;
+import dev.quorate.jdbc.internal.product.MysqlCoreDialect;
+import dev.quorate.jdbc.internal.product.MysqlErrors;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.math.BigInteger;
 import java.sql.Connection;
@@ -59,7 +59,10 @@ final class MysqlDialect extends MysqlCoreDialect implements Dialect {
   private volatile boolean acceptsScripts;
 
   MysqlDialect(ServerSettings settings) {
-    super(settings.homeSchema(), settings.hasCaseSensitiveTableNames(), settings.rollsBackOnLockTimeout());
+    super(
+        settings.homeSchema(),
+        settings.hasCaseSensitiveTableNames(),
+        settings.rollsBackOnLockTimeout());
     this.settings = settings;
     syntax = settings.getSyntax();
     catalog = new MysqlCatalog(settings);
@@ -72,13 +75,10 @@ final class MysqlDialect extends MysqlCoreDialect implements Dialect {
             : new MysqlCommitSql(settings.homeSchema());
   }
 
-
-
   @Override
   public SqlSyntax getSyntax() {
     return syntax;
   }
-
 
   @Override
   public String foldIdentifier(Identifier identifier) {
@@ -149,7 +149,6 @@ final class MysqlDialect extends MysqlCoreDialect implements Dialect {
     }
   }
 
-
   @Override
   public Optional<TableMetadata> loadTable(Connection connection, TableName table)
       throws SQLException {
@@ -183,7 +182,6 @@ final class MysqlDialect extends MysqlCoreDialect implements Dialect {
   public String getLockingClause(@Nullable String tableReference) {
     return " FOR UPDATE";
   }
-
 
   /** An upsert counts an updated row twice, so its RETURNING rows do not give the update count. */
   @Override
@@ -318,7 +316,6 @@ final class MysqlDialect extends MysqlCoreDialect implements Dialect {
     return (settings.maxPacketBytes() - STATEMENT_OVERHEAD_BYTES) / 2;
   }
 
-
   @Override
   public boolean locksParentRowsInDdl() {
     return !settings.isMariadb();
@@ -421,8 +418,6 @@ final class MysqlDialect extends MysqlCoreDialect implements Dialect {
     return true;
   }
 
-
-
   /**
    * UTC has no repeated hour, so a TIMESTAMP is restored exactly. The SQL mode accepts every value
    * that a column can already hold, such as a zero key or date, and never truncates one.
@@ -500,7 +495,6 @@ final class MysqlDialect extends MysqlCoreDialect implements Dialect {
             + " lock_wait_timeout = %s")
         .formatted(timeZone, sqlMode, rowLockTimeoutS, metadataLockTimeoutS);
   }
-
 
   static long roundUpToSeconds(Duration duration) {
     return duration.plusSeconds(1).minusNanos(1).toSeconds();

@@ -1,12 +1,11 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import dev.quorate.jdbc.internal.product.DatabaseProduct;
-import dev.quorate.jdbc.internal.product.ServerProduct;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
+import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.ServerProduct;
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +34,9 @@ abstract class MysqlFamilyProvider implements DialectProvider {
   }
 
   @Override
-  public DatabaseProduct getProduct() { return product == ServerProduct.MYSQL ? DatabaseProduct.MYSQL : DatabaseProduct.MARIADB; }
+  public DatabaseProduct getProduct() {
+    return product == ServerProduct.MYSQL ? DatabaseProduct.MYSQL : DatabaseProduct.MARIADB;
+  }
 
   /**
    * A pool that selects a schema for each tenant can lend a connection outside {@code homeSchema}.
@@ -53,7 +54,6 @@ abstract class MysqlFamilyProvider implements DialectProvider {
       }
     }
   }
-
 
   @Override
   public Dialect createDialect(Connection connection) throws SQLException {

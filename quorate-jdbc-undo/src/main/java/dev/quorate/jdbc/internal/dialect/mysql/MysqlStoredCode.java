@@ -1,14 +1,14 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import dev.quorate.jdbc.internal.product.InformationSchema;
-import dev.quorate.jdbc.internal.product.MysqlErrors;
-import dev.quorate.jdbc.internal.product.FailureKind;
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
-import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.product.FailureKind;
+import dev.quorate.jdbc.internal.product.Identifier;
+import dev.quorate.jdbc.internal.product.InformationSchema;
+import dev.quorate.jdbc.internal.product.MysqlErrors;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.sql.SqlEffects;
 import java.sql.Connection;
 import java.sql.ResultSet;

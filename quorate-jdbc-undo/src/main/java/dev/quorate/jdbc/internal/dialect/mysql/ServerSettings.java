@@ -1,12 +1,12 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import dev.quorate.jdbc.internal.product.MysqlCoreDialect;
-import dev.quorate.jdbc.internal.product.ServerProduct;
-import dev.quorate.jdbc.internal.product.Drivers;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
-import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.product.Drivers;
+import dev.quorate.jdbc.internal.product.MysqlCoreDialect;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.ServerProduct;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;

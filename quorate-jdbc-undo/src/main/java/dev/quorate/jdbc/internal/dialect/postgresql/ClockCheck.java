@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /**
  * The uses of the clock in a check, as {@code pg_get_expr} prints it: with parentheses around each
- * operator. See journal/testing-refusals.md.
+ * operator. See journal/testing/testing-refusals.md.
  */
 final class ClockCheck {
   /** {@link #formatCondition} has 2^n conjuncts for n uses. */

@@ -7,11 +7,11 @@ import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.ReadDefinition;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.CatalogRows;
 import dev.quorate.jdbc.internal.dialect.support.IntegerCodec;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -269,7 +269,6 @@ final class PostgresqlCatalog {
     this.checkFunction = checkFunction;
     this.storedCode = storedCode;
   }
-
 
   Optional<TableMetadata> loadTable(Connection connection, TableName table) throws SQLException {
     String epoch = storedCode.getEpoch().readEpoch(connection);

@@ -1,16 +1,16 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
-import dev.quorate.jdbc.internal.product.PostgresqlErrors;
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.PlanMarker;
 import dev.quorate.jdbc.internal.dialect.StatementNames;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.product.Identifier;
+import dev.quorate.jdbc.internal.product.PostgresqlErrors;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Prefixes a statement with a common table expression that the planner folds before any other part
  * and that is never executed. A cached plan keeps its name resolution, and a new plan repeats the
- * check. See journal/code-guard.md.
+ * check. See journal/decisions/migrations/code-guard.md.
  */
 final class PostgresqlCodeGuard implements CodeGuard {
   private static final String FIND_FUNCTION = "quorate_find_code";

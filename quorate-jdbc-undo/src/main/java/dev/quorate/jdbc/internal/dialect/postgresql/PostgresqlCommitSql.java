@@ -1,13 +1,13 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
-import dev.quorate.jdbc.internal.product.PostgresqlInspector;
+import dev.quorate.jdbc.internal.core.CheckpointRange;
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
-import dev.quorate.jdbc.internal.core.CheckpointRange;
 import dev.quorate.jdbc.internal.dialect.CommitSql;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import dev.quorate.jdbc.internal.product.PostgresqlInspector;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

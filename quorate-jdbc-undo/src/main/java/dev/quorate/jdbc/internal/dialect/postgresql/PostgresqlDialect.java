@@ -1,19 +1,19 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
-import dev.quorate.jdbc.internal.product.PostgresqlCoreDialect;
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.CommitSql;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.dialect.NamespaceChecks;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.product.FailureKind;
+import dev.quorate.jdbc.internal.product.PostgresqlCoreDialect;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +82,6 @@ final class PostgresqlDialect extends PostgresqlCoreDialect implements Dialect {
     return syntax;
   }
 
-
-
   /** The role is a part of it, because it is what {@code $user} in the search path means. */
   @Override
   public String readNamespace(Connection connection) throws SQLException {
@@ -133,7 +130,6 @@ final class PostgresqlDialect extends PostgresqlCoreDialect implements Dialect {
     }
   }
 
-
   @Override
   public Optional<TableMetadata> loadTable(Connection connection, TableName table)
       throws SQLException {
@@ -177,7 +173,6 @@ final class PostgresqlDialect extends PostgresqlCoreDialect implements Dialect {
   public String getParentLockingClause() {
     return " FOR UPDATE";
   }
-
 
   @Override
   public boolean supportsReturning(WriteKind kind) {
@@ -273,12 +268,10 @@ final class PostgresqlDialect extends PostgresqlCoreDialect implements Dialect {
     return MAX_UNDO_PAYLOAD_BYTES;
   }
 
-
   @Override
   public CommitSql getCommitSql() {
     return commitSql;
   }
-
 
   /** With {@code autosave}, the driver would release its savepoint after the commit. */
   @Override
@@ -302,8 +295,6 @@ final class PostgresqlDialect extends PostgresqlCoreDialect implements Dialect {
   public boolean isDeadlock(SQLException failure) {
     return "40P01".equals(failure.getSQLState()); // deadlock_detected
   }
-
-
 
   @Override
   public String getLocalIdleTimeoutSql() {
@@ -338,9 +329,10 @@ final class PostgresqlDialect extends PostgresqlCoreDialect implements Dialect {
         .formatted(Queries.queryString(connection, "SELECT pg_backend_pid()"), timeout.toMillis());
   }
 
-
-@Override
-public FailureKind classifyFailure(SQLException failure) { return SchemaEpoch.isMissing(failure) ? FailureKind.SCHEMA : super.classifyFailure(failure); }
+  @Override
+  public FailureKind classifyFailure(SQLException failure) {
+    return SchemaEpoch.isMissing(failure) ? FailureKind.SCHEMA : super.classifyFailure(failure);
+  }
 
   private static void writeSetting(Connection connection, String name, String value)
       throws SQLException {

@@ -1,14 +1,13 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
-import dev.quorate.jdbc.internal.product.PostgresqlCoreDialect;
-import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
+import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.product.FailureKind;
+import dev.quorate.jdbc.internal.product.PostgresqlCoreDialect;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.SqlStates;
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
@@ -43,7 +42,9 @@ public final class PostgresqlDialectProvider implements DialectProvider {
   }
 
   @Override
-  public DatabaseProduct getProduct() { return DatabaseProduct.POSTGRESQL; }
+  public DatabaseProduct getProduct() {
+    return DatabaseProduct.POSTGRESQL;
+  }
 
   @Override
   public List<String> getSchemaStatements() {
@@ -100,10 +101,9 @@ public final class PostgresqlDialectProvider implements DialectProvider {
     }
   }
 
-
   @Override
   public Dialect createDialect(Connection connection) throws SQLException {
-String homeSchema = PostgresqlCoreDialect.readHomeSchema(connection);
+    String homeSchema = PostgresqlCoreDialect.readHomeSchema(connection);
     checkLogPosition(connection);
     boolean hasBackslashEscapes =
         Queries.queryString(connection, "SHOW standard_conforming_strings").equals("off");

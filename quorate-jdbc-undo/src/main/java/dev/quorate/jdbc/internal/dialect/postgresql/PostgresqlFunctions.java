@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * The functions that the wrapper installs. PL/pgSQL keeps its plans for the life of a server
- * session, also behind a pooler. See journal/database-cost.md.
+ * session, also behind a pooler. See journal/measurements/database-cost.md.
  */
 final class PostgresqlFunctions {
   static final List<String> NAMES =

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.postgresql.CallGraph.Routine;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -22,7 +22,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All implicit calls of a database, which usually has none. See journal/implicit-calls.md.
+ * All implicit calls of a database, which usually has none. See
+ * journal/decisions/migrations/implicit-calls.md.
  *
  * @param readerVersions the versions of the functions that reach no writer
  * @param conditionSql is false once DDL may have added a call

@@ -2,15 +2,15 @@ package dev.quorate.jdbc.internal.dialect.postgresql;
 
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
 import dev.quorate.jdbc.internal.dialect.PlanMarker;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.StatementNames;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.WriteCountQueries;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;

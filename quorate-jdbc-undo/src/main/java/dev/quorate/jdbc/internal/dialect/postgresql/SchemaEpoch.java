@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A random number that an event trigger replaces before any DDL. A driver that prepares nothing, as
  * behind PgBouncer, repeats each plan-time check with every statement. While the epoch is
  * unchanged, those checks read one page instead of the catalog. It is a part of the DDL guard, and
- * so needs a superuser. See journal/code-guard.md.
+ * so needs a superuser. See journal/decisions/migrations/code-guard.md.
  */
 public final class SchemaEpoch {
   private static final String TRIGGER_NAME = "quorate_renew_epoch";

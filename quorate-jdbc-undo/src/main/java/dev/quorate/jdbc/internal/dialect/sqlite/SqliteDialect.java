@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.dialect.sqlite;
 
-import dev.quorate.jdbc.internal.product.SqliteCoreDialect;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.internal.dialect.Assertion;
@@ -8,17 +7,17 @@ import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.CommitSql;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.dialect.SingleWriter;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.SqliteCoreDialect;
+import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -43,7 +42,6 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
   /** The default limit of a row, less the other columns. */
   private static final long MAX_PAYLOAD_BYTES = 999_999_000;
 
-
   /** By canonical file name, for as long as a data source uses the file. */
   private static final Cache<String, Semaphore> WRITER_PERMITS =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
@@ -51,7 +49,7 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
   private final SingleWriter singleWriter;
 
   SqliteDialect(Connection connection) throws SQLException {
-super(connection);
+    super(connection);
     String file =
         Queries.queryString(
             connection, "SELECT file FROM pragma_database_list WHERE name = 'main'");
@@ -62,12 +60,10 @@ super(connection);
             "UPDATE main.quorate_resource SET term = term WHERE 0");
   }
 
-
   @Override
   public SqlSyntax getSyntax() {
     return SYNTAX;
   }
-
 
   @Override
   public String foldIdentifier(Identifier identifier) {
@@ -96,7 +92,6 @@ super(connection);
     // The search order of schemas is fixed.
   }
 
-
   @Override
   public Optional<TableMetadata> loadTable(Connection connection, TableName table)
       throws SQLException {
@@ -123,7 +118,6 @@ super(connection);
   public ConstraintControl getConstraintControl() {
     return ConstraintControl.SQLITE;
   }
-
 
   @Override
   public boolean supportsReturning(WriteKind kind) {
@@ -183,7 +177,6 @@ super(connection);
     return MAX_PAYLOAD_BYTES;
   }
 
-
   @Override
   public CommitSql getCommitSql() {
     return COMMIT_SQL;
@@ -195,8 +188,6 @@ super(connection);
         + " VALUES (?, ?, 0) ON CONFLICT DO NOTHING";
   }
 
-
-
   @Override
   public Optional<SingleWriter> getSingleWriter() {
     return Optional.of(singleWriter);
@@ -206,5 +197,4 @@ super(connection);
   public boolean needsStatementCache() {
     return true;
   }
-
 }

@@ -1,10 +1,9 @@
 package dev.quorate.jdbc.internal.dialect.sqlite;
 
-import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
+import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.util.List;
 
@@ -16,7 +15,9 @@ public final class SqliteDialectProvider implements DialectProvider {
   }
 
   @Override
-  public DatabaseProduct getProduct() { return DatabaseProduct.SQLITE; }
+  public DatabaseProduct getProduct() {
+    return DatabaseProduct.SQLITE;
+  }
 
   /** WITHOUT ROWID writes one B-tree per record and leaves {@code last_insert_rowid()} alone. */
   @Override
@@ -40,7 +41,6 @@ public final class SqliteDialectProvider implements DialectProvider {
         ) WITHOUT ROWID\
         """);
   }
-
 
   @Override
   public Dialect createDialect(Connection connection) throws SQLException {

@@ -1,20 +1,0 @@
-# A restored or truncated disk can vote
-
-**Found by** a model, reading the documents.
-
-**Symptom.** A replica that has lost acknowledged state votes, if no reachable peer, client or database remembers more.
-
-**Why no fix exists.** In each case the directory equals one that a tolerated event leaves, and after that event on all nodes the group must serve again.
-
-| Loss | Has the same files and attributes as |
-|---|---|
-| A block-level restore | A power loss at the time of the snapshot |
-| Damage to the last batch | A torn write of that batch |
-| `cp -a` in place, of a copy from the running node's last second | A kill at the time of the copy, and then a `chown`, as Kubernetes does at each mount |
-
-Replacing the marker at every batch would reveal the third case. That was not built: it adds a directory sync to every write, for a copy of a running node that the manual does not allow.
-The manual's backup stops the node, and the next start replaces the marker.
-
-`bug-raft-03-restored-majority-sends-orders.md` has the detection through witnesses, and the unique ids.
-
-**Test.** `WitnessedPositionTest.restoredGroupWithoutWitnessKeepsItsOutcome` is expected to fail.

@@ -1,23 +1,0 @@
-# Tests that changed with commuting credits
-
-A credit of a reservable column no longer takes the write lock; see [escrow.md](escrow.md). No test was deleted.
-
-| Test | Change | What guards the property now |
-|---|---|---|
-| `ReservationTest#writeLockAndReservationWaitForEachOther` | A credit and a debit far from the bound no longer wait for each other | It asserts that a debit which needs the credit waits, and that a credit waits for a write lock |
-| `ReservationTest#debitMayAlsoAddToCountersAndSetModificationTime` | A debit that credits a second reservable column no longer waits | The same final values |
-| `AuditCheckTest#creditThatOverlapsAnotherDeltaViolatesIsolation` | Now `creditOverlapsAnotherDeltaOnlyOnAReservableColumn` | `debitThatSpendsAnUndecidedCreditViolatesIsolation`, with a new check of the audit |
-| `MemoryLocksTest` | It also compares the amounts | |
-| `RandomCounterTest` | Its first version passed with exclusive credits. It then gained a bound in a column and local increments, and a read may now show the first of two additions of a transaction that commits | A read is still compared with the commits that overlap it. The first oracle counted only net amounts, and rejected 2 of 8 runs of the new table |
-| `FailedDebitTest#buyersOfASoldOutRowQueueWithoutConnections` | It waits until at most three connections are borrowed, instead of asserting that at once | A thread enters the queue just before it returns its connection |
-| `CombinedDebitTest` | Its wait for blocked statements also recognizes a plain `UPDATE` | |
-| The simulator | Up to half of the branches use a row with margins, so each seed has another history | |
-
-**Second reading.** The changes of `ReservationTest`, `AuditCheckTest`, `FailedDebitTest` and the oracle are as strict as commuting credits allow. The exclusive credit also protected a guard on a
-column that the statement does not assign, which no test covered; see [testing-hot-rows.md](testing-hot-rows.md).
-
-## The black-box check
-
-`check_lock_exclusion` still counted a credit as a write lock, and reported 115 overlaps in one run. Each was between a credit and another reservation, which is the purpose of the change.
-A credit now counts as a reservation, so it still may not overlap a write lock. The exclusion existed to keep debits from spending undecided credits, and `check_credit_spending` now checks that directly,
-with a corruption of its own. In the same record, 47 debits ran beside an undecided credit, and none spent it.

@@ -1,0 +1,79 @@
+# Pacing phase two
+
+**Problem.** A new leader, or a database that comes back, faces up to millions of orders. Seata scans every session each
+second and sends one request per branch. The database must also keep serving new branches within 100 ms.
+
+**Decision.** Instances long-poll, and the one leader of the resource decides the size and the time of every batch.
+
+- *Size by latency alone* (additive increase, multiplicative decrease) was the first sketch. It fails on paper: when the
+  machine is busy, even the smallest batch is slow, so the size falls below the arrival rate and the backlog grows
+  without end. A batch therefore always covers what arrived since the last one, and only the extra credit for the backlog
+  follows latency.
+- *One queue* would put an undo that a buyer waits for behind millions of deletions. Undos and confirms go first, and the
+  deadlock probe, which finds a waiter's blockers anyway, moves those that block somebody to the front.
+- *Round robin over instances* lets one instance with a broken pool fail every n-th batch and reset the credit. The
+  leader stays with the last instance that succeeded.
+- *A quorum round when the poll arrives* would satisfy R8 and save half a round per undo, but a poll can be minutes old.
+  The round is made just before each batch leaves.
+- The order of delivery is leader state, rebuilt from one array copy of the pending ids. Replicating it would need a
+  linked map of millions of entries on every replica.
+
+**The target was absolute at first:** the credit grew while a batch took under 20 ms. Between machines even an empty batch
+takes longer, so the credit stayed at its minimum, and a backlog of 3.6 million fell by only 0.3 million in 200 s under
+load. The target now applies to the latency above that of batches without credit.
+
+A backlog now starts slowly; see `journal/measurements/latency-tail.md`. The measured drains are in `docs/reference/performance.md`.
+
+## One window, with the retries in it
+
+**Problem.** Outside checks of the first release found two faults in the design above. A report counted as a success even if every order was blocked,
+so an instance without a privilege or an action kept all batches beside a healthy one. And blocked orders went four to a batch: 100,000 took 125 s.
+
+| Before | Now |
+|---|---|
+| A separate path for retries, with a delay for each order | They fill the window. One backoff keeps them out of it while none succeeds |
+| An instance keeps its turn unless a batch fails or is slow | It also loses it after any blocked order. A change only after a batch without progress would leave a missing action with an instance whose other orders succeed |
+| A timeout between 1 and 60 s, after which the report is discarded | After 1 s, or up to 4 s on a slow database, another instance gets the batch too, and the first report counts |
+| Two batches in flight | One. A batch that waits for a lock timeout now delays the next, so retries get at most half of the time |
+
+The leader's pacing has 11 named constants instead of 18. I first tried a fixed 1 s: on a machine with a load average of 80 on 32 cores, a shortened
+`database_outage.toml` then delivered 13% of its backlog twice, where 5% is allowed.
+
+**Removing the slow start was wrong.** I expected a window that follows latency to be enough. `failover_backlog.toml --scale 0.25`, cut to 45 s and
+a backlog of 50,000 transactions; SQLite, 32 cores, fsync, loopback, three alternating runs. The release differs in other code too.
+
+| | p99 during the drain (ms; the limit is 100) | Drain (s) | Failed batches per second | Duplicates |
+|---|---|---|---|---|
+| The first release | 134, 134, 99 | 1.9, 1.6, 1.2 | 1.7 at most | 0 |
+| A first window of 512, no slow start | 338, 218, 188 | 1.0, 0.6, 0.5 | 3.1 | 0 |
+| The same with a slow start | 180, 177, 125 | 1.4, 1.0, 1.1 | 3.1 | 0 |
+
+The drain may take 15 s, so the slow start is back, and so is the release's first window of 128. That last change is not in the table.
+
+**Undos first hid their own progress.** An applied undo now leaves a barrier to delete. After a 45 s outage the backlog therefore grew for another 15 s, from 191,000 to
+266,000, which at the backlog limit would have kept the database closed. Barriers now get an eighth of each batch ahead of the undos, or [more](../../bugs/coordinator/backlog-grows-in-drain.md).
+
+## What the p99 of a drain measures
+
+`failover_backlog.toml --scale 0.1`, cut to 55 s and 30,000 transactions; SQLite, 16 cores, loopback, fsync, one run. The drain took 1.6 s at a p99 of 176 ms.
+
+| Arrival after the kill (s) | Before | 0 to 0.2 | 0.2 to 0.4 | 0.4 to 0.8 | 0.8 to 1.6 | 2 to 3 |
+|---|---|---|---|---|---|---|
+| Orders applied per 0.2 s | 2,000 | 400 | 2,400 | 3,100 | 7,000 to 24,000 | 3,100 |
+| p99 (ms) | 38 to 53 | 303 | 195 | 103 to 120 | 75 to 110 | 43 to 51 |
+
+The tail comes before the backlog moves, so it belongs to the failover. A slower drain would lower the figure mostly by adding fast samples to it, and the ten-minute outage
+has no time to spare. The pacing therefore stays; its delays now come from the shared `Timeouts`. On separate machines with 2 cores per coordinator, the same workload had a p99 of
+269 to 311 ms without a fault and 407 to 428 ms in the drain, in three runs, so that setup says nothing about the bound of 100 ms.
+
+## The cost of deleting records
+
+CPU of the PostgreSQL process that applies phase two, in µs per commit; intervals of 4 s, both builds side by side on a busy machine.
+
+| Commits per second | A batch every 100 ms | Every 250 ms |
+|---|---|---|
+| 160 | 71, 84, 78 | 41, 36, 33 |
+| 2,000 | 5.9 to 6.3 | 2.4 to 2.8 |
+
+A batch costs 1.2 to 1.5 ms almost regardless of its size, so only their number matters. I suspected that a plan cached for the empty undo table would scan it later.
+With `enable_seqscan` off, the cost was the same within 7% at both rates, over 16 s at the higher one, so that setting is not used.

@@ -1,80 +1,0 @@
-# Debits and credits of one row commute
-
-This supersedes the exclusive credits of [history/01](bug-history-01-credit-applied-twice.md), and the parts of [reservable-columns.md](reservable-columns.md) about credits.
-
-**Problem.** A credit took the write lock. A fee account that every checkout credits accepted 33 to 119 per second, and `marketplace.toml --scale 0.25 --reservable`
-committed 3% of its load. One refund behind a payment of 5 s delayed a product's other buyers from 0.2 s to over 4 s, and so did a local restock.
-
-Deferring credits to the commit had failed three times, because the row lacked the amount: it was applied twice, overwritten, and overflowed after the commit.
-So a credit must apply at once. Then a debit must fit without the undecided credits, and a credit without the undecided debits.
-
-**Roofline.** A row is limited by the time under its database lock. With one commit per addition that is an fsync and two round trips, or 400 to 1,500 per second. With
-[combined commits](combined-debits.md) it is one undo row per addition. The coordinator should add no wait and no log entry to those of a debit.
-
-## Where the sums live
-
-Only the last two were built.
-
-| Option | Judgement |
-|---|---|
-| Two columns in the user's row | It passes an exhaustive model, but needs a schema change, and an update of the hot row in the phase two of every commit |
-| A table of Quorate's own | The same work in phase two, which today only counts and deletes records. A debit needs a subquery that is evaluated after its row lock. PostgreSQL rechecks only the target row on the old snapshot, and InnoDB takes gap locks |
-| The undo records | A debit would need a query after its update, and records stay for up to 0.5 s after their commit |
-| A grant that returns the sum of credits | Wrong in the model: a later credit can overtake the debit, and raise the value that it tests |
-| Reservations with a direction, which alternate in batches | Prototype 4af8677b. One slow holder stops both directions |
-| **The resource group keeps both sums, and the later of two additions protects the earlier** | Chosen. No table, no statement and no work in phase two, and the same on all databases |
-
-The stale sum is harmless if a *credit* tests the *lower* bound too. When a row has amounts of both directions, each addition requires the value to be further from both
-bounds than the sum of all of them, the **margin**. Take the latest granted of the additions that have run. Everything that had run before it, and everything that runs after
-it until a still later one does, was in its margin. So its test covers each order and each subset of undos. The test is one more condition of the same `UPDATE`.
-
-The margin counts applied amounts twice, so it is up to twice what exact sums would need. Nearer to a bound, an addition waits for the opposite ones that were granted
-earlier, which is the design with directions, in the order of arrival. `EscrowModelTest` runs the rule on the real table, and finds a violation if a statement tests only its own bound,
-if the margin has only the opposite sum, or if amounts are released before the undo.
-
-A guard such as `balance >= ?` is a bound too, so an amount is the distance that the statement needs. A `CHECK` raises the floor. Where a limit is unknown, as with a
-domain or a generated column, credits stay exclusive.
-
-## Measurements
-
-All processes shared 11 cores of a 32-core machine whose load average was 40 to 120, on loopback and with fsync. Only large differences mean anything.
-
-`memory` participants, one row, three groups, two alternating runs each. A cell has the share of commits, and the buyers' p50 and p99 in ms.
-
-| Traffic | Escrow | Alternating directions |
-|---|---|---|
-| 500 debits and 500 credits per second | 1.00, 36, 148; 1.00, 53, 155 | 1.00, 127, 491; 0.96, 295, 998 |
-| The same, and one debit per second holds for 0.5 s | 1.00, 29, 89; 1.00, 37, 112 | 0.88, 673, 1,456; 0.95, 276, 1,267 |
-| `hot_row_slow_holder.toml`: 500 debits, one refund, and half a holder of 5 s | 1.00, 15, 69; 1.00, 32, 130 | 0.00, 4,694, 4,899; 0.04, 11,002, 15,786 |
-
-The prototype's waiters send a second request, which a queue in the lock table would save. That affects the first row, and not the stalls of the others.
-
-On PostgreSQL, the buyers' p99 in `hot_row_slow_holder.toml` was 281, 172 and 135 ms, and 144, 163 and 146 ms in alternating runs without its refunds.
-
-`marketplace.toml --reservable` has met its expectations in no run on this machine, and had no safety violation. With `--audit` it committed 0.95 with `memory` at scale 0.1, 0.53 and 0.48 with SQLite at 0.1 and 0.025,
-0.31 to 0.59 with PostgreSQL and 0.13 to 0.26 with MariaDB at 0.025. The processors were saturated, so these runs do not show its limit.
-
-The rates of one row with real databases are in [combined-debits.md](combined-debits.md#followers-without-connections).
-
-## Reads
-
-A query must not show an undecided credit. A run beside N of them, of which 3% roll back, is valid with probability 0.97^N, which is 3% at 4,000 per second and 30 ms.
-
-| Option | Judgement |
-|---|---|
-| Subtract the undone credits from the result | It needs a query engine for predicates and aggregates |
-| Take the row's write lock | It waits for slow debits, and stops the buyers |
-| **Each credit reserves a second key, which a starving query locks** | Chosen. The query is validated as usual, so the pause has no part in safety |
-
-## What was wrong
-
-- A waiter near a bound first awaited up to 64 holders, each with a deadlock probe. The prototype, in which every other request waits, then committed 3% at 1,000 per second. With the latest four it commits nearly all.
-- A pause can close a cycle: a checkout holds the seller's key and queues for the fee's. The victim was chosen by age and hash, so a query could fail a checkout. The pause is now the victim.
-- The batch of a combined commit used the SQL of its first statement for all. Only some have a margin, so the texts differ.
-- String literals were masked as `?`, so a guard beside one had no known operand, and its amount was unbounded.
-- The oracle of `RandomCounterTest` rejected a read between the two additions of a transaction that then committed. That is a decided value.
-
-## Open
-
-A sold-out row with hundreds of buyers and refunds per second alternates between the directions, and failed buyers hold their amounts until they roll back. With 600 debits and 200 credits
-per second at the bound it committed 3 to 230 per second. A failed debit could give up its amount.

@@ -1,0 +1,109 @@
+# What limits the Spring checkout
+
+## Problem
+
+One run of `scripts/bench-checkout` at 067bf915 gave Quorate 1,140 checkouts/s, against Seata's 796 and 4,180 without a coordinator. The JIT compilers took 1.9 of the services'
+8.7 ms, a third of the cores were idle, the p50 at 320/s was 37 ms, and 16 calls of `/debits` failed with status 500.
+
+## Method
+
+Three deployments of 0bcc57b4, A, B and C, each ran on an otherwise idle 32-core virtual machine, over loopback with fsync, after the benchmark's own warm-up. A temporary patch
+added steps of 2 to 8 s, flight recordings, and variants that alternated within one deployment. No audit found a violation. Seata was not measured.
+
+| | No coordinator, beside A | A | B | C |
+|---|---|---|---|---|
+| Checkouts/s; the concurrency limit | 4,370; 256 | 1,690 to 1,805; 256 | 1,420 to 1,500; 192 | 1,660 to 1,945; 192 |
+| Services' CPU there, in ms | 2.3 | 5.5 to 6.3 | 5.9 to 6.3 | 5.2 to 5.9 |
+| PostgreSQL's and MySQL's | 1.6 and 1.4 | 2.7 and 3.5 | 2.9 and 3.5 | 2.7 and 3.4 |
+| p50 at 320/s, in ms | 6.4 | 24 | 30 | |
+| Seconds that the virtual CPUs waited for the host, in about 240 s | | 195 | 314 | 96 |
+
+The rate falls as that steal time rises. So one run cannot show a change of under 30%, and only alternating steps compare.
+
+## The compilers
+
+**There is no deoptimization loop and no class churn.** In A, C2 worked for 79, 102, 6, 4 and 1 s in the first five intervals of 12 s, and the first step after a warm-up had 0.16 to 0.24 ms of JIT time.
+
+**The first refused lock request makes the services compile the request path again.** The warm-up's declined payments fail only in the wallet, and inside Spring MVC. In A, a step at the
+limit of 512 was followed by 951 deoptimizations, 542 new classes and 22 s of C2 within 12 s. The most frequent sites were the exception paths of Tomcat's filter chain, and `PoolQueue.updateWaiters`.
+
+| JIT time per checkout, in ms | Before the overload | The next steps |
+|---|---|---|
+| A, after 3 s at the limit of 512; steps of 8 s | 0.21 | 0.80, 0.31, 0.11 |
+| B, after 2 s at the limit of 1,024; steps of 6 s | 0.01 to 0.04 | 0.39, 1.13, 0.10 |
+
+The benchmark measures directly after its highest limit, so this probably explains the 1.9 ms. That run's compilations were not recorded, and I did not reproduce its 1,140/s.
+
+## The status 500
+
+All 157 failures of A were `LOCK_QUEUE_FULL` on stock rows, which is a correct 40001. The hottest product is in 0.95% of the carts, or 17 per second, and its lock lasts for the
+rest of a checkout, about 60 ms at the peak. So that row is saturated too.
+
+The example's participants do not handle the exception. A trial handler that answers 409 passed `CheckoutTest`, and is not merged yet. Its effect on the recompilation was not measured.
+
+## The rate
+
+**Requests queue for the stock service's 64 connections.** These are means in ms per checkout, from a recording of A at 1,711/s with a p50 of 139 ms:
+
+| | Order | Stock | Wallet |
+|---|---|---|---|
+| Waiting for a connection | 0.2 | **53.6** | under 0.1 |
+| Coordinator waits, with those for locks | 17.5 in two | 36.2 in three | 11.6 in two |
+| Database | 5.0 | 9.7 | 2.3 |
+
+A stock branch keeps its connection during three coordinator waits and eight round trips, about 36 ms in all, and 64 / 36 ms is the measured rate. A larger pool was not tried.
+
+**A wait takes 5 ms there, and no thread is saturated.** The busiest sampled loop thread was 46% busy, and the three clients' I/O threads used 0.5 cores together. The floor itself rose from 0.52 to 1.63 ms
+beside the load. The kernel's scheduler statistics of C show where more time goes:
+
+| Threads | Cores running | Threads in a run queue | Queueing per time slice, in ms |
+|---|---|---|---|
+| Request threads | 9.4 | 24.9 | 0.28 |
+| The nodes' loops | 0.9 | 1.6 | 0.31 |
+| The clients' I/O threads | 0.5 | 1.1 | 0.15 |
+| The nodes' log threads | 0.3 | 1.0 | 0.13 |
+
+Every thread on a wait's path queues for longer than it runs, although 7 cores are idle on average. My guess is that batched replies wake the request threads in bursts; that was not verified.
+
+**Roofline.** C used 25 cores at 1,937/s, or 12.8 ms per checkout. So without any queueing, 32 cores give 2,500/s, and three times Seata's rate is 2,390. The target needs less CPU as well as shorter waits.
+
+## The p50 at 320/s
+
+Means in ms from recordings of A, which raised the p50 from 24 to 30 ms, and from 6.4 to 9.6 without a coordinator.
+
+| | No coordinator | Quorate | Difference |
+|---|---|---|---|
+| Seven coordinator waits | | 11.3 | 11.3 |
+| MySQL | 2.2 | 5.7 | 3.4: three row selections 1.7, the definition lock 0.5, and longer updates and commits |
+| PostgreSQL | 2.4 | 5.5 | 3.1, of which the three commits with their undo records take about half |
+| Java and HTTP in the two participants | 2.5 | 6.8 | 4.3; without a recording, all three services use 4.1 ms more CPU |
+
+So the time beyond the waits is database work and the wrapper's CPU. It is not queueing: one checkout at a time takes 23 ms too.
+
+A wait took 1.6 ms. The benchmark measures its floor on an idle machine, but the databases sync the same disk: in B the floor was 0.52 ms idle and 1.07 ms beside 320 checkouts/s.
+The benchmark also times waits in the 2 s after a recording starts, when the JIT time is 0.8 ms instead of 0.02.
+
+## Options tried
+
+| Option | Result | Verdict |
+|---|---|---|
+| Batch level 0 instead of up to 44, in B | 1,420, 1,456 and 1,500/s became 1,874, 1,713 and 1,526. With four loop threads, 1,621, 1,550 and 1,639 became 1,846, 1,784 and 1,806 | Led to the next row |
+| The level starts at 6,000 requests/s instead of 2,000, in C | 1,659, 1,945, 1,902 and 1,939/s against 1,924, 1,890, 1,894 and 1,995 | **The gain did not repeat** on the quieter host. Not adopted |
+| The same for `checkout.toml --participants memory` at 3,000/s, two runs each | The p50 fell from 15.4 and 16.3 to 6.9 and 7.1 ms. Total CPU rose from 1,670 and 1,840 to 2,250 and 2,150 µs | Half the latency for 1.3 cores. Worth deciding with SQLite participants |
+| Four loop threads at all times, in B | 3 to 14% more at the peak in five of six pairs, and nothing at 320/s | Not adopted; not repeated on a quieter host |
+| `StatementCache` for MySQL and PostgreSQL, in B | The services' CPU fell by 0.22, 0.33 and 0.03 ms, and the p50 by 1.1 ms | Not adopted: its statements bypass the pool's error handling, and changes of the current database were not tested |
+
+## What to try next
+
+1. Shorten the stock branch. Its three waits and three row selections set the rate, and take a quarter of the p50. [Provisional results](../decisions/jdbc/provisional-results.md) would show the bound of that gain; they were not measured here.
+2. Reduce MySQL's CPU, which is 2.5 times the bare figure at the peak. `prepareStatement` is also 29% of the Java samples of the stock service's request threads.
+3. Remove thread hand-offs from a wait, first by sending from the caller's thread.
+4. In the benchmark, measure the floor beside the load, and report a step whose JIT time is high. Both change the figures and not the product.
+
+Half of Seata's p50 is 22 ms in the first run, whose bare checkout took 8.4. That leaves 13.6 ms, and the seven waits alone took 11 to 15.
+
+## Three runs of a3bfd28b
+
+`docs/reference/performance.md` has the medians. Over Seata in the same run, the rate was 3.10, 2.47 and 2.48, the p50 0.71, 0.77 and 0.63, and the p99 0.71, 0.68 and 0.57. Seata was unusually slow in the first.
+Runs of 5c106b41 alternated with them, but without the part `rate` and its long warm-up. Their counts compare (44.4 round trips, 16 waits), and their p50 of 126 to 262 ms does not.
+Its earlier, fully warmed medians were 1,000/s, a p50 of 96 ms, and 9.34, 8.57 and 4.74 ms of CPU in the services, PostgreSQL and MySQL. Release 0.2 had 2,270/s and 34 ms.

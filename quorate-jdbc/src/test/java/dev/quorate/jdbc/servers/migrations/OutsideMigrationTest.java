@@ -1,0 +1,153 @@
+package dev.quorate.jdbc.servers.migrations;
+
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.internal.migration.OutsideMigration;
+import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.EngineTest;
+import dev.quorate.jdbc.servers.TestCluster;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import javax.sql.DataSource;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What {@code quorate migrate} does around a migration that bypasses the wrapper. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+final class OutsideMigrationTest extends EngineTest {
+  private static final String UPDATE_SQL = "UPDATE stock SET quantity = 7 WHERE id = 1";
+  private static final String BACKFILL_SQL = "UPDATE stock SET depot = quantity";
+  private static final String FENCE_NAME = "quorate_migrate_has_not_finished";
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    createStock();
+  }
+
+  @Test
+  void backfillCopiesNoUndoneValue() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, UPDATE_SQL);
+    FutureTask<Boolean> migration =
+        new FutureTask<>(
+            () -> {
+              runMigration(TestCluster.TIMEOUT, () -> database.execute(BACKFILL_SQL));
+              return true;
+            });
+    Thread thread = new Thread(migration);
+    thread.start();
+    createWait().until(() -> migration.isDone() || thread.getState() == Thread.State.TIMED_WAITING);
+
+    wrapped.execute(transaction, "UPDATE stock SET quantity = 8 WHERE id = 2");
+    transaction.rollback();
+    migration.get();
+
+    assertThat(database.queryRows("SELECT depot FROM stock ORDER BY id"))
+        .containsExactly("10", "20", "30");
+    wrapped.assertUndone("stock", UPDATE_SQL);
+  }
+
+  @Test
+  void noBranchCommitsDuringTheMigration() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    CompletableFuture<Thread> writerThread = new CompletableFuture<>();
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+
+    runMigration(
+        TestCluster.TIMEOUT,
+        () -> {
+          writes.add(
+              wrapped.runAsync(
+                  transaction,
+                  connection -> {
+                    writerThread.complete(Thread.currentThread());
+                    connection.createStatement().execute(UPDATE_SQL);
+                  }));
+          createWait().until(() -> writes.get(0).isDone() || awaitsMigration(writerThread.join()));
+          database.execute(BACKFILL_SQL);
+        });
+
+    if (engine == Engine.SQLITE) {
+      assertThatThrownBy(writes.get(0)::join).hasMessageContaining(FENCE_NAME);
+    } else {
+      writes.get(0).join();
+    }
+    wrapped.rollBack(transaction);
+    assertThat(database.queryRows("SELECT * FROM stock WHERE id = 1")).containsExactly("1,10,10");
+  }
+
+  @Test
+  void timeoutRunsNothingAndReleasesTheDatabase() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, UPDATE_SQL);
+
+    assertThatThrownBy(() -> runMigration(Duration.ofMillis(100), () -> fail("The migration ran")))
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
+
+    wrapped.rollBack(transaction);
+    wrapped.assertUndone("stock", UPDATE_SQL);
+  }
+
+  @Test
+  void lostSessionsLetNoBranchCommitUntilALaterRunEnds() throws Exception {
+    List<Connection> connections = new ArrayList<>();
+    DataSource failingSource =
+        (DataSource)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {DataSource.class},
+                (proxy, method, arguments) -> {
+                  if (!connections.isEmpty() && connections.get(0).isClosed()) {
+                    throw new SQLException("The database is unreachable", "08001");
+                  }
+                  connections.add(DriverManager.getConnection(database.getUrl()));
+                  return connections.get(connections.size() - 1);
+                });
+
+    assertThatThrownBy(
+            () ->
+                OutsideMigration.runMigration(
+                    failingSource,
+                    TestCluster.TIMEOUT,
+                    () -> assertThatCode(connections.get(0)::close).doesNotThrowAnyException()))
+        .hasMessageContaining("cannot write until");
+
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    assertThatThrownBy(() -> wrapped.execute(transaction, UPDATE_SQL))
+        .hasMessageContaining(FENCE_NAME);
+    assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("10");
+    wrapped.rollBack(transaction);
+
+    runMigration(TestCluster.TIMEOUT, () -> {});
+    wrapped.assertUndone("stock", UPDATE_SQL);
+  }
+
+  private static boolean awaitsMigration(Thread thread) {
+    return List.of(thread.getStackTrace()).stream()
+        .anyMatch(frame -> frame.getMethodName().equals("awaitRelease"));
+  }
+
+  private void runMigration(Duration timeout, ThrowingCallable migration)
+      throws SQLException, IOException {
+    OutsideMigration.runMigration(
+        database.createDataSource(""),
+        timeout,
+        () -> assertThatCode(migration).doesNotThrowAnyException());
+  }
+}

@@ -1,0 +1,438 @@
+package dev.quorate.jdbc.servers.outbox;
+
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.internal.core.Resolution;
+import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.outbox.Outbox;
+import dev.quorate.jdbc.outbox.OutboxEvent;
+import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.RoundTripCounter;
+import dev.quorate.jdbc.servers.ScratchDatabase;
+import dev.quorate.jdbc.servers.TestCluster;
+import dev.quorate.jdbc.servers.WrappedDatabase;
+import dev.quorate.protocol.wire.UndoOrder;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An event is delivered if and only if its transaction commits. */
+class OutboxTest {
+  private static final String PRODUCTS = "dev.quorate.jdbc.servers.Engine#listProducts";
+  private static final String DEBIT = "UPDATE account SET balance = balance - 1 WHERE id = 1";
+
+  private final List<String> payloads = new CopyOnWriteArrayList<>();
+  private WrappedDatabase database;
+  private Outbox outbox;
+
+  @AfterEach
+  void closeDatabase() throws Exception {
+    if (outbox != null) {
+      outbox.close();
+    }
+    database.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
+  void onlyCommittedEventsAreDelivered(Engine engine) throws Exception {
+    openOutbox(new WrappedDatabase(engine));
+    outbox.addListener("mail", this::recordEvent);
+    GlobalTransaction undone = database.beginTransaction();
+    debitAndPublish(undone, "undone");
+    database.runInTransaction(undone, connection -> publishEvent(connection, "a", "undone alone"));
+    waitForRelayPass();
+    database.rollBack(undone);
+
+    GlobalTransaction committed = database.beginTransaction();
+    debitAndPublish(committed, "with a write \u20ac");
+    database.runInTransaction(committed, connection -> publishEvent(connection, "a", ""));
+    waitForRelayPass();
+    assertThat(payloads).isEmpty();
+    committed.commit();
+
+    waitUntilEmpty();
+    assertThat(payloads).containsExactly("with a write \u20ac", "");
+    assertThat(
+            QuorateSchema.findProblems(
+                database.getDatabase().getConnection(), DataSourceOptions.DEFAULTS))
+        .noneMatch(problem -> problem.subject().contains("outbox"));
+  }
+
+  @ParameterizedTest
+  @MethodSource(PRODUCTS)
+  void parkedUndoWithholdsItsEventsAndKeepDeletesThem(Engine engine) throws Exception {
+    openOutbox(new WrappedDatabase(engine));
+    outbox.addListener("mail", this::recordEvent);
+    for (String damage :
+        List.of(
+            "UPDATE account SET balance = 7",
+            "UPDATE quorate_undo SET payload = 'x' WHERE payload IS NOT NULL")) {
+      GlobalTransaction transaction = database.beginTransaction();
+      debitAndPublish(transaction, "parked");
+      database.getDatabase().execute(damage);
+      int conflictCount = database.getInstance().getConflicts().size();
+      transaction.rollback();
+      createWait().until(() -> database.getInstance().getConflicts().size() > conflictCount);
+      waitForRelayPass();
+
+      createWait()
+          .until(
+              () ->
+                  TestCluster.resolveConflict(
+                      database.getDatabase().getName(), transaction.getId(), UndoOrder.Mode.KEEP));
+
+      waitUntilEmpty();
+      assertThat(payloads).isEmpty();
+    }
+  }
+
+  /** The coordinator reports neither outcome, as after its expiry. */
+  @ParameterizedTest
+  @EnumSource(Resolution.class)
+  void repairReleasesEventsOnlyByACommit(Resolution resolution) throws Exception {
+    openOutbox(new WrappedDatabase(Engine.POSTGRESQL));
+    outbox.addListener("mail", this::recordEvent);
+    GlobalTransaction transaction = database.beginTransaction();
+    debitAndPublish(transaction, "repaired");
+    ScratchDatabase scratch = database.getDatabase();
+
+    try (RecordRepair repair = new RecordRepair(scratch.createDataSource(""), scratch.getName())) {
+      assertThat(repair.describeChanges(transaction.getId()))
+          .anyMatch(line -> line.startsWith("Events "));
+      repair.resolveRecords(transaction.getId(), resolution);
+    }
+
+    waitUntilEmpty();
+    assertThat(payloads).hasSize(resolution == Resolution.COMMIT ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource(PRODUCTS)
+  void eventsFollowSavepointsAndLocalRollbacks(Engine engine) throws Exception {
+    openOutbox(new WrappedDatabase(engine));
+    WrappedDatabase.ConnectionAction action =
+        connection -> {
+          connection.setAutoCommit(false);
+          publishEvent(connection, "a", "kept");
+          Savepoint savepoint = connection.setSavepoint();
+          publishEvent(connection, "a", "discarded");
+          connection.rollback(savepoint);
+          connection.commit();
+        };
+    GlobalTransaction transaction = database.beginTransaction();
+    database.runInTransaction(transaction, action);
+    transaction.commit();
+    try (Connection connection = database.getInstance().getDataSource().getConnection()) {
+      action.runAction(connection);
+      publishEvent(connection, "a", "rolled back");
+      assertThatThrownBy(() -> Queries.executeSql(connection, "SAVEPOINT by_text"))
+          .hasMessageContaining("has published an event");
+      assertThatThrownBy(() -> Queries.executeSql(connection, "CREATE TABLE other (id INT)"))
+          .hasMessageContaining("has published an event");
+      connection.rollback();
+    }
+
+    outbox.addListener("mail", this::recordEvent);
+
+    waitUntilEmpty();
+    assertThat(payloads).containsExactly("kept", "kept");
+  }
+
+  @ParameterizedTest
+  @MethodSource(PRODUCTS)
+  void writersOfOneRowDeliverInCommitOrder(Engine engine) throws Exception {
+    openOutbox(new WrappedDatabase(engine));
+    outbox.addListener("mail", this::recordEvent);
+    GlobalTransaction first = database.beginTransaction();
+    GlobalTransaction second = database.beginTransaction();
+    database.execute(first, DEBIT);
+    CompletableFuture<Void> waiter = database.runAsync(second, createDebit("second"));
+    createWait().until(() -> database.readStatus().waiterCount() > 0);
+    database.runInTransaction(first, connection -> publishEvent(connection, "a", "first"));
+
+    first.commit();
+    waiter.join();
+    second.commit();
+    try (Connection connection = database.getInstance().getDataSource().getConnection()) {
+      createDebit("local").runAction(connection);
+    }
+
+    waitUntilEmpty();
+    assertThat(payloads).containsExactly("first", "second", "local");
+  }
+
+  @ParameterizedTest
+  @MethodSource(PRODUCTS)
+  void failedEventBacksOffAndDelaysOnlyItsKey(Engine engine) throws Exception {
+    openOutbox(new WrappedDatabase(engine));
+    AtomicBoolean isRepaired = new AtomicBoolean();
+    List<UUID> attemptIds = new CopyOnWriteArrayList<>();
+    List<Long> attemptNanos = new CopyOnWriteArrayList<>();
+    UUID id = publishLocally("a", "rejected");
+    publishLocally("a", "successor");
+    publishLocally("b", "other key");
+
+    outbox.addBatchListener(
+        "mail",
+        events -> {
+          if (new String(events.get(0).payload(), UTF_8).equals("rejected") && !isRepaired.get()) {
+            attemptIds.add(events.get(0).id());
+            attemptNanos.add(System.nanoTime());
+            throw new AssertionError("The broker's limit\0 is exceeded");
+          }
+          events.forEach(this::recordEvent);
+        });
+
+    createWait().until(() -> !payloads.isEmpty() && attemptIds.size() >= 3);
+    assertThat(payloads).containsExactly("other key");
+    assertThat(attemptIds).containsOnly(id);
+    assertThat(TimeUnit.NANOSECONDS.toMillis(attemptNanos.get(2) - attemptNanos.get(0)))
+        .isGreaterThan(590);
+    assertThat(outbox.listBacklogs().get(0).sampleFailure()).contains("The broker's limit");
+    isRepaired.set(true);
+    waitUntilEmpty();
+    assertThat(payloads).containsExactly("other key", "rejected", "successor");
+  }
+
+  @ParameterizedTest
+  @MethodSource(PRODUCTS)
+  void blockedListenerHoldsNoConnectionAndNoLock(Engine engine) throws Exception {
+    // Phase two retains one of the two connections.
+    openOutbox(
+        new WrappedDatabase(
+            new ScratchDatabase(engine),
+            pool -> pool.setMaximumPoolSize(2),
+            DataSourceOptions.builder().disableStrictMode()));
+    CountDownLatch listenerStart = new CountDownLatch(1);
+    CountDownLatch listenerEnd = new CountDownLatch(1);
+    outbox.addListener(
+        "mail",
+        event -> {
+          listenerStart.countDown();
+          listenerEnd.await();
+        });
+    outbox.addListener("audit", this::recordEvent);
+    GlobalTransaction first = database.beginTransaction();
+    debitAndPublish(first, "blocked");
+    first.commit();
+    createWait().until(() -> listenerStart.getCount() == 0);
+
+    GlobalTransaction second = database.beginTransaction();
+    debitAndPublish(second, "undone");
+    database.rollBack(second);
+    try (Connection connection = database.getInstance().getDataSource().getConnection()) {
+      outbox.publishEvent(connection, "audit", "orders", "a", "audited".getBytes(UTF_8));
+    }
+
+    createWait().until(() -> payloads.contains("audited"));
+    listenerEnd.countDown();
+    waitUntilEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource(PRODUCTS)
+  void backlogOfManyPagesKeepsTheOrderOfEachKey(Engine engine) throws Exception {
+    openOutbox(new WrappedDatabase(engine));
+    GlobalTransaction undecided = database.beginTransaction();
+    GlobalTransaction committed = database.beginTransaction();
+    for (GlobalTransaction transaction : List.of(undecided, committed)) {
+      database.runInTransaction(
+          transaction,
+          connection -> {
+            connection.setAutoCommit(false);
+            for (int index = 0; index < 1_500; index++) {
+              String key = transaction.equals(undecided) ? "0" : Integer.toString(index % 3);
+              publishEvent(connection, key, Integer.toString(index));
+            }
+            connection.commit();
+          });
+    }
+    committed.commit();
+
+    outbox.addListener("mail", this::recordEvent);
+
+    createWait().until(() -> payloads.size() >= 1_000);
+    assertThat(payloads).noneMatch(payload -> Integer.parseInt(payload) % 3 == 0);
+    database.rollBack(undecided);
+    waitUntilEmpty();
+    for (int key : List.of(0, 1, 2)) {
+      assertThat(
+              payloads.stream().distinct().map(Integer::valueOf).filter(index -> index % 3 == key))
+          .isEqualTo(IntStream.range(0, 500).mapToObj(index -> 3 * index + key).toList());
+    }
+  }
+
+  @Test
+  void eventsOfABranchCostOneStatementAndNoCoordinatorRequest() throws Exception {
+    ScratchDatabase scratch = new ScratchDatabase(Engine.POSTGRESQL);
+    int port = URI.create(scratch.getUrl().substring("jdbc:".length())).getPort();
+    try (RoundTripCounter counter = new RoundTripCounter(port)) {
+      String url = scratch.getUrl().replace(":" + port, ":" + counter.getPort());
+      openOutbox(
+          new WrappedDatabase(scratch, pool -> pool.setJdbcUrl(url), DataSourceOptions.builder()));
+      database.getInstance().stopClusterDeliveries();
+      AtomicInteger requestCount = new AtomicInteger();
+      database
+          .getInstance()
+          .setCoordinatorInterceptor(
+              (method, arguments, invocation) -> {
+                if (method.getName().matches("(acquire|check).*")) {
+                  requestCount.incrementAndGet();
+                }
+                return invocation.call();
+              });
+      List<Integer> roundTripCounts = new ArrayList<>();
+      List<Integer> requestCounts = new ArrayList<>();
+      for (int eventCount : List.of(0, 3)) {
+        // The minimum excludes the periodic checks of the pool and of the catalog.
+        int minRoundTripCount = Integer.MAX_VALUE;
+        for (int index = 0; index < 10; index++) {
+          GlobalTransaction transaction = database.beginTransaction();
+          counter.takeCount();
+          requestCount.set(0);
+          database.runInTransaction(
+              transaction,
+              connection -> {
+                connection.setAutoCommit(false);
+                Queries.executeSql(connection, DEBIT);
+                for (int eventIndex = 0; eventIndex < eventCount; eventIndex++) {
+                  publishEvent(connection, "a", "counted");
+                }
+                connection.commit();
+              });
+          minRoundTripCount = Math.min(minRoundTripCount, counter.takeCount());
+          transaction.commit();
+        }
+        roundTripCounts.add(minRoundTripCount);
+        requestCounts.add(requestCount.get());
+      }
+      assertThat(roundTripCounts.get(1)).isEqualTo(roundTripCounts.get(0) + 1);
+      assertThat(requestCounts.get(1)).isPositive().isEqualTo(requestCounts.get(0));
+    }
+  }
+
+  @Test
+  void blockedCallsOnAllWorkersDelayOnlyTheirOwnKeys() throws Exception {
+    openOutbox(new WrappedDatabase(Engine.SQLITE));
+    CountDownLatch listenerStarts = new CountDownLatch(8);
+    CountDownLatch listenerEnd = new CountDownLatch(1);
+    outbox.addListener(
+        "mail",
+        event -> {
+          if (event.payload().length == 0) {
+            listenerStarts.countDown();
+            listenerEnd.await();
+          } else {
+            recordEvent(event);
+          }
+        });
+    for (int key = 0; key < 8; key++) {
+      publishLocally(Integer.toString(key), "");
+    }
+    createWait().until(() -> listenerStarts.getCount() == 0);
+
+    publishLocally("0", "same key");
+    publishLocally("8", "other key");
+
+    createWait().until(() -> !payloads.isEmpty());
+    assertThat(payloads).containsExactly("other key");
+    listenerEnd.countDown();
+    waitUntilEmpty();
+    assertThat(payloads).containsExactly("other key", "same key");
+  }
+
+  @Test
+  void invalidEventRollsItsTransactionBack() throws Exception {
+    openOutbox(new WrappedDatabase(Engine.SQLITE));
+    GlobalTransaction transaction = database.beginTransaction();
+
+    assertThatThrownBy(() -> debitAndPublish(transaction, "x".repeat(Outbox.MAX_PAYLOAD_BYTES + 1)))
+        .hasMessageContaining("the limit is");
+
+    assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+  }
+
+  @Test
+  void dataSourceWithoutAnOutboxHasNoEventTable() throws Exception {
+    database = new WrappedDatabase(Engine.SQLITE);
+
+    assertThatThrownBy(() -> Outbox.openExisting(database.getInstance().getDataSource()))
+        .hasMessageContaining("`quorate schema` prints");
+  }
+
+  private void openOutbox(WrappedDatabase wrapped) throws SQLException {
+    database = wrapped;
+    database
+        .getDatabase()
+        .execute(
+            "CREATE TABLE account (id INT PRIMARY KEY, balance INT)",
+            "INSERT INTO account VALUES (1, 100)");
+    outbox = Outbox.open(database.getInstance().getDataSource());
+  }
+
+  private void recordEvent(OutboxEvent event) {
+    if (event.key() != null) {
+      payloads.add(new String(event.payload(), UTF_8));
+    }
+  }
+
+  /** Waits until the relay has delivered an event that follows all others. */
+  private void waitForRelayPass() throws SQLException {
+    String query =
+        "SELECT 1 FROM quorate_outbox WHERE event_id = '" + publishLocally(null, "") + "'";
+    createWait().until(() -> database.getDatabase().queryRows(query).isEmpty());
+  }
+
+  private void waitUntilEmpty() {
+    createWait().until(outbox::listBacklogs, List::isEmpty);
+  }
+
+  private void debitAndPublish(GlobalTransaction transaction, String payload) throws SQLException {
+    database.runInTransaction(transaction, createDebit(payload));
+  }
+
+  /** The event precedes the write, as it does when an ORM flushes at the commit. */
+  private WrappedDatabase.ConnectionAction createDebit(String payload) {
+    return connection -> {
+      connection.setAutoCommit(false);
+      publishEvent(connection, "a", payload);
+      Queries.executeSql(connection, DEBIT);
+      connection.commit();
+    };
+  }
+
+  private UUID publishLocally(String key, String payload) throws SQLException {
+    try (Connection connection = database.getInstance().getDataSource().getConnection()) {
+      return publishEvent(connection, key, payload);
+    }
+  }
+
+  private UUID publishEvent(Connection connection, String key, String payload) throws SQLException {
+    return outbox.publishEvent(connection, "mail", "orders", key, payload.getBytes(UTF_8));
+  }
+}

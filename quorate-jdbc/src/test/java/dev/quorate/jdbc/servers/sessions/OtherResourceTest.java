@@ -1,0 +1,51 @@
+package dev.quorate.jdbc.servers.sessions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.servers.EngineTest;
+import dev.quorate.jdbc.servers.ScratchDatabase;
+import dev.quorate.jdbc.servers.WrappedDatabase;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The locks of one resource do not protect the tables of another on the same server. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
+class OtherResourceTest extends EngineTest {
+  @Test
+  void functionOfTheSameNameInAnotherResourceIsIgnored() throws Exception {
+    try (WrappedDatabase other = new WrappedDatabase(engine)) {
+      for (ScratchDatabase each : List.of(database, other.getDatabase())) {
+        each.execute(
+            "CREATE TABLE sale (id INT PRIMARY KEY)",
+            "CREATE FUNCTION count_sales() RETURNS BIGINT %s RETURN (SELECT count(*) FROM sale)"
+                .formatted(chooseSql("", "READS SQL DATA")));
+      }
+      wrapped.assertUndone("sale", "SELECT count_sales()", "INSERT INTO sale VALUES (1)");
+    }
+  }
+
+  @Test
+  void writeToSchemaOfAnotherResourceIsRefused() throws Exception {
+    createStock();
+    String table = database.getName() + ".stock";
+    String update = "UPDATE " + table + " SET quantity = 0 WHERE id = 1";
+    try (WrappedDatabase other = new WrappedDatabase(engine);
+        Connection local = other.getInstance().getDataSource().getConnection()) {
+      other.assertRefused(table, update, "belongs to another resource");
+      assertThatThrownBy(() -> Queries.executeSql(local, update))
+          .hasMessageContaining("belongs to another resource");
+      assertThat(Queries.queryStrings(local, "SELECT quantity FROM " + table + " WHERE id = 1"))
+          .containsExactly("10");
+      other.getDatabase().execute("CREATE TABLE copy (id INT PRIMARY KEY)");
+      String copy = "INSERT INTO copy SELECT id FROM " + table;
+      other.assertRefused("copy", copy, "belongs to another resource");
+      assertThatThrownBy(() -> Queries.executeSql(local, copy))
+          .hasMessageContaining("belongs to another resource");
+      assertThat(other.getDatabase().dumpTable("copy")).isEmpty();
+    }
+  }
+}
