@@ -49,6 +49,8 @@ That needs the event trigger of the DDL guard. Without it the checks run each ti
 
 - The epoch is random, because a counter could repeat after a restore.
 - A sequence moves before its DDL commits. So the trigger first takes a shared advisory lock, and a reader discards an epoch if it then finds that lock.
+- Disabling the trigger fires no trigger, and at first left DDL unnoticed until the next refresh. The epoch now contains the `xmin` of the trigger's row, which a volatile function reads with a new snapshot.
+- From PostgreSQL 17 on, a superuser's `SET event_triggers = off` leaves no trace, so those servers get no epoch and always run the full check.
 - A changed epoch fails nothing. The full check runs until the [refresh](definition-refresh.md) has read the new one.
 - A driver that prepares statements gets no epoch, because each DDL would change their text.
 

@@ -195,6 +195,36 @@ class CodeGuardTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ddlWithDisabledEpochTriggerIsDetected(boolean isEnabledAgain) throws Exception {
+    String query = "SELECT lower(sku) FROM item WHERE id > ?";
+    String enableSql = "ALTER EVENT TRIGGER quorate_renew_epoch ENABLE ALWAYS";
+    try (WrappedDatabase wrapped = wrapDatabase("", 0)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.runInTransaction(transaction, connection -> execute(connection, query));
+      try {
+        database.execute(
+            "ALTER EVENT TRIGGER quorate_renew_epoch DISABLE",
+            "CREATE FUNCTION lower(varchar) RETURNS text" + WRITER.formatted("''"));
+        if (isEnabledAgain) {
+          database.execute(enableSql);
+        }
+
+        assertThatThrownBy(
+                () ->
+                    wrapped.runInTransaction(transaction, connection -> execute(connection, query)))
+            .isInstanceOf(SQLFeatureNotSupportedException.class);
+      } finally {
+        database.execute(enableSql);
+      }
+
+      wrapped.rollBack(transaction);
+      assertThat(database.queryRows("SELECT 1 FROM side_effect WHERE is_called")).isEmpty();
+    }
+  }
+
   @Test
   void statementsOutliveTheRemovalOfTheEpoch() throws Exception {
     try (WrappedDatabase wrapped = wrapDatabase("", 0)) {

@@ -19,11 +19,16 @@ public final class SchemaEpoch {
   /** The keys of an advisory lock, which a transaction holds from its first DDL to its end. */
   private static final String LOCK_KEYS = "1903521650, 1701867363";
 
-  /** The search path counts, because a role or a temporary table can change it without DDL. */
+  /**
+   * The search path counts, because a role or a temporary table can change it without DDL. So does
+   * the version of the trigger's row, because disabling the trigger fires no trigger. Only a
+   * volatile function under READ COMMITTED reads the latest version.
+   */
   private static final String EPOCH_SQL =
       """
       pg_catalog.concat(CAST(CAST('quorate_guard.epoch' AS regclass) AS oid), ' ',
-        pg_catalog.pg_sequence_last_value('quorate_guard.epoch'), pg_catalog.current_schemas(true))\
+        pg_catalog.pg_sequence_last_value('quorate_guard.epoch'), pg_catalog.current_schemas(true),
+        pg_catalog.current_setting('transaction_isolation'), quorate_guard.read_trigger_version())\
       """;
 
   /** They follow the creation of the schema {@code quorate_guard}. */
@@ -42,6 +47,13 @@ public final class SchemaEpoch {
           """
               .formatted(LOCK_KEYS),
           """
+          CREATE FUNCTION quorate_guard.read_trigger_version() RETURNS text LANGUAGE plpgsql VOLATILE AS $$
+          BEGIN
+            RETURN (SELECT xmin FROM pg_catalog.pg_event_trigger WHERE evtname OPERATOR(pg_catalog.=) '%s' LIMIT 1);
+          END $$\
+          """
+              .formatted(TRIGGER_NAME),
+          """
           CREATE FUNCTION quorate_guard.has_epoch(expected_epoch text) RETURNS boolean
           LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$ BEGIN RETURN expected_epoch = %s; END $$\
           """
@@ -49,14 +61,18 @@ public final class SchemaEpoch {
           "CREATE EVENT TRIGGER %s ON ddl_command_start EXECUTE FUNCTION quorate_guard.renew_epoch()"
               .formatted(TRIGGER_NAME),
           "ALTER EVENT TRIGGER %s ENABLE ALWAYS".formatted(TRIGGER_NAME),
-          "GRANT EXECUTE ON FUNCTION quorate_guard.has_epoch TO PUBLIC");
+          "GRANT EXECUTE ON FUNCTION quorate_guard.has_epoch, quorate_guard.read_trigger_version TO PUBLIC");
 
-  /** A standby does not see the locks of the primary's DDL, nor a fixed snapshot its result. */
+  /**
+   * A standby does not see the locks of the primary's DDL, nor a fixed snapshot its result. From
+   * PostgreSQL 17 on, the setting {@code event_triggers} lets DDL skip the trigger without a trace.
+   */
   private static final String IS_USABLE_SQL =
       """
       SELECT FROM pg_catalog.pg_event_trigger JOIN pg_catalog.pg_proc p ON p.oid = evtfoid
       WHERE evtname = '%s' AND evtenabled = 'A' AND has_schema_privilege(pronamespace, 'USAGE')
         AND NOT pg_is_in_recovery() AND current_setting('transaction_isolation') = 'read committed'
+        AND current_setting('event_triggers', true) IS NULL
       """
           .formatted(TRIGGER_NAME);
 
@@ -92,7 +108,10 @@ public final class SchemaEpoch {
       return null;
     }
     String epoch = Queries.queryString(connection, "SELECT " + EPOCH_SQL);
-    return hasRow(connection, IS_LOCKED_SQL) || !SIMPLE_TEXT.matcher(epoch).matches()
+    // The trigger may have been disabled after the first query.
+    return !hasRow(connection, IS_USABLE_SQL)
+            || hasRow(connection, IS_LOCKED_SQL)
+            || !SIMPLE_TEXT.matcher(epoch).matches()
         ? null
         : epoch;
   }
