@@ -14,9 +14,15 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,7 +47,14 @@ class CheckoutTest {
         ChildProcesses processes = new ChildProcesses(directory)) {
       String seed = startCluster(processes);
       Child stock = startService(processes, seed, "stock", mariadb.createDatabase("stock"));
-      Child wallet = startService(processes, seed, "wallet", postgresql.createDatabase("wallet"));
+      String walletJdbcUrl = postgresql.createDatabase("wallet");
+      Child wallet =
+          startService(
+              processes,
+              seed,
+              "wallet",
+              walletJdbcUrl,
+              "--quorate.data-source.lock-wait-timeout=60s");
       String stockUrl = waitForUrl(stock);
       String walletUrl = waitForUrl(wallet);
       Child order =
@@ -76,6 +89,35 @@ class CheckoutTest {
                 assertThat(fetchBody(ordersUrl))
                     .isEqualTo("[{\"id\":%s,\"status\":\"PAID\"}]", committed.body());
               });
+
+      assertThat(sendConflictingCheckout(ordersUrl, walletJdbcUrl).body())
+          .startsWith("Rolled back: 409")
+          .contains("Another checkout has locked");
+    }
+  }
+
+  /** Sends a checkout while another one, which waits for the wallet's row, holds its products. */
+  private HttpResponse<String> sendConflictingCheckout(String ordersUrl, String walletJdbcUrl)
+      throws Exception {
+    try (Connection connection = DriverManager.getConnection(walletJdbcUrl);
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("SELECT 1 FROM wallet FOR UPDATE");
+      var lockHolder = new FutureTask<>(() -> sendPost(ordersUrl, CART.formatted(4)));
+      new Thread(lockHolder).start();
+      await().atMost(TIMEOUT).until(() -> hasLockWaiter(statement));
+
+      HttpResponse<String> response = sendPost(ordersUrl, CART.formatted(1));
+
+      connection.rollback();
+      assertThat(lockHolder.get().body()).startsWith("Rolled back");
+      return response;
+    }
+  }
+
+  private static boolean hasLockWaiter(Statement statement) throws SQLException {
+    try (ResultSet waiters = statement.executeQuery("SELECT 1 FROM pg_locks WHERE NOT granted")) {
+      return waiters.next();
     }
   }
 

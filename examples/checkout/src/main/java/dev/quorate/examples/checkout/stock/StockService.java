@@ -1,10 +1,12 @@
 package dev.quorate.examples.checkout.stock;
 
+import dev.quorate.examples.checkout.ConflictResponses;
 import dev.quorate.spring.GlobalTransactional;
 import dev.quorate.spring.GlobalTransactional.Propagation;
 import java.util.Comparator;
 import java.util.List;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.context.annotation.Import;
 import org.springframework.http.HttpStatus;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -17,6 +19,7 @@ import org.springframework.web.server.ResponseStatusException;
 /** A participant that uses MyBatis. */
 @SpringBootApplication
 @RestController
+@Import(ConflictResponses.class)
 public class StockService {
   record Debit(String sku, int quantity) {}
 

@@ -1,8 +1,10 @@
 package dev.quorate.examples.checkout.wallet;
 
+import dev.quorate.examples.checkout.ConflictResponses;
 import dev.quorate.spring.GlobalTransactional;
 import dev.quorate.spring.GlobalTransactional.Propagation;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.context.annotation.Import;
 import org.springframework.http.HttpStatus;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.transaction.annotation.Transactional;
@@ -16,6 +18,7 @@ import org.springframework.web.server.ResponseStatusException;
 /** A participant that uses {@link JdbcTemplate}. */
 @SpringBootApplication
 @RestController
+@Import(ConflictResponses.class)
 public class WalletService {
   record Payment(long customerId, long orderId, long amount) {}
 
