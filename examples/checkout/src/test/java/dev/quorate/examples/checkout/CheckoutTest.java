@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CheckoutTest {
   private static final String QUORATE = System.getProperty("quorate.command");
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final String CONFLICT_TEXT = "Another checkout has locked";
   private static final String CART =
       """
       {"customerId": 1, "items": [
@@ -46,7 +47,13 @@ class CheckoutTest {
         DatabaseServer mariadb = DatabaseServer.start(DatabaseProduct.MARIADB);
         ChildProcesses processes = new ChildProcesses(directory)) {
       String seed = startCluster(processes);
-      Child stock = startService(processes, seed, "stock", mariadb.createDatabase("stock"));
+      Child stock =
+          startService(
+              processes,
+              seed,
+              "stock",
+              mariadb.createDatabase("stock"),
+              "--quorate.data-source.lock-wait-timeout=1s");
       String walletJdbcUrl = postgresql.createDatabase("wallet");
       Child wallet =
           startService(
@@ -57,19 +64,20 @@ class CheckoutTest {
               "--quorate.data-source.lock-wait-timeout=60s");
       String stockUrl = waitForUrl(stock);
       String walletUrl = waitForUrl(wallet);
+      String ordersJdbcUrl = postgresql.createDatabase("orders");
       Child order =
           startService(
               processes,
               seed,
               "order",
-              postgresql.createDatabase("orders"),
+              ordersJdbcUrl,
               "--checkout.stock-url=" + stockUrl,
               "--checkout.wallet-url=" + walletUrl);
       String ordersUrl = waitForUrl(order) + "/orders";
 
-      HttpResponse<String> committed = sendPost(ordersUrl, CART.formatted(4));
-      HttpResponse<String> unpaid = sendPost(ordersUrl, CART.formatted(4));
-      HttpResponse<String> outOfStock = sendPost(ordersUrl, CART.formatted(11));
+      HttpResponse<String> committed = sendUntilNoConflict(ordersUrl, 4);
+      HttpResponse<String> unpaid = sendUntilNoConflict(ordersUrl, 4);
+      HttpResponse<String> outOfStock = sendUntilNoConflict(ordersUrl, 11);
       HttpResponse<String> withoutTransaction =
           sendPost(walletUrl + "/payments", "{\"customerId\": 1, \"orderId\": 1, \"amount\": 1}");
 
@@ -90,29 +98,44 @@ class CheckoutTest {
                     .isEqualTo("[{\"id\":%s,\"status\":\"PAID\"}]", committed.body());
               });
 
-      assertThat(sendConflictingCheckout(ordersUrl, walletJdbcUrl).body())
-          .startsWith("Rolled back: 409")
-          .contains("Another checkout has locked");
+      assertFailuresOfBlockedCheckout(ordersUrl, ordersJdbcUrl, walletJdbcUrl);
     }
   }
 
-  /** Sends a checkout while another one, which waits for the wallet's row, holds its products. */
-  private HttpResponse<String> sendConflictingCheckout(String ordersUrl, String walletJdbcUrl)
-      throws Exception {
-    try (Connection connection = DriverManager.getConnection(walletJdbcUrl);
-        Statement statement = connection.createStatement()) {
-      connection.setAutoCommit(false);
-      statement.execute("SELECT 1 FROM wallet FOR UPDATE");
-      var lockHolder = new FutureTask<>(() -> sendPost(ordersUrl, CART.formatted(4)));
-      new Thread(lockHolder).start();
-      await().atMost(TIMEOUT).until(() -> hasLockWaiter(statement));
+  /**
+   * Blocks a checkout at the wallet's row. A second one conflicts with its products, and the first
+   * then finds its order deleted, as by the undo after a timeout.
+   */
+  private void assertFailuresOfBlockedCheckout(
+      String ordersUrl, String ordersJdbcUrl, String walletJdbcUrl) throws Exception {
+    try (Connection wallet = DriverManager.getConnection(walletJdbcUrl);
+        Statement walletStatement = wallet.createStatement();
+        Connection orders = DriverManager.getConnection(ordersJdbcUrl);
+        Statement ordersStatement = orders.createStatement()) {
+      wallet.setAutoCommit(false);
+      walletStatement.execute("SELECT 1 FROM wallet FOR UPDATE");
+      var blockedCheckout = new FutureTask<>(() -> sendUntilNoConflict(ordersUrl, 1));
+      new Thread(blockedCheckout).start();
+      await().atMost(TIMEOUT).until(() -> hasLockWaiter(walletStatement));
 
-      HttpResponse<String> response = sendPost(ordersUrl, CART.formatted(1));
+      HttpResponse<String> conflicting = sendPost(ordersUrl, CART.formatted(1));
+      ordersStatement.execute("DELETE FROM order_line");
+      ordersStatement.execute("DELETE FROM purchase_order");
+      wallet.rollback();
 
-      connection.rollback();
-      assertThat(lockHolder.get().body()).startsWith("Rolled back");
-      return response;
+      assertThat(conflicting.body()).startsWith("Rolled back: 409").contains(CONFLICT_TEXT);
+      assertThat(blockedCheckout.get().body()).startsWith("Rolled back");
     }
+  }
+
+  /** Repeats a checkout while the undo of an earlier one still locks its products. */
+  private HttpResponse<String> sendUntilNoConflict(String ordersUrl, int cupCount) {
+    return await()
+        .atMost(TIMEOUT)
+        .pollInSameThread()
+        .until(
+            () -> sendPost(ordersUrl, CART.formatted(cupCount)),
+            response -> !response.body().contains(CONFLICT_TEXT));
   }
 
   private static boolean hasLockWaiter(Statement statement) throws SQLException {

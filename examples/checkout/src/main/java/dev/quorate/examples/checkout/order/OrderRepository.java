@@ -3,6 +3,7 @@ package dev.quorate.examples.checkout.order;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.PersistenceContext;
 import java.util.List;
+import org.springframework.dao.DataRetrievalFailureException;
 import org.springframework.stereotype.Repository;
 import org.springframework.transaction.annotation.Transactional;
 
@@ -19,7 +20,12 @@ class OrderRepository {
   }
 
   void markPaid(long orderId) {
-    entityManager.find(PurchaseOrder.class, orderId).markPaid();
+    PurchaseOrder order = entityManager.find(PurchaseOrder.class, orderId);
+    if (order == null) {
+      throw new DataRetrievalFailureException(
+          "Order " + orderId + " was undone, because its checkout has timed out or failed");
+    }
+    order.markPaid();
   }
 
   @Transactional(readOnly = true)
