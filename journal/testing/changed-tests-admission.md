@@ -14,3 +14,8 @@
 
 `GrayFailureTest` lost seed 3 at half of the bandwidth without need. It passes, and is restored. `LeaderBalanceTest` asserts the documented quarantine with bounds on both sides,
 the higher request cost keeps a precondition true, and the other changes are as strict.
+
+## A backlog that shrinks
+
+`ServiceAdmissionTest#shortStallNearTheCapacityCausesNoRefusal` and `overloadThatFollowsAStallIsRefusedWithVirtualThreads` are no longer expected to fail. Each runs its former seed and nine more.
+The model now reports the length of its server's queue, as Tomcat and Jetty do.

@@ -16,6 +16,32 @@ and with a timeout of 30 s they tolerate 3 s of queueing. They cannot see the we
 
 The first three were rejected by reasoning. The price of the tolerance is that the first 5 s of an overload queue: at four times the capacity, their last requests wait about 4 s.
 
+### A backlog that shrinks
+
+That rule had two faults after a stall of 2 s. With all threads busy it could not see whether the server's queue grew, so it refused requests at 70% of the capacity. With virtual threads it compared
+the fastest transaction with that of the last interval without growth. A shared processor finishes transactions in waves, so such an interval soon occurred inside the overload, and nothing was ever refused.
+
+Both were stand-ins for one quantity, the **backlog**: the open transactions and the server's queue, which Tomcat and Jetty expose. `BacklogTrend` counts the intervals in which it has not shrunk by more than
+the deviation of the arrivals. It keeps nothing from before the count, so no baseline can drift.
+
+| Option | Verdict |
+|---|---|
+| The arrivals exceed the best interval's throughput | Rejected by reasoning. At the server's connection limit, or behind a proxy's pool, the visible arrivals equal the throughput |
+| A queue of Quorate's own in front of virtual threads | Rejected by reasoning. It needs a fixed limit, which such services have chosen not to have |
+| With free threads, each interval must grow by a tenth of its throughput | Noise restarted the count. An overload of 17% stayed undetected for 30 s with 7 of 40 seeds |
+| **With free threads, the whole count must grow by a twentieth** | Detected with all seeds |
+
+The table has the seeds, of 40, with any refusal within 30 s of a stall in the model. The load is a share of what the server finishes with a backlog, which is 441/s with 200 threads and 300/s with virtual ones.
+
+| Threads, load | Stall of 2 s | 4 s | 10 s |
+|---|---|---|---|
+| 200, 34% to 91% | 0 | 0 | 0 |
+| 200, 94% | 0 | 1 | 0 |
+| 200, 96% | 14 | 9 | 9 |
+| 200, 102% | 39 | 40 | 40 |
+| Virtual, 50% and 83% | 0 | 0 | 0 |
+| Virtual, 117% to 150% | 40 | 40 | 40 |
+
 ## The limit
 
 The limit is the throughput times a target latency. That is stable at saturation, but shrinks to nothing if the work takes longer than the target by itself. The figures are from the model of `ServiceAdmissionTest`, with a capacity of 500/s, 1,000 threads and 2,000/s offered.

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.admission.WebServerQueue;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -15,6 +16,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -38,6 +41,7 @@ import org.springframework.web.bind.annotation.RestController;
 class OverloadTest {
   private static final int THREAD_COUNT = 24;
   private static final Semaphore COMPLETION_PERMITS = new Semaphore(0);
+  private static final Semaphore UNBLOCK_PERMITS = new Semaphore(0);
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -63,6 +67,11 @@ class OverloadTest {
     @PostMapping("/slow")
     void waitForPermit() throws Exception {
       transactions.runGlobal(COMPLETION_PERMITS::acquireUninterruptibly);
+    }
+
+    @PostMapping("/blocked")
+    void waitWithoutTransaction() {
+      UNBLOCK_PERMITS.acquireUninterruptibly();
     }
 
     @PostMapping("/refused")
@@ -154,6 +163,26 @@ class OverloadTest {
 
     assertThat(responses.stream().map(CompletableFuture::join))
         .allMatch(response -> response.statusCode() == 200 || hasRetryAfter(response));
+  }
+
+  @Test
+  void queueLengthCountsTheRequestsWithoutAThread() {
+    WebServerQueue queue = new WebServerQueue(application);
+    List<CompletableFuture<HttpResponse<Void>>> responses = new ArrayList<>();
+    try {
+      for (int index = 0; index < THREAD_COUNT + 5; index++) {
+        responses.add(
+            HTTP.sendAsync(createRequest("/blocked"), HttpResponse.BodyHandlers.discarding()));
+      }
+      await()
+          .atMost(Applications.TIMEOUT)
+          .until(() -> UNBLOCK_PERMITS.getQueueLength() == THREAD_COUNT && queue.getAsInt() >= 5);
+    } finally {
+      UNBLOCK_PERMITS.release(responses.size());
+    }
+
+    responses.forEach(CompletableFuture::join);
+    await().atMost(Applications.TIMEOUT).until(() -> queue.getAsInt() == 0);
   }
 
   @Test

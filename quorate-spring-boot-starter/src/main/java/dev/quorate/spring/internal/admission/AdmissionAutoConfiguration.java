@@ -7,6 +7,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProp
 import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.core.Ordered;
 import org.springframework.core.env.Environment;
@@ -26,10 +27,13 @@ public final class AdmissionAutoConfiguration {
 
   @Bean
   static FilterRegistrationBean<Filter> quorateAdmissionFilter(
-      QuorateProperties properties, Environment environment) {
+      QuorateProperties properties, ApplicationContext context) {
     ServiceAdmission service =
         new ServiceAdmission(
-            properties.overloadTolerance(), readThreadCount(environment), System::nanoTime);
+            properties.overloadTolerance(),
+            readThreadCount(context.getEnvironment()),
+            new WebServerQueue(context),
+            System::nanoTime);
     FilterRegistrationBean<Filter> registration =
         new FilterRegistrationBean<>(
             new AdmissionFilter(service, properties.joinIncomingRequests()));

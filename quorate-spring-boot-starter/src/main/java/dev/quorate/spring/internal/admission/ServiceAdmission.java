@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.admission;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,8 +12,8 @@ import org.slf4j.LoggerFactory;
  * overload. No request waits here, because it would occupy a thread. Thread-safe.
  *
  * <p>The queues of a service are in its web server, its pools, its databases and the services that
- * it calls, where nothing measures them. So the evidence is that the service keeps falling behind,
- * which slow work alone does not cause. See journal/decisions/runtime/service-admission.md.
+ * it calls. So the evidence is the {@link BacklogTrend} of all of them together, which slow work
+ * alone does not raise. See journal/decisions/runtime/service-admission.md.
  */
 public final class ServiceAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceAdmission.class);
@@ -21,11 +22,10 @@ public final class ServiceAdmission {
   private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int NO_LIMIT = Integer.MAX_VALUE;
   private static final int MIN_LIMIT = 16;
-  private static final long NO_SUCCESS = Long.MAX_VALUE;
   private static final double MIN_TARGET_LATENCY_S = 0.25;
 
-  /** A smaller change of the throughput or of the open transactions is noise. */
-  private static final double SIGNIFICANT_SHARE = 0.1;
+  /** With this share of the threads busy, requests queue in the web server. */
+  private static final double EXHAUSTED_THREAD_SHARE = 0.9;
 
   /** The rest of the threads refuse the excess, and serve the requests without a transaction. */
   private static final double MAX_THREAD_SHARE = 0.75;
@@ -45,7 +45,7 @@ public final class ServiceAdmission {
     int refusalCount;
     int endCount;
     long totalLatencyNanos;
-    long fastestSuccessNanos = NO_SUCCESS;
+    long fastestSuccessNanos = BacklogTrend.NO_SUCCESS;
 
     Interval(long startNanos, int initialOpenCount) {
       this.startNanos = startNanos;
@@ -60,18 +60,16 @@ public final class ServiceAdmission {
   private final LongSupplier clock;
   private final long toleranceNanos;
   private final int threadCount;
+  private final IntSupplier serverQueueLength;
+  private final BacklogTrend trend = new BacklogTrend();
   private Interval interval;
   private int openCount;
   private int limit = NO_LIMIT;
 
-  /** Without a limit, how long the service has fallen behind. With one, how long it has not. */
-  private long evidenceNanos;
+  /** How long the limit has refused nothing. */
+  private long unusedLimitNanos;
 
-  /** The highest rate since the service began to fall behind, in transactions per second. */
-  private double peakThroughput;
-
-  // From the intervals in which the service kept up.
-  private long healthyFastestNanos;
+  /** The mean latency of the intervals in which the service kept up. */
   private double healthyLatencyS;
 
   private double targetLatencyS;
@@ -82,11 +80,14 @@ public final class ServiceAdmission {
   /**
    * @param tolerance how long the service falls behind before the first refusal; zero for never
    * @param threadCount the most requests that the web server runs at once
+   * @param serverQueueLength the requests that wait for one of those threads; 0 if unknown
    * @param clock a monotonic clock in nanoseconds
    */
-  public ServiceAdmission(Duration tolerance, int threadCount, LongSupplier clock) {
+  public ServiceAdmission(
+      Duration tolerance, int threadCount, IntSupplier serverQueueLength, LongSupplier clock) {
     toleranceNanos = tolerance.isZero() ? Long.MAX_VALUE : tolerance.toNanos();
     this.threadCount = threadCount;
+    this.serverQueueLength = serverQueueLength;
     this.clock = clock;
     interval = new Interval(clock.getAsLong(), 0);
   }
@@ -103,7 +104,7 @@ public final class ServiceAdmission {
   synchronized boolean tryStartTransaction(int busyThreadCount) {
     finishIntervalIfDue();
     interval.requestCount++;
-    if (busyThreadCount >= (1 - SIGNIFICANT_SHARE) * threadCount) {
+    if (busyThreadCount >= EXHAUSTED_THREAD_SHARE * threadCount) {
       interval.exhaustedRequestCount++;
     }
     if (openCount >= limit) {
@@ -137,17 +138,17 @@ public final class ServiceAdmission {
       if (limit == NO_LIMIT) {
         detectOverload(throughput, latencyS);
       } else if (interval.refusalCount > 0) {
-        evidenceNanos = 0;
+        unusedLimitNanos = 0;
         adjustLimit(throughput, latencyS);
       } else {
-        evidenceNanos += elapsedNanos;
+        unusedLimitNanos += elapsedNanos;
       }
       if (limit != NO_LIMIT
-          && Math.max(evidenceNanos, elapsedNanos) > toleranceNanos + INTERVAL_NANOS) {
+          && Math.max(unusedLimitNanos, elapsedNanos) > toleranceNanos + INTERVAL_NANOS) {
         LOGGER.info("This service is no longer overloaded");
         limit = NO_LIMIT;
-        evidenceNanos = 0;
-        peakThroughput = 0;
+        unusedLimitNanos = 0;
+        trend.restartCount(countBacklog());
       }
     }
     interval = new Interval(nowNanos, openCount);
@@ -162,25 +163,26 @@ public final class ServiceAdmission {
     return Math.max(INTERVAL_NANOS, Math.min(3 * meanLatencyNanos, MAX_INTERVAL_NANOS));
   }
 
+  private int countBacklog() {
+    return openCount + serverQueueLength.getAsInt();
+  }
+
   private void detectOverload(double throughput, double latencyS) {
-    if (!isFallingBehind()) {
-      evidenceNanos = 0;
-      peakThroughput = 0;
-      if (interval.fastestSuccessNanos != NO_SUCCESS) {
-        healthyFastestNanos = interval.fastestSuccessNanos;
-        healthyLatencyS =
-            healthyLatencyS == 0 ? latencyS : Math.min(latencyS, DECAY_FACTOR * healthyLatencyS);
-      }
-      return;
+    BacklogTrend.Sample sample =
+        new BacklogTrend.Sample(
+            countBacklog(),
+            interval.endCount,
+            throughput,
+            interval.fastestSuccessNanos,
+            /* isExhausted= */ 2 * interval.exhaustedRequestCount > interval.requestCount);
+    int behindCount = trend.recordSample(sample);
+    if (behindCount == 0 && !sample.isExhausted() && interval.endCount > 0) {
+      healthyLatencyS =
+          healthyLatencyS == 0 ? latencyS : Math.min(latencyS, DECAY_FACTOR * healthyLatencyS);
     }
-    // The throughput rises while the code is compiled, and when a stall ends.
-    if (throughput > (1 + SIGNIFICANT_SHARE) * peakThroughput) {
-      peakThroughput = throughput;
-      evidenceNanos = 0;
-    }
-    evidenceNanos += INTERVAL_NANOS;
-    if (evidenceNanos >= toleranceNanos) {
-      evidenceNanos = 0;
+    if (behindCount * INTERVAL_NANOS >= toleranceNanos
+        && openCount > MIN_LIMIT
+        && trend.isDelayingAll(sample)) {
       targetLatencyS = 0;
       reference = Measurement.NONE;
       adjustLimit(throughput, latencyS);
@@ -189,18 +191,6 @@ public final class ServiceAdmission {
               + " excess requests. See quorate.overload-tolerance",
           Math.round(throughput));
     }
-  }
-
-  /**
-   * Once all threads are busy, the excess queues in the web server. Before that it shows as open
-   * transactions, which a slow database also causes, but that leaves the other transactions fast.
-   */
-  private boolean isFallingBehind() {
-    boolean isExhausted = 2 * interval.exhaustedRequestCount > interval.requestCount;
-    boolean isGrowing =
-        openCount - interval.initialOpenCount > SIGNIFICANT_SHARE * interval.endCount;
-    return openCount > MIN_LIMIT
-        && (isExhausted || (isGrowing && interval.fastestSuccessNanos / 2 > healthyFastestNanos));
   }
 
   /**

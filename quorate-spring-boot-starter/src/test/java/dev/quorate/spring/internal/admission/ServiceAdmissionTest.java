@@ -12,7 +12,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A web server with an unbounded queue, in simulated time. A transaction waits for other services,
@@ -27,11 +26,12 @@ class ServiceAdmissionTest {
   private static final double THRASHING_COUNT = 1_500;
 
   private static final int POOL_SIZE = 1_000;
+  private static final int SEED_COUNT = 10;
 
   private record Request(long arrivalMs, long startMs, double endProgress) {}
 
   private final int threadCount;
-  private final SplittableRandom random = new SplittableRandom(1);
+  private SplittableRandom random = new SplittableRandom(1);
   private final Queue<Long> queuedArrivalsMs = new ArrayDeque<>();
 
   /** Their progress is the time, and that of {@link #running} is the processor time of each. */
@@ -44,6 +44,7 @@ class ServiceAdmissionTest {
   private double capacityPerS = CAPACITY_PER_S;
   private long waitMs = 20;
   private double stuckShare;
+  private int maxQueueLength = Integer.MAX_VALUE;
   private int refusalCount;
   private int commitCount;
   private long maxLatencyMs;
@@ -94,20 +95,30 @@ class ServiceAdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The server's queue is invisible, so a shrinking backlog equals a growing one",
-      withExceptions = AssertionError.class)
   void shortStallNearTheCapacityCausesNoRefusal() {
-    assertThat(countRefusalsAfterStall(/* serverThreadCount= */ 200)).isZero();
+    assertThat(countRefusalsAfterStall(/* serverThreadCount= */ 200, 0.8, 2)).containsOnly(0);
+  }
+
+  @Test
+  void longStallNearTheCapacityCausesNoRefusal() {
+    assertThat(countRefusalsAfterStall(/* serverThreadCount= */ 200, 0.8, 10)).containsOnly(0);
   }
 
   /** After the stall, the processor thrashes and finishes 300 of 400 requests per second. */
   @Test
-  @ExpectedToFail(
-      value = "The latency is compared with that of the previous interval, and does not double",
-      withExceptions = AssertionError.class)
   void overloadThatFollowsAStallIsRefusedWithVirtualThreads() {
-    assertThat(countRefusalsAfterStall(Integer.MAX_VALUE)).isPositive();
+    assertThat(countRefusalsAfterStall(Integer.MAX_VALUE, 0.8, 2)).doesNotContain(0);
+    assertThat(countRefusalsAfterStall(Integer.MAX_VALUE, 0.7, 4)).doesNotContain(0);
+  }
+
+  /** The server accepts no more connections, so its backlog is constant. */
+  @Test
+  void overloadWithAFullServerQueueIsRefused() {
+    maxQueueLength = 100;
+    offerLoad(0.5, 5);
+    offerLoad(4, 15);
+
+    assertThat(refusalCount).isPositive();
   }
 
   @Test
@@ -149,15 +160,21 @@ class ServiceAdmissionTest {
     assertThat((double) commitCount).isGreaterThan(0.8 * 20 * reachablePerS);
   }
 
-  /** Offers 80% of the capacity to another server, and stalls it for 2 s. */
-  private static int countRefusalsAfterStall(int serverThreadCount) {
-    ServiceAdmissionTest server = new ServiceAdmissionTest(serverThreadCount);
-    server.offerLoad(0.8, 5);
-    server.capacityPerS = 0;
-    server.offerLoad(0.8, 2);
-    server.capacityPerS = CAPACITY_PER_S;
-    server.offerLoad(0.8, 30);
-    return server.refusalCount;
+  /** Stalls another server for each seed, and returns the refusals of each in the next 30 s. */
+  private static int[] countRefusalsAfterStall(
+      int serverThreadCount, double capacityShare, int stallS) {
+    int[] refusalCounts = new int[SEED_COUNT];
+    for (int index = 0; index < SEED_COUNT; index++) {
+      ServiceAdmissionTest server = new ServiceAdmissionTest(serverThreadCount);
+      server.random = new SplittableRandom(index + 1);
+      server.offerLoad(capacityShare, 5);
+      server.capacityPerS = 0;
+      server.offerLoad(capacityShare, stallS);
+      server.capacityPerS = CAPACITY_PER_S;
+      server.offerLoad(capacityShare, 30);
+      refusalCounts[index] = server.refusalCount;
+    }
+    return refusalCounts;
   }
 
   private static Queue<Request> createQueue() {
@@ -165,7 +182,8 @@ class ServiceAdmissionTest {
   }
 
   private ServiceAdmission createAdmission(Duration tolerance) {
-    return new ServiceAdmission(tolerance, threadCount, () -> MILLISECONDS.toNanos(nowMs));
+    return new ServiceAdmission(
+        tolerance, threadCount, queuedArrivalsMs::size, () -> MILLISECONDS.toNanos(nowMs));
   }
 
   /** Without a limit on threads, all that arrives before the first refusal must finish first. */
@@ -181,7 +199,9 @@ class ServiceAdmissionTest {
     double arrivalMs = nowMs + meanGapMs * random.nextExponential();
     for (long endMs = nowMs + 1_000L * durationS; nowMs < endMs; nowMs++) {
       for (; arrivalMs <= nowMs; arrivalMs += meanGapMs * random.nextExponential()) {
-        queuedArrivalsMs.add(nowMs);
+        if (queuedArrivalsMs.size() < maxQueueLength) {
+          queuedArrivalsMs.add(nowMs);
+        }
       }
       startRequests();
       runProcessor();
