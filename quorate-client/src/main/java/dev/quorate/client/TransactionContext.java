@@ -8,10 +8,8 @@ import dev.quorate.protocol.TransactionIds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -49,8 +47,8 @@ public final class TransactionContext {
   /** If it is not null, it replaces the three fields above. */
   private final @Nullable DeferredId deferredId;
 
-  private final Map<Resource, ReadValidator> readValidators = new ConcurrentHashMap<>();
-  private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>();
+  private final ContextValues<Resource, ReadValidator> readValidators = new ContextValues<>();
+  private final ContextValues<Class<?>, Object> attachments = new ContextValues<>();
   private volatile boolean isRollbackOnly;
   private volatile String rollbackReason = "";
   private volatile boolean isReadValidationDeferred;
@@ -221,7 +219,9 @@ public final class TransactionContext {
                 result.complete(null);
               } else {
                 try {
-                  readValidators.values().forEach(validator -> validator.recordRollback(initiator));
+                  readValidators
+                      .listValues()
+                      .forEach(validator -> validator.recordRollback(initiator));
                 } finally {
                   result.completeExceptionally(failure);
                 }
@@ -233,7 +233,9 @@ public final class TransactionContext {
   /** Like {@link #markRollbackOnly}, once the calling thread has requested or seen the rollback. */
   public void markRolledBack() {
     markRollbackOnly();
-    readValidators.values().forEach(validator -> validator.recordRollback(Thread.currentThread()));
+    readValidators
+        .listValues()
+        .forEach(validator -> validator.recordRollback(Thread.currentThread()));
   }
 
   /** For framework integrations: the result repeats the calling thread's binding on any thread. */
@@ -474,14 +476,14 @@ public final class TransactionContext {
 
   /** For participants: returns the validator of the reads in {@code resource}, created once. */
   public ReadValidator getReadValidator(Resource resource, Supplier<ReadValidator> factory) {
-    return readValidators.computeIfAbsent(resource, ignored -> factory.get());
+    return readValidators.getOrCreateValue(resource, factory);
   }
 
   /** Returns whether {@link #validateReads} may block. */
   public boolean hasPendingReads() {
     return !isRollbackOnly
         && !readValidators.isEmpty()
-        && readValidators.values().stream().anyMatch(ReadValidator::hasPendingReads);
+        && readValidators.listValues().stream().anyMatch(ReadValidator::hasPendingReads);
   }
 
   /**
@@ -496,7 +498,7 @@ public final class TransactionContext {
       return;
     }
     try {
-      for (ReadValidator validator : readValidators.values()) {
+      for (ReadValidator validator : readValidators.listValues()) {
         validator.validateReads();
       }
     } catch (Exception failure) {
@@ -527,7 +529,7 @@ public final class TransactionContext {
 
   /** For framework integrations: returns this context's value of {@code type}, created once. */
   public <T> T getAttachment(Class<T> type, Supplier<T> factory) {
-    return type.cast(attachments.computeIfAbsent(type, ignored -> factory.get()));
+    return type.cast(attachments.getOrCreateValue(type, factory));
   }
 
   /** Returns the id as the console shows it, or "(not begun)" unless {@link #hasId}. */

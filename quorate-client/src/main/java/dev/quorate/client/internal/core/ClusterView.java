@@ -30,6 +30,12 @@ final class ClusterView {
 
   private static final long SUSPICION_NANOS = MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
 
+  /** What the leaders have announced for one resource. Each statement reads it several times. */
+  static final class ResourceView {
+    volatile long minCheckpoint;
+    volatile LoggedDeclarations declarations = LoggedDeclarations.NONE;
+  }
+
   private final String clusterId;
   private final int groupCount;
   private final List<ServerAddress> seeds;
@@ -40,8 +46,7 @@ final class ClusterView {
   private final Map<ServerAddress, Long> suspicionEndsNanos = new HashMap<>();
   private final GroupRoute[] routes;
   private final AtomicLongArray appliedIndexes;
-  private final Map<Long, Long> minCheckpointsByResourceId = new ConcurrentHashMap<>();
-  private final Map<Long, LoggedDeclarations> declarationsByResourceId = new ConcurrentHashMap<>();
+  private final Map<Long, ResourceView> resourcesById = new ConcurrentHashMap<>();
   private boolean isAnyLeaderKnown;
   private volatile int formatVersion = FormatVersions.V3;
 
@@ -85,23 +90,22 @@ final class ClusterView {
   }
 
   /** Any thread may call this. */
-  long getMinCheckpoint(long resourceId) {
-    return minCheckpointsByResourceId.getOrDefault(resourceId, 0L);
+  ResourceView getResource(long resourceId) {
+    return resourcesById.computeIfAbsent(resourceId, absent -> new ResourceView());
   }
 
   void putMinCheckpoints(Map<Long, Long> checkpointsByResourceId) {
-    minCheckpointsByResourceId.putAll(checkpointsByResourceId);
+    checkpointsByResourceId.forEach(
+        (resourceId, checkpoint) -> getResource(resourceId).minCheckpoint = checkpoint);
   }
 
-  /** Any thread may call this. */
   LoggedDeclarations getDeclarations(long resourceId) {
-    return declarationsByResourceId.getOrDefault(resourceId, LoggedDeclarations.NONE);
+    return getResource(resourceId).declarations;
   }
 
   void putDeclarations(long resourceId, DeclarationSet set) {
-    declarationsByResourceId.put(
-        resourceId,
-        new LoggedDeclarations(set.getVersion(), set.getPreviousVersion(), set.getContent()));
+    getResource(resourceId).declarations =
+        new LoggedDeclarations(set.getVersion(), set.getPreviousVersion(), set.getContent());
   }
 
   void updateTopology(Topology topology) {

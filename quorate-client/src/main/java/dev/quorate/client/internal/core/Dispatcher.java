@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
-import dev.quorate.client.LoggedDeclarations;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.internal.participant.SlowReplyHandler;
 import java.util.ArrayDeque;
@@ -93,12 +92,8 @@ final class Dispatcher {
     return view.getAppliedIndex(groupId);
   }
 
-  LoggedDeclarations getDeclarations(long resourceId) {
-    return view.getDeclarations(resourceId);
-  }
-
-  long getMinCheckpoint(long resourceId) {
-    return view.getMinCheckpoint(resourceId);
+  ClusterView.ResourceView getResourceView(long resourceId) {
+    return view.getResource(resourceId);
   }
 
   int getFormatVersion() {

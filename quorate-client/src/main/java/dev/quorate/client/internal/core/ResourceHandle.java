@@ -25,12 +25,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class ResourceHandle implements Resource {
   private final Dispatcher dispatcher;
   private final ResourceRoute route;
+  private final ClusterView.ResourceView view;
   private final Task closeTask;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   ResourceHandle(Dispatcher dispatcher, ResourceRoute route, Task closeTask) {
     this.dispatcher = dispatcher;
     this.route = route;
+    view = dispatcher.getResourceView(route.id());
     this.closeTask = closeTask;
   }
 
@@ -94,7 +96,7 @@ final class ResourceHandle implements Resource {
 
   @Override
   public LoggedDeclarations getDeclarations() {
-    return dispatcher.getDeclarations(route.id());
+    return view.declarations;
   }
 
   @Override
@@ -131,7 +133,7 @@ final class ResourceHandle implements Resource {
 
   @Override
   public long getMinCheckpoint() {
-    return dispatcher.getMinCheckpoint(route.id());
+    return view.minCheckpoint;
   }
 
   @Override

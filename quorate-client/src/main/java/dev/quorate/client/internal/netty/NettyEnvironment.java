@@ -22,9 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** One client's view of a Netty event loop. */
 final class NettyEnvironment implements ClientEnvironment {
-  private static final SipHash RANDOM_FUNCTION =
-      new SipHash(new SecureRandom().nextLong(), new SecureRandom().nextLong());
-  private static final AtomicLong RANDOM_COUNTER = new AtomicLong();
+
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyEnvironment.class);
 
   /** Shared, so that the clients of one loop tick in one wake-up. */
@@ -33,6 +31,8 @@ final class NettyEnvironment implements ClientEnvironment {
   /** It is not shared: discovery has no cluster id by which to detect an outdated address. */
   private final HostAddressCache hostAddresses = new HostAddressCache();
 
+  private final SipHash randomFunction = new SipHash(generateSecret(), generateSecret());
+  private final AtomicLong randomCounter = new AtomicLong();
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
   private final Executor resolver;
@@ -71,7 +71,7 @@ final class NettyEnvironment implements ClientEnvironment {
   @Override
   public long nextRandomLong() {
     // Branch ids and tokens must be unpredictable (M4), and SecureRandom takes a lock.
-    return RANDOM_FUNCTION.computeHash(RANDOM_COUNTER.incrementAndGet());
+    return randomFunction.computeHash(randomCounter.incrementAndGet());
   }
 
   @Override

@@ -36,13 +36,15 @@ public class SqliteCoreDialect implements CoreDialect {
 
   /** SQLite folds the case of ASCII letters only. */
   public static String foldCase(String text) {
-    char[] characters = text.toCharArray();
-    for (int index = 0; index < characters.length; index++) {
-      if (characters[index] >= 'A' && characters[index] <= 'Z') {
-        characters[index] = Character.toLowerCase(characters[index]);
+    char[] folded = null;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character >= 'A' && character <= 'Z') {
+        folded = folded == null ? text.toCharArray() : folded;
+        folded[index] = Character.toLowerCase(character);
       }
     }
-    return new String(characters);
+    return folded == null ? text : new String(folded);
   }
 
   /** Unlike a double-quoted name, one in backticks never falls back to being a string. */

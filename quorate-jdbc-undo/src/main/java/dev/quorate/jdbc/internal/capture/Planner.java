@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.capture;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
@@ -22,9 +21,9 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.RowSelection;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.TableReference;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.internal.sql.SqlCache;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
-import dev.quorate.jdbc.internal.sql.StatementCaches;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.Subqueries;
 import java.sql.SQLException;
@@ -95,7 +94,7 @@ public final class Planner {
   private final Dialect dialect;
   private final Catalog catalog;
   private final UndeclaredVersions undeclaredVersions = new UndeclaredVersions();
-  private final Cache<String, PlannedStatement> entries = StatementCaches.createCache();
+  private final SqlCache<PlannedStatement> entries = new SqlCache<>();
 
   public Planner(Dialect dialect, Catalog catalog) {
     this.dialect = dialect;
@@ -104,7 +103,7 @@ public final class Planner {
 
   /** Returns false for a plain query or a setting. It needs no connection. */
   public boolean mayLockRows(String sql) {
-    PlannedStatement entry = entries.getIfPresent(sql);
+    PlannedStatement entry = entries.findValue(sql);
     try {
       return !((entry != null
               ? entry.statement
@@ -127,7 +126,7 @@ public final class Planner {
 
   public PlannedStatement planStatement(
       SessionSupplier sessions, Schema schema, String namespace, String sql) throws SQLException {
-    PlannedStatement entry = entries.getIfPresent(sql);
+    PlannedStatement entry = entries.findValue(sql);
     if (entry != null
         && (entry.plan instanceof Plan.Unmodified
             || (entry.schema.equals(schema) && entry.namespace.equals(namespace)))) {
@@ -162,7 +161,7 @@ public final class Planner {
             writeRefusal,
             entry != null ? entry.markTiming : new MarkTiming());
     if (!resolver.hasMissingTable) {
-      entries.put(sql, planned);
+      entries.putValue(sql, planned);
     }
     return planned;
   }

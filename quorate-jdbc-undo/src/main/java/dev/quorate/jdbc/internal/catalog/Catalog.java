@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
-import dev.quorate.jdbc.internal.session.SqlBuilder;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -20,8 +20,6 @@ public final class Catalog {
 
   private static final long REFRESH_AGE_NANOS = MAX_AGE_NANOS * 3 / 4;
 
-  private static final String UNKNOWN_VERSION = "";
-
   /** A schema is reloaded after this time even if the catalog's fingerprint is unchanged. */
   private static final long MAX_RETENTION_NANOS = Duration.ofMinutes(5).toNanos();
 
@@ -31,11 +29,11 @@ public final class Catalog {
   /** {@code isRefreshDue} is true until a refresh of this generation has started. */
   private record Generation(
       Schema schema,
-      String version,
+      SchemaVersion version,
       long verificationNanos,
       @Nullable Preload preload,
       AtomicBoolean isRefreshDue) {
-    Generation(Schema schema, String version, long verificationNanos) {
+    Generation(Schema schema, SchemaVersion version, long verificationNanos) {
       this(schema, version, verificationNanos, null, new AtomicBoolean(true));
     }
   }
@@ -54,7 +52,7 @@ public final class Catalog {
 
   private final Dialect dialect;
   private final Supplier<Declarations> declarations;
-  private final @Nullable String versionSql;
+  private final List<String> versionQueries;
   private final CodeGuards codeGuards;
   private final AtomicReference<Generation> current = new AtomicReference<>();
   private volatile @Nullable CatalogRefresher refresher;
@@ -68,8 +66,8 @@ public final class Catalog {
     this.dialect = dialect;
     this.declarations = declarations;
     codeGuards = new CodeGuards(dialect);
-    versionSql = dialect.getSchemaVersionSql().orElse(null);
-    publishSchema(new Schema(dialect, declarations.get()), UNKNOWN_VERSION);
+    versionQueries = dialect.listSchemaVersionQueries();
+    publishSchema(new Schema(dialect, declarations.get()), SchemaVersion.UNKNOWN);
   }
 
   /** Returns a catalog with the same declarations, for a replica whose definitions may lag. */
@@ -83,7 +81,7 @@ public final class Catalog {
 
   /** Lets another thread renew the definitions in use with a session of {@code pool}. */
   public void enableRefresh(SessionSupplier pool) {
-    if (versionSql == null) {
+    if (versionQueries.isEmpty()) {
       refresher = new CatalogRefresher(pool);
     }
   }
@@ -168,12 +166,10 @@ public final class Catalog {
 
   /** Returns definitions of the database's schema version, if it has one. */
   public Schema getVerifiedSchema(Session session) throws SQLException {
-    if (versionSql == null) {
+    if (versionQueries.isEmpty()) {
       return getSchema();
     }
-    String version =
-        session.executeQuery(
-            new SqlBuilder(versionSql), rows -> rows.next() ? rows.getString(1) : UNKNOWN_VERSION);
+    SchemaVersion version = SchemaVersion.readVersion(session, versionQueries);
     Generation generation = getGeneration();
     if (!generation.version.equals(version) || generation.schema.hasOtherVersion(version)) {
       return publishSchema(new Schema(dialect, declarations.get()), version);
@@ -194,7 +190,7 @@ public final class Catalog {
     return current.compareAndSet(generation, successor) ? successor : getGeneration();
   }
 
-  private Schema publishSchema(Schema schema, String version) {
+  private Schema publishSchema(Schema schema, SchemaVersion version) {
     current.set(new Generation(schema, version, System.nanoTime()));
     return schema;
   }

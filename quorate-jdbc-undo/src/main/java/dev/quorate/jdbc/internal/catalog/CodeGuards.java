@@ -9,7 +9,7 @@ import dev.quorate.jdbc.internal.dialect.StatementNames;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.NameScanner;
-import dev.quorate.jdbc.internal.sql.StatementCaches;
+import dev.quorate.jdbc.internal.sql.SqlCache;
 import java.sql.SQLException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public final class CodeGuards {
 
   private final Dialect dialect;
   private final @Nullable StoredCode storedCode;
-  private final Cache<String, Optional<StatementNames>> namesBySql = StatementCaches.createCache();
+  private final SqlCache<Optional<StatementNames>> namesBySql = new SqlCache<>();
   private final Cache<Key, Optional<CodeGuard>> lookups =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_LOOKUP_COUNT).build();
   private final Cache<String, Optional<PlanMarker>> markers =
@@ -87,12 +87,12 @@ public final class CodeGuards {
     if (storedCode == null) {
       return null;
     }
-    Optional<StatementNames> names = namesBySql.getIfPresent(sql);
+    Optional<StatementNames> names = namesBySql.findValue(sql);
     if (names == null) {
       names =
           Optional.ofNullable(NameScanner.findNames(sql, dialect.getSyntax()))
               .filter(found -> storedCode.canGuard(sql, found));
-      namesBySql.put(sql, names);
+      namesBySql.putValue(sql, names);
     }
     return names.orElse(null);
   }

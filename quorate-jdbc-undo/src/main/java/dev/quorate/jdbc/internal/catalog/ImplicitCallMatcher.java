@@ -1,10 +1,9 @@
 package dev.quorate.jdbc.internal.catalog;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
-import dev.quorate.jdbc.internal.sql.StatementCaches;
+import dev.quorate.jdbc.internal.sql.SqlCache;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +14,7 @@ final class ImplicitCallMatcher {
       List<ImplicitCall> calls, List<RelationName> relations, List<ImplicitCall> selectedCalls) {}
 
   private final Dialect dialect;
-  private final Cache<String, Match> matches = StatementCaches.createCache();
+  private final SqlCache<Match> matches = new SqlCache<>();
 
   ImplicitCallMatcher(Dialect dialect) {
     this.dialect = dialect;
@@ -27,10 +26,10 @@ final class ImplicitCallMatcher {
     if (calls.isEmpty()) {
       return calls;
     }
-    Match match = matches.getIfPresent(sql);
+    Match match = matches.findValue(sql);
     if (match == null || match.calls != calls || !match.relations.equals(relations)) {
       match = new Match(calls, relations, matchCalls(calls, sql, relations));
-      matches.put(sql, match);
+      matches.putValue(sql, match);
     }
     return match.selectedCalls;
   }

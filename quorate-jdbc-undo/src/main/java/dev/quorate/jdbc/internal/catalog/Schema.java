@@ -6,7 +6,6 @@ import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.product.Identifier;
-import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -43,7 +43,7 @@ public final class Schema {
   private final Declarations declarations;
   private final Map<Spelling, TableName> resolvedNames = new ConcurrentHashMap<>();
   private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
-  private final Set<String> loadedVersions = ConcurrentHashMap.newKeySet();
+  private final CopyOnWriteArrayList<SchemaVersion> loadedVersions = new CopyOnWriteArrayList<>();
   private final Set<TableName> usedTables = ConcurrentHashMap.newKeySet();
   private final Set<String> usedRoutines = ConcurrentHashMap.newKeySet();
   private final Map<String, List<StoredCode.Function>> routines = new ConcurrentHashMap<>();
@@ -324,14 +324,19 @@ public final class Schema {
   }
 
   /** Returns whether a connection that did not see {@code version} has loaded a definition. */
-  boolean hasOtherVersion(String version) {
-    return !Set.of(version).containsAll(loadedVersions);
+  boolean hasOtherVersion(SchemaVersion version) {
+    for (SchemaVersion loaded : loadedVersions) {
+      if (!loaded.equals(version)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void recordVersion(Connection connection) throws SQLException {
-    Optional<String> sql = dialect.getSchemaVersionSql();
-    if (sql.isPresent()) {
-      loadedVersions.add(Queries.queryString(connection, sql.get()));
+    List<String> queries = dialect.listSchemaVersionQueries();
+    if (!queries.isEmpty()) {
+      loadedVersions.addIfAbsent(SchemaVersion.readVersion(() -> connection, queries));
     }
   }
 

@@ -88,11 +88,11 @@ public interface Dialect extends CoreDialect {
   ConstraintControl getConstraintControl();
 
   /**
-   * Returns a query for a number that changes with any DDL, if it is cheap enough for every write
-   * transaction. Without it, the wrapper verifies the tables of each transaction.
+   * Returns queries whose rows change with any DDL, if they are cheap enough for every write
+   * transaction. Without them, the wrapper verifies the tables of each transaction.
    */
-  default Optional<String> getSchemaVersionSql() {
-    return Optional.empty();
+  default List<String> listSchemaVersionQueries() {
+    return List.of();
   }
 
   /**

@@ -1,12 +1,11 @@
 package dev.quorate.jdbc.internal.reads;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
-import dev.quorate.jdbc.internal.sql.StatementCaches;
+import dev.quorate.jdbc.internal.sql.SqlCache;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import java.sql.SQLException;
 import java.util.List;
@@ -25,10 +24,10 @@ public final class ReadAnalyzer {
 
   private final Dialect dialect;
   private final Catalog catalog;
-  private final Cache<String, Entry> entries = StatementCaches.createCache();
+  private final SqlCache<Entry> entries = new SqlCache<>();
 
   /** By the statement without its literals. */
-  private final Cache<String, Boolean> loggedStatements = StatementCaches.createCache();
+  private final SqlCache<Boolean> loggedStatements = new SqlCache<>();
 
   public ReadAnalyzer(Dialect dialect, Catalog catalog) {
     this.dialect = dialect;
@@ -39,7 +38,7 @@ public final class ReadAnalyzer {
   public ReadPlan planReads(SessionSupplier sessions, String namespace, String sql)
       throws SQLException {
     Schema schema = catalog.getSchema();
-    Entry entry = entries.getIfPresent(sql);
+    Entry entry = entries.findValue(sql);
     if (entry != null && entry.schema.equals(schema) && entry.namespace.equals(namespace)) {
       return entry.plan;
     }
@@ -53,7 +52,7 @@ public final class ReadAnalyzer {
             remedy -> logRemedy(sql, remedy),
             () -> logProvisionalQuery(sql));
     if (analysis.isCacheable()) {
-      entries.put(sql, new Entry(schema, namespace, plan));
+      entries.putValue(sql, new Entry(schema, namespace, plan));
     }
     return plan;
   }
@@ -84,7 +83,7 @@ public final class ReadAnalyzer {
 
   private void logProvisionalQuery(String sql) {
     String text = StatementParser.removeLiterals(sql, dialect.getSyntax());
-    if (loggedStatements.asMap().putIfAbsent("provisional " + text, true) == null) {
+    if (loggedStatements.putValue("provisional " + text, true)) {
       LOGGER.info(
           "A query can reflect writes that are undone later, because it uses rows that it neither seeks by an indexed equality nor returns with their key. Add the comment /* quorate:snapshot */ to wait for all writers of its tables, or /* quorate:provisional */ to accept that. The query is: {}",
           text);
@@ -93,7 +92,7 @@ public final class ReadAnalyzer {
 
   private void logRemedy(String sql, String remedy) {
     String text = StatementParser.removeLiterals(sql, dialect.getSyntax());
-    if (loggedStatements.asMap().putIfAbsent(text, true) == null) {
+    if (loggedStatements.putValue(text, true)) {
       LOGGER.warn(
           "A statement waited or failed because {}. If it may see writes that are later undone, add"
               + " the comment /* {} */ instead. The statement is: {}",

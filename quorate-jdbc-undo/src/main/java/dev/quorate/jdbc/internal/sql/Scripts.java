@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.sql;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -12,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Scripts {
 
   /** Every prepared statement needs its index, so it is not tokenized each time. */
-  private static final Map<SqlSyntax, Cache<String, Integer>> MAX_PARAMETER_INDEXES =
+  private static final Map<SqlSyntax, SqlCache<Integer>> MAX_PARAMETER_INDEXES =
       new ConcurrentHashMap<>();
 
   private Scripts() {}
@@ -50,14 +49,14 @@ public final class Scripts {
 
   /** Returns the highest parameter index of {@code sql}, or no limit if it is malformed. */
   public static int findMaxParameterIndex(String sql, SqlSyntax syntax) {
-    Cache<String, Integer> indexes =
-        MAX_PARAMETER_INDEXES.computeIfAbsent(syntax, absent -> StatementCaches.createCache());
-    Integer cachedIndex = indexes.getIfPresent(sql);
+    SqlCache<Integer> indexes =
+        MAX_PARAMETER_INDEXES.computeIfAbsent(syntax, absent -> new SqlCache<>());
+    Integer cachedIndex = indexes.findValue(sql);
     if (cachedIndex != null) {
       return cachedIndex;
     }
     int maxIndex = computeMaxParameterIndex(sql, syntax);
-    indexes.put(sql, maxIndex);
+    indexes.putValue(sql, maxIndex);
     return maxIndex;
   }
 

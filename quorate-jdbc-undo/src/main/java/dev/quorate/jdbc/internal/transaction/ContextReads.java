@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ public final class ContextReads implements ReadValidator {
   private final Participant participant;
   private final TransactionContext context;
   private final PendingReads endedReads = new PendingReads();
-  private final Set<PendingReads> openTransactions = ConcurrentHashMap.newKeySet();
+  private final Set<PendingReads> openTransactions = new CopyOnWriteArraySet<>();
   private final EarlierBranches earlierBranches = new EarlierBranches();
   private final Set<TableName> assignedTables = ConcurrentHashMap.newKeySet();
 

@@ -64,7 +64,8 @@ final class SqliteStatementCountTest {
     // The schema version precedes the write. The checkpoint and the undo record follow it.
     assertThat(executedStatements.stream().map(text -> text.strip().split("\\s", 2)[0]))
         .as("%s", executedStatements)
-        .containsExactly(("BEGIN,SELECT," + ownVerbs + ",SELECT,INSERT,COMMIT").split(",", -1));
+        .containsExactly(
+            ("BEGIN,PRAGMA,PRAGMA,SELECT," + ownVerbs + ",SELECT,INSERT,COMMIT").split(",", -1));
   }
 
   private static void runWrite(Connection connection, String sql, int parameter) throws Exception {

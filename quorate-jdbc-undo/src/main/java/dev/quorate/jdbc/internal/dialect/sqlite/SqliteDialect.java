@@ -37,6 +37,16 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
           Feature.NAMED_PARAMETERS,
           Feature.TABLE_AFTER_IN);
 
+  /**
+   * Each connection has its own temporary objects, and decides whether foreign keys apply. One
+   * query of the table-valued pragmas would compile each of them again at every execution.
+   */
+  private static final List<String> SCHEMA_VERSION_QUERIES =
+      List.of(
+          "PRAGMA main.schema_version",
+          "PRAGMA foreign_keys",
+          "SELECT sql FROM temp.sqlite_schema");
+
   private static final int MAX_PARAMETER_COUNT = 250_000;
 
   /** The default limit of a row, less the other columns. */
@@ -98,15 +108,9 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
     return SqliteCatalog.loadTable(connection, table);
   }
 
-  /** Each connection has its own temporary objects, and decides whether foreign keys apply. */
   @Override
-  public Optional<String> getSchemaVersionSql() {
-    return Optional.of(
-        """
-        SELECT schema_version || ' ' || foreign_keys
-          || (SELECT coalesce(group_concat(sql), '') FROM temp.sqlite_schema)
-        FROM pragma_schema_version, pragma_foreign_keys
-        """);
+  public List<String> listSchemaVersionQueries() {
+    return SCHEMA_VERSION_QUERIES;
   }
 
   @Override
