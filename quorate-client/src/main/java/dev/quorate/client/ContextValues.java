@@ -2,6 +2,7 @@ package dev.quorate.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ final class ContextValues<K, V> {
 
   private @Nullable V findValue(K key) {
     for (Node<K, V> node = head; node != null; node = node.next) {
-      if (key.equals(node.key)) {
+      if (Objects.equals(key, node.key)) {
         return node.value;
       }
     }
