@@ -70,6 +70,7 @@ record DatabaseSetup(
         DurabilityCheck.checkDatabase(connection, dialect, name);
       }
       provider.getServerInspector().checkReplicationFormat(connection);
+      ResourceTable.refusePreparedMode(connection, dialect);
       ResourceTable.supplyClusterId(connection, dialect, client);
       guard =
           new DatabaseGuard(

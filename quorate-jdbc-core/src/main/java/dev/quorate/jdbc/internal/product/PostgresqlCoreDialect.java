@@ -26,7 +26,8 @@ public class PostgresqlCoreDialect implements CoreDialect {
           "Quorate needs PostgreSQL " + MIN_MAJOR_VERSION + " or later, not " + majorVersion,
           "0A000");
     }
-    // An existing undo table anywhere on the search path wins, so that services whose paths start
+    // An existing table of branches anywhere on the search path wins, so that services whose paths
+    // start
     // with different schemas share one resource.
     String homeSchema =
         Queries.queryString(
@@ -34,7 +35,9 @@ public class PostgresqlCoreDialect implements CoreDialect {
             """
             SELECT coalesce((SELECT n.nspname FROM pg_class c
                              JOIN pg_namespace n ON n.oid = c.relnamespace
-                             WHERE c.oid = to_regclass('quorate_undo')), current_schema(), '')
+                             WHERE c.oid = coalesce(to_regclass('quorate_undo'),
+                                                    to_regclass('quorate_prepared'))),
+                            current_schema(), '')
             """);
     if (homeSchema.isEmpty()) {
       throw new SQLException("The connection's search_path names no existing schema", "3F000");

@@ -53,7 +53,8 @@ public final class PostgresqlInspector implements ServerInspector {
             SELECT CASE
               WHEN pg_is_in_recovery() THEN 'READ_ONLY'
               WHEN EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid IN
-                  (to_regclass('quorate_undo'), to_regclass('quorate_tcc_branch')))
+                  (to_regclass('quorate_undo'), to_regclass('quorate_tcc_branch'),
+                   to_regclass('quorate_prepared')))
                 THEN 'WRITABLE_REPLICA'
               ELSE 'PRIMARY' END
             """));

@@ -1,259 +1,62 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
+import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
 import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
-import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.product.FailureKind;
-import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLTransientConnectionException;
-import java.time.Duration;
-import java.util.Optional;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * The connection of phase two, for one thread at a time. By default it is retained, so that
- * application threads waiting for an undo can never keep that undo from getting a connection. No
- * pool checks a borrowed connection, so this class validates it and limits its waits.
- */
-public final class PhaseTwoSession implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PhaseTwoSession.class);
-  private static final Duration LOCK_TIMEOUT = Duration.ofMillis(250);
+/** The connection of phase two for undo records. */
+public final class PhaseTwoSession extends PhaseTwoConnection<Session> {
+  private record UndoSource(SessionSource sessions) implements Source<Session> {
+    @Override
+    public Session openSession() throws SQLException {
+      Session session = sessions.openSession();
+      session.configureForPhaseTwo(LOCK_TIMEOUT);
+      return session;
+    }
 
-  /** A connection that was idle for this long is validated, with this timeout. */
-  private static final int VALIDATION_SECONDS = 1;
+    @Override
+    public Reset configureSession(Session session) throws SQLException {
+      SessionReset reset =
+          session.getDialect().configurePhaseTwoSession(session.getConnection(), LOCK_TIMEOUT);
+      return () -> {
+        session.rollback();
+        session.getConnection();
+        reset.resetSession();
+      };
+    }
 
-  private static final int MIN_NETWORK_TIMEOUT_MS = 5_000;
+    @Override
+    public void closeSession(Session session) throws SQLException {
+      session.close();
+    }
 
-  private record Settings(String query, String value) {}
+    @Override
+    public FailureKind recordFailure(SQLException failure) {
+      return sessions.recordFailure(failure);
+    }
 
-  /** {@code settings} is null unless the driver can replace its server session. */
-  private record RetainedSession(
-      Session session, SessionReset reset, int poolNetworkTimeoutMs, @Nullable Settings settings) {}
-
-  @FunctionalInterface
-  interface SessionAction<T> {
-    T runAction(Session session) throws SQLException;
+    @Override
+    public boolean hasSingleWriter() {
+      return sessions.getDialect().getSingleWriter().isPresent();
+    }
   }
 
   private final SessionSource sessions;
-  private final boolean retainsConnection;
-  private final boolean setsNetworkTimeout;
-  private final Lock lock = new ReentrantLock(/* fair= */ true);
-  private volatile @Nullable RetainedSession retained;
-  private boolean isClosed;
-  private long lastUseNanos = System.nanoTime();
 
-  /** Doubles while it keeps expiring, because a statement may be slow and not lost. */
-  private int networkTimeoutMs = MIN_NETWORK_TIMEOUT_MS;
-
-  private long lastTimeoutNanos = lastUseNanos;
-
-  /**
-   * With {@code retainsConnection}, borrows it now, before the application can exhaust the pool.
-   */
   public PhaseTwoSession(SessionSource sessions, boolean retainsConnection) throws SQLException {
     this(sessions, retainsConnection, /* setsNetworkTimeout= */ true);
   }
 
-  /** {@code setsNetworkTimeout} suits only a caller that repeats an action after that timeout. */
   PhaseTwoSession(SessionSource sessions, boolean retainsConnection, boolean setsNetworkTimeout)
       throws SQLException {
+    super(new UndoSource(sessions), retainsConnection, setsNetworkTimeout);
     this.sessions = sessions;
-    this.setsNetworkTimeout = setsNetworkTimeout;
-    this.retainsConnection = retainsConnection;
-    retained = retainsConnection ? retainSession() : null;
-  }
-
-  boolean retainsConnection() {
-    return retainsConnection;
   }
 
   SessionSource getSessions() {
     return sessions;
-  }
-
-  <T> T runAction(SessionAction<T> action) throws SQLException {
-    lock.lock();
-    try {
-      return useSession(action);
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /** Returns empty if the connection is in use for all of {@code timeout}. */
-  <T> Optional<T> tryRunAction(SessionAction<T> action, Duration timeout)
-      throws SQLException, InterruptedException {
-    if (!lock.tryLock(timeout.toNanos(), NANOSECONDS)) {
-      return Optional.empty();
-    }
-    try {
-      return Optional.of(useSession(action));
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /**
-   * Returns whether the retained connection is valid, or in use by an action that has not lost it.
-   * It never waits for the pool.
-   */
-  public boolean isConnected() {
-    if (!retainsConnection) {
-      return false;
-    } else if (lock.tryLock()) {
-      try {
-        RetainedSession current = retained;
-        if (current != null
-            && !isUsable(current.session.getConnectionForSettings(), /* wasIdle= */ true)) {
-          releaseSession(/* closesConnection= */ true);
-        }
-      } finally {
-        lock.unlock();
-      }
-    }
-    return retained != null;
-  }
-
-  /** Waits for the current action and returns the connection. */
-  @Override
-  public void close() {
-    lock.lock();
-    try {
-      isClosed = true;
-      releaseSession(/* closesConnection= */ false);
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /**
-   * Ends the connection of the current action, so that the next one reaches the server that the
-   * address leads to now. Returning it would not do: the pool would lend it again.
-   */
-  void discardSession() {
-    long nowNanos = System.nanoTime();
-    if (retained != null && NANOSECONDS.toMillis(nowNanos - lastUseNanos) >= networkTimeoutMs) {
-      networkTimeoutMs = (int) Math.min(2L * networkTimeoutMs, Integer.MAX_VALUE);
-      lastTimeoutNanos = nowNanos;
-    }
-    releaseSession(/* closesConnection= */ sessions.getDialect().getSingleWriter().isEmpty());
-  }
-
-  /** Fails in an open transaction of the current action if a reconnect has lost the settings. */
-  void verifySettings() throws SQLException {
-    RetainedSession current = requireNonNull(retained);
-    Settings settings = current.settings;
-    if (settings != null
-        && !settings.value.equals(
-            Queries.queryString(current.session.getConnection(), settings.query))) {
-      throw new SQLTransientConnectionException(
-          "The driver has replaced the server session of phase two", "08006");
-    }
-  }
-
-  private <T> T useSession(SessionAction<T> action) throws SQLException {
-    if (isClosed) {
-      throw new SQLException("The data source is closed", "08003");
-    }
-    try {
-      return action.runAction(prepareSession());
-    } catch (SQLException failure) {
-      if (sessions.recordFailure(failure) == FailureKind.CONNECTION) {
-        discardSession();
-      }
-      throw failure;
-    } finally {
-      lastUseNanos = System.nanoTime();
-      if (!retainsConnection) {
-        releaseSession(/* closesConnection= */ false);
-      }
-    }
-  }
-
-  private Session prepareSession() throws SQLException {
-    long nowNanos = System.nanoTime();
-    boolean wasIdle = NANOSECONDS.toSeconds(nowNanos - lastUseNanos) >= VALIDATION_SECONDS;
-    lastUseNanos = nowNanos;
-    if (NANOSECONDS.toMillis(nowNanos - lastTimeoutNanos) > networkTimeoutMs) {
-      networkTimeoutMs = MIN_NETWORK_TIMEOUT_MS;
-    }
-    if (retained != null && !isUsable(retained.session.getConnectionForSettings(), wasIdle)) {
-      discardSession();
-    }
-    if (retained == null) {
-      retained = retainSession();
-      lastUseNanos = System.nanoTime();
-    }
-    return retained.session;
-  }
-
-  private boolean isUsable(Connection connection, boolean wasIdle) {
-    try {
-      applyNetworkTimeout(connection);
-      return !wasIdle || connection.isValid(VALIDATION_SECONDS);
-    } catch (SQLException closed) {
-      return false;
-    }
-  }
-
-  private void applyNetworkTimeout(Connection connection) throws SQLException {
-    if (setsNetworkTimeout) {
-      connection.setNetworkTimeout(Runnable::run, networkTimeoutMs);
-    }
-  }
-
-  private void releaseSession(boolean closesConnection) {
-    RetainedSession current = retained;
-    retained = null;
-    if (current == null) {
-      return;
-    }
-    try (Session session = current.session) {
-      Connection connection = session.getConnectionForSettings();
-      if (closesConnection) {
-        // The failure of the next call makes the pool evict the connection.
-        connection.unwrap(Connection.class).close();
-      }
-      session.rollback();
-      session.getConnection();
-      current.reset.resetSession();
-      connection.setNetworkTimeout(Runnable::run, current.poolNetworkTimeoutMs);
-    } catch (SQLException failure) {
-      LOGGER.debug("Returning the connection of phase two failed", failure);
-    }
-  }
-
-  private RetainedSession retainSession() throws SQLException {
-    Session session = sessions.openSession();
-    session.configureForPhaseTwo(LOCK_TIMEOUT);
-    try {
-      int poolNetworkTimeoutMs = session.getConnectionForSettings().getNetworkTimeout();
-      applyNetworkTimeout(session.getConnectionForSettings());
-      Connection connection = session.getConnection();
-      String query =
-          Dialects.findProvider(connection.getMetaData())
-              .getServerInspector()
-              .findSettingsQuery(connection)
-              .orElse(null);
-      SessionReset reset = session.getDialect().configurePhaseTwoSession(connection, LOCK_TIMEOUT);
-      Settings settings =
-          query == null ? null : new Settings(query, Queries.queryString(connection, query));
-      return new RetainedSession(session, reset, poolNetworkTimeoutMs, settings);
-    } catch (SQLException | RuntimeException failure) {
-      try (session) {
-        throw failure;
-      }
-    }
   }
 }

@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.catalog.Declarations;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.core.BranchRepair;
 import dev.quorate.jdbc.internal.core.CheckpointTable;
+import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
 import dev.quorate.jdbc.internal.core.Resolution;
 import dev.quorate.jdbc.internal.core.ResourceTable;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -211,7 +212,7 @@ public final class RecordRepair implements BranchRepair {
     return schema;
   }
 
-  private <T> T runTransaction(PhaseTwoSession.SessionAction<T> action) throws SQLException {
+  private <T> T runTransaction(PhaseTwoConnection.Action<Session, T> action) throws SQLException {
     return sessions.runAction(
         session -> {
           session.beginWrite(TIMEOUT);
