@@ -23,6 +23,7 @@
     <module>quorate-test-databases</module>
     <module>quorate-jdbc-core</module>
     <module>quorate-jdbc-undo</module>
+    <module>quorate-jdbc-prepared</module>
     <module>quorate-tcc</module>
     <module>quorate-outbox</module>
     <module>quorate-jdbc</module>
@@ -71,6 +72,11 @@
       <dependency>
         <groupId>dev.quorate</groupId>
         <artifactId>quorate-jdbc-undo</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.quorate</groupId>
+        <artifactId>quorate-jdbc-prepared</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

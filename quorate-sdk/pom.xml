@@ -46,6 +46,9 @@
         <directory>../quorate-jdbc-undo/target/classes</directory>
       </resource>
       <resource>
+        <directory>../quorate-jdbc-prepared/target/classes</directory>
+      </resource>
+      <resource>
         <directory>../quorate-tcc/target/classes</directory>
       </resource>
       <resource>
@@ -82,6 +85,9 @@
                 </resource>
                 <resource>
                   <directory>../quorate-jdbc-undo/src/main/java</directory>
+                </resource>
+                <resource>
+                  <directory>../quorate-jdbc-prepared/src/main/java</directory>
                 </resource>
                 <resource>
                   <directory>../quorate-tcc/src/main/java</directory>
@@ -147,6 +153,7 @@
                   <exclude>dev.quorate:quorate-client</exclude>
                   <exclude>dev.quorate:quorate-jdbc-core</exclude>
                   <exclude>dev.quorate:quorate-jdbc-undo</exclude>
+                  <exclude>dev.quorate:quorate-jdbc-prepared</exclude>
                   <exclude>dev.quorate:quorate-tcc</exclude>
                   <exclude>dev.quorate:quorate-outbox</exclude>
                   <exclude>dev.quorate:quorate-jdbc</exclude>

@@ -63,7 +63,7 @@ class ArchitectureTest {
 
   /** The undo wrapper has all packages that belong to neither the core nor a listed kind. */
   @ParameterizedTest
-  @ValueSource(strings = {"tcc", "outbox"})
+  @ValueSource(strings = {"tcc", "outbox", "prepared"})
   void kindOfBranchDependsOnlyOnJdbcCore(String kind) {
     DescribedPredicate<JavaClass> isOfKind =
         JavaClass.Predicates.resideInAnyPackage(
