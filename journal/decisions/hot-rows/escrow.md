@@ -74,7 +74,21 @@ A query must not show an undecided credit. A run beside N of them, of which 3% r
 - String literals were masked as `?`, so a guard beside one had no known operand, and its amount was unbounded.
 - The oracle of `RandomCounterTest` rejected a read between the two additions of a transaction that then committed. That is a decided value.
 
-## Open
+## A sold-out row with refunds
 
-A sold-out row with hundreds of buyers and refunds per second alternates between the directions, and failed buyers hold their amounts until they roll back. With 600 debits and 200 credits
-per second at the bound it committed 3 to 230 per second. A failed debit could give up its amount.
+At a bound, additions wait for the earlier opposite ones, so their queue alternates between the directions, and each change lasts a whole transaction. Each waiter also raises the margin of the later ones.
+With more buyers than refunds, the queue grew until its waiters timed out, the refunds too.
+
+| Option | Judgement |
+|---|---|
+| A waiting or failed debit gives up its amount | Not built. It needs a new log record and a new safety argument, and the excess buyers would still wait until their timeout |
+| Refuse any addition behind a waiter | Not built. It refuses refunds, which are what ends the queue |
+| Refuse the direction with the larger sum | Not built. The direction that waits has the larger sum, so the choice would flip |
+| **Refuse the additions toward the bound, once eight wait and one of them leads away** | Chosen. It is policy of the leader, and changes no margin. The participant names the direction, because only it knows the bounds |
+
+The refunds then raise the value until it exceeds the margin, and nobody waits. `hot_row_sold_out.toml` with `memory` participants, three groups, fsync and loopback, on ten busy cores, one run each:
+
+| | Refunds that commit | Sales per second | p99 of all outcomes of sales |
+|---|---|---|---|
+| Before | 0.47 | 92 | 2,051 ms |
+| With the refusal | 1.00 | 197 | 34 ms |

@@ -33,6 +33,11 @@ public record LockRequest(
      * earlier, and omits later amounts from its margin. Repeat it until the margin is small enough.
      */
     EARLIER_AMOUNTS,
+    /**
+     * The same for an amount that moves the counter toward the bound that its margin would pass. It
+     * fails with {@link ErrorCode#LOCK_QUEUE_FULL} if many additions of the counter already wait.
+     */
+    EARLIER_AMOUNTS_TOWARD_BOUND,
     /** In a deadlock, it fails instead of any other request. */
     PREFERRED_VICTIM
   }
@@ -77,9 +82,9 @@ public record LockRequest(
 
   /**
    * Returns the request that waits for {@link WaitKind#EARLIER_AMOUNTS} for the granted {@code
-   * amount}.
+   * amount}, or for {@link WaitKind#EARLIER_AMOUNTS_TOWARD_BOUND} if it {@code approachesBound}.
    */
-  public static LockRequest forEarlierAmounts(EscrowAmount amount) {
+  public static LockRequest forEarlierAmounts(EscrowAmount amount, boolean approachesBound) {
     return new LockRequest(
         List.of(),
         List.of(),
@@ -87,7 +92,7 @@ public record LockRequest(
         List.of(),
         OptionalLong.empty(),
         List.of(amount),
-        WaitKind.EARLIER_AMOUNTS,
+        approachesBound ? WaitKind.EARLIER_AMOUNTS_TOWARD_BOUND : WaitKind.EARLIER_AMOUNTS,
         "");
   }
 }

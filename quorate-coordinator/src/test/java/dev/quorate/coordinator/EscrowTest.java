@@ -12,6 +12,7 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Rules C1 and C3: the margins of amounts, and the wait for earlier ones. */
@@ -103,6 +104,29 @@ final class EscrowTest {
   }
 
   @Test
+  void longQueueRefusesOnlyAdditionsTowardTheBoundBehindAnOppositeWaiter() {
+    long slowRefund = cluster.begin();
+    addAmount(slowRefund, 1, 1);
+    List<Long> buyerIds = Stream.generate(cluster::begin).limit(20).toList();
+    List<Call> buyers = buyerIds.stream().map(id -> awaitEarlierAmounts(id, 1, -1)).toList();
+    Call refund = awaitEarlierAmounts(cluster.begin(), 1, 1);
+    long refusedBuyer = cluster.begin();
+    assertThat(awaitEarlierAmounts(refusedBuyer, 1, -1).getStatus())
+        .isEqualTo(Status.LOCK_QUEUE_FULL);
+    Call laterRefund = awaitEarlierAmounts(cluster.begin(), 1, 1);
+    addAmount(cluster.begin(), 2, 1);
+    Call otherRowBuyer = awaitEarlierAmounts(cluster.begin(), 2, -1);
+    assertThat(buyers).noneMatch(Call::isAnswered);
+    assertThat(List.of(refund, laterRefund, otherRowBuyer)).noneMatch(Call::isAnswered);
+
+    commitTransaction(slowRefund);
+    assertThat(buyers).extracting(Call::getStatus).containsOnly(Status.OK);
+    assertThat(awaitEarlierAmounts(cluster.begin(), 1, -1).isAnswered())
+        .as("behind the two refunds")
+        .isFalse();
+  }
+
+  @Test
   void queuedAmountCountsFromItsGrant() {
     long writer = stock.prepare(1);
     Call queued = stock.acquire(createAcquire(cluster.begin(), 1, 5));
@@ -127,6 +151,15 @@ final class EscrowTest {
   private void commitTransaction(long transactionId) {
     stock.vote(transactionId, Vote.PREPARED);
     cluster.commit(transactionId);
+  }
+
+  /** Adds {@code amount} to a row that is near its lower bound. */
+  private Call awaitEarlierAmounts(long transactionId, int row, long amount) {
+    addAmount(transactionId, row, amount);
+    return stock.acquire(
+        createAcquire(transactionId, row, amount)
+            .setAwaitsEarlierAmounts(true)
+            .setApproachesBound(amount < 0));
   }
 
   /** Returns the margins. */

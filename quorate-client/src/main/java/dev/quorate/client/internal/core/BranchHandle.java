@@ -333,7 +333,10 @@ final class BranchHandle implements Branch {
     request.declarationsVersion().ifPresent(message::setDeclarationsVersion);
     request.amounts().forEach(amount -> message.addAmounts(LockConversions.convertAmount(amount)));
     message
-        .setAwaitsEarlierAmounts(request.waitKind() == LockRequest.WaitKind.EARLIER_AMOUNTS)
+        .setAwaitsEarlierAmounts(
+            request.waitKind() == LockRequest.WaitKind.EARLIER_AMOUNTS
+                || request.waitKind() == LockRequest.WaitKind.EARLIER_AMOUNTS_TOWARD_BOUND)
+        .setApproachesBound(request.waitKind() == LockRequest.WaitKind.EARLIER_AMOUNTS_TOWARD_BOUND)
         .setIsPreferredVictim(request.waitKind() == LockRequest.WaitKind.PREFERRED_VICTIM)
         .setAdditionColumn(request.additionColumn());
     request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));

@@ -14,6 +14,7 @@ public final class AttachedResource {
   public final Resource state;
   final long id;
   public final QueueAdmission admission = new QueueAdmission();
+  final AmountQueues amountQueues = new AmountQueues();
   public final DependencyWaits dependencies;
   final Attachments attachments = new Attachments();
   public final DatabaseBinder binder;

@@ -85,7 +85,8 @@ public final class LockService {
     } else if (acquire.getWaitMs() == 0 || validation.isAnyReadStale()) {
       context.runtime.runLinearizableRead(() -> pending.setLockStatus(Status.LOCK_CONFLICT));
       enlistBranch(pending);
-    } else if (RequestLimits.checkWaitCount(request, resource, validation)) {
+    } else if (RequestLimits.checkWaitCount(request, resource, validation)
+        && pending.tryJoinAmountQueue()) {
       validation.startWait(pending::answerIfComplete);
       waitMonitor.watch(pending);
       validation.reportArrival(request, context.runtime);

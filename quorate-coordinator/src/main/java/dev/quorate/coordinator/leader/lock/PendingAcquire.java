@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.leader.lock;
 
 import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.command.Amount;
 import dev.quorate.coordinator.diagnosis.Blocker;
 import dev.quorate.coordinator.leader.context.LeaderContext;
@@ -71,6 +72,7 @@ public final class PendingAcquire {
   private long probeTargetsExpiryMs = Long.MIN_VALUE;
   private boolean isAccepted;
   private boolean isWatched;
+  private boolean isInAmountQueue;
   private boolean isAnswered;
 
   PendingAcquire(
@@ -100,6 +102,23 @@ public final class PendingAcquire {
     if (validation != null && awaitsAmounts) {
       validation.addEarlierAmounts(amounts.getFirst().key(), MAX_AWAITED_HOLDER_COUNT);
     }
+  }
+
+  /** Precedes the wait for dependencies. Returns false if it has refused the request. */
+  boolean tryJoinAmountQueue() {
+    if (!message.getAwaitsEarlierAmounts() || amounts.isEmpty()) {
+      return true;
+    }
+    long key = amounts.getFirst().key();
+    if (resource.amountQueues.findRefusal(key, message.getApproachesBound())
+        instanceof String refusal) {
+      context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);
+      request.refuse(Status.LOCK_QUEUE_FULL, refusal);
+      return false;
+    }
+    resource.amountQueues.addWaiter(key, message.getApproachesBound());
+    isInAmountQueue = true;
+    return true;
   }
 
   long getDeadlineMs() {
@@ -313,6 +332,9 @@ public final class PendingAcquire {
     leaveQueue();
     if (validation != null) {
       validation.endWait();
+    }
+    if (isInAmountQueue) {
+      resource.amountQueues.removeWaiter(amounts.getFirst().key(), message.getApproachesBound());
     }
     markUnwatched();
     return true;

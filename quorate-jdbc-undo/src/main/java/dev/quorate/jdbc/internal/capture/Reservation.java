@@ -19,6 +19,13 @@ final class Reservation {
     boolean fitsMargin(Tuple image, long margin) {
       return margin == 0 || bounds.fitsMargin(image, entry.getAmount(), margin);
     }
+
+    /** Requires that {@code image} does not fit the margin. */
+    boolean approachesBound(Tuple image) {
+      boolean isNearLowerBound =
+          bounds.fitsUpperMargin(image, entry.getAmount(), entry.getMargin());
+      return amount.value().signum() == (isNearLowerBound ? -1 : 1);
+    }
   }
 
   private final Table table;
@@ -110,7 +117,9 @@ final class Reservation {
     for (Part part : parts) {
       if (!part.fitsMargin(row, part.entry.getMargin())) {
         throw new MarginConflictException(
-            table + "." + table.getColumn(part.amount.counter().columnIndex()).name(), part.entry);
+            table + "." + table.getColumn(part.amount.counter().columnIndex()).name(),
+            part.entry,
+            part.approachesBound(row));
       }
     }
   }

@@ -14,6 +14,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.BranchEscrow;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.InsertedRows;
+import dev.quorate.jdbc.internal.capture.MarginConflictException;
 import dev.quorate.jdbc.internal.catalog.EscrowEntry;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Schema;
@@ -158,12 +159,14 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   /**
-   * Waits for holders of earlier amounts that are opposite to the granted {@code entry}, and renews
-   * its margin (C3).
+   * Waits for holders of earlier amounts that are opposite to the granted one of {@code conflict},
+   * and renews its margin (C3).
    */
-  void awaitEarlierAmounts(EscrowEntry entry, Duration timeout) {
+  void awaitEarlierAmounts(MarginConflictException conflict, Duration timeout) {
+    EscrowEntry entry = conflict.getEntry();
     AcquireResult result =
-        branch.acquire(LockRequest.forEarlierAmounts(entry.getAmount()), timeout);
+        branch.acquire(
+            LockRequest.forEarlierAmounts(entry.getAmount(), conflict.approachesBound()), timeout);
     if (result.isGranted()) {
       entry.recordMargin(result.getMargin(0));
     }

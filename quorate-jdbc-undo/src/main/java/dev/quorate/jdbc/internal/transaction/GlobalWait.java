@@ -4,7 +4,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.FutureWaits;
-import dev.quorate.jdbc.internal.catalog.EscrowEntry;
+import dev.quorate.jdbc.internal.capture.MarginConflictException;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
@@ -79,15 +79,17 @@ final class GlobalWait {
   }
 
   /**
-   * Waits until the margin of {@code entry} may have fallen. No database transaction may be open.
+   * Waits until the margin of the addition of {@code conflict} may have fallen. No database
+   * transaction may be open.
    */
-  void awaitEarlierAmounts(BranchLocks branch, EscrowEntry entry) throws SQLException {
+  void awaitEarlierAmounts(BranchLocks branch, MarginConflictException conflict)
+      throws SQLException {
     checkDeadline();
     try {
       runWait(
           () ->
               branch.awaitEarlierAmounts(
-                  entry,
+                  conflict,
                   Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime())).plusMillis(1)));
     } catch (QuorateException refusal) {
       if (isQueryTimeout && refusal.getCode() == ErrorCode.LOCK_WAIT_TIMEOUT) {

@@ -144,7 +144,7 @@ final class StepRunner {
         }
       } catch (MarginConflictException conflict) {
         rollBackForReplay(conflict);
-        wait.awaitEarlierAmounts(requireNonNull(branch), conflict.getEntry());
+        wait.awaitEarlierAmounts(requireNonNull(branch), conflict);
       } catch (SQLException failure) {
         if (!prepareRetry(failure)) {
           throw failure instanceof ConcurrentInsertException attempt

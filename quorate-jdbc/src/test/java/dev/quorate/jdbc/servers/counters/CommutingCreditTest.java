@@ -118,6 +118,36 @@ final class CommutingCreditTest extends UndecidedWriteTest {
     assertThat(readQuantities()).containsExactly("30");
   }
 
+  /** The value is 100, and the bounds are 0 and 200. */
+  @ParameterizedTest
+  @CsvSource({
+    "30, -120, EARLIER_AMOUNTS_TOWARD_BOUND",
+    "-90, 10, EARLIER_AMOUNTS",
+    "-30, 120, EARLIER_AMOUNTS_TOWARD_BOUND",
+    "90, -10, EARLIER_AMOUNTS"
+  })
+  void waiterReportsWhetherItApproachesTheBound(
+      int earlierAmount, int amount, LockRequest.WaitKind expectedKind) throws SQLException {
+    GlobalTransaction earlier = beginWriter(formatAddition(earlierAmount));
+    List<LockRequest.WaitKind> kinds = new CopyOnWriteArrayList<>();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (method.getName().equals("acquire")
+                  && arguments[0] instanceof LockRequest request
+                  && request.waitKind() != LockRequest.WaitKind.ORDINARY) {
+                kinds.add(request.waitKind());
+              }
+              return invocation.call();
+            });
+    CompletableFuture<Void> waiter = startWaiter(Scope.GLOBAL, inTransaction(createAction(amount)));
+    earlier.commit();
+    waiter.join();
+
+    assertThat(kinds).containsOnly(expectedKind);
+  }
+
   /** The debit's margin lacks the credit, so the credit must leave room for the debit. */
   @Test
   void creditDoesNotOvertakeAGrantedDebitThatCouldSpendIt() throws SQLException {

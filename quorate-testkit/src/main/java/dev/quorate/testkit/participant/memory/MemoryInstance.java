@@ -234,8 +234,11 @@ final class MemoryInstance {
   @SuppressWarnings("FutureReturnValueIgnored") // nextStep receives every failure.
   private void awaitEarlierAmounts(
       Branch branch, Grant grant, int position, BiConsumer<Grant, @Nullable Throwable> nextStep) {
+    EscrowAmount amount = grant.amounts.get(position);
     branch
-        .acquireAsync(LockRequest.forEarlierAmounts(grant.amounts.get(position)), LOCK_WAIT)
+        .acquireAsync(
+            LockRequest.forEarlierAmounts(amount, /* approachesBound= */ amount.debit() > 0),
+            LOCK_WAIT)
         .whenComplete(
             (result, failure) -> {
               List<Long> margins = new ArrayList<>(grant.margins);

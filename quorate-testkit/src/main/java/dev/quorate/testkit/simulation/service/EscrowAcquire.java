@@ -66,7 +66,10 @@ final class EscrowAcquire {
               }
               margin = result.getMargin(0);
               if (fitsBounds() && !fitsMargin()) {
-                sendRequest(LockRequest.forEarlierAmounts(amount), onResult);
+                sendRequest(
+                    LockRequest.forEarlierAmounts(
+                        amount, /* approachesBound= */ amount.debit() > 0),
+                    onResult);
               } else {
                 onResult.accept(true);
               }
