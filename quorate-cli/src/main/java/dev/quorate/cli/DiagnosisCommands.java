@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.quorate.coordinator.GroupInspector.TransactionView;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog.Category;
+import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.ClusterStatus;
@@ -17,6 +18,7 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The subcommands of {@code quorate transactions} that explain transactions. */
@@ -28,11 +30,22 @@ final class DiagnosisCommands {
       description =
           "Show a transaction's outcome, branches and locks, and why it failed or was slow.")
   static final class Show extends TransactionSubcommand {
-    @Parameters(paramLabel = "ID", description = "The transaction.")
+    @Parameters(paramLabel = "ID", arity = "0..1", description = "The transaction.")
     private String transactionId = "";
+
+    @Option(
+        names = "--key",
+        paramLabel = "KEY",
+        description = "Instead of an id: the latest transaction with this business key.")
+    private String key = "";
 
     @Override
     void runOperation(TransactionAdmin admin) throws IOException {
+      if (transactionId.isEmpty() == key.isEmpty()) {
+        throw new IllegalArgumentException("Give either a transaction id or --key");
+      } else if (!key.isEmpty()) {
+        transactionId = TransactionIds.format(admin.findTransactionId(new BusinessKey(key)));
+      }
       TransactionReport report = admin.inspectTransaction(TransactionIds.parse(transactionId));
       printResult(report, () -> printReport(report));
     }

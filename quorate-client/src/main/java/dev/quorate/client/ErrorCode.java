@@ -31,5 +31,7 @@ public enum ErrorCode {
   /** See {@link OutcomeUnknownException}. */
   OUTCOME_UNKNOWN,
   /** The transaction may have read a write that is undone. It rolls back and may be retried. */
-  STALE_READ
+  STALE_READ,
+  /** See {@link DuplicateTransactionException}. */
+  DUPLICATE_KEY
 }

@@ -71,6 +71,22 @@ public interface QuorateClient extends AutoCloseable {
   CompletableFuture<GlobalTransaction> beginAsync(Duration timeout);
 
   /**
+   * Like {@link #begin}, but at most one transaction with {@code key} commits within the cluster's
+   * outcome retention. If an earlier one is undecided, the call waits for it for about {@code
+   * timeout} at most, and the new transaction's timeout starts afterwards. See
+   * docs/guides/business-keys.md.
+   *
+   * @param key 1 to 1,024 characters; all services of the cluster share one namespace
+   * @throws DuplicateTransactionException if a transaction with {@code key} has committed
+   * @throws QuorateException with {@link ErrorCode#LOCK_WAIT_TIMEOUT} if one is still undecided,
+   *     and with another code if the key's group does not accept it; the call is safe to repeat
+   */
+  GlobalTransaction beginWithKey(String key, Duration timeout);
+
+  /** Like {@link #beginWithKey}, but binds nothing to any thread. */
+  CompletableFuture<GlobalTransaction> beginWithKeyAsync(String key, Duration timeout);
+
+  /**
    * Like {@link #begin}, but binds nothing, and sends the begin with the transaction's first lock
    * request, which saves a wait. An earlier call that needs the id, such as {@link
    * GlobalTransaction#getId}, sends it and blocks. That request or call, and then the commit, throw

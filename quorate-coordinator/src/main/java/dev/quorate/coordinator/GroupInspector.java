@@ -3,6 +3,7 @@ package dev.quorate.coordinator;
 import static java.util.Comparator.comparingLong;
 
 import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.UndoOrder;
@@ -22,6 +23,9 @@ public interface GroupInspector {
 
   /** Returns a transaction of this home group, or null if only its outcome, if any, is left. */
   @Nullable TransactionView findTransaction(long transactionId);
+
+  /** Returns the latest transaction of a business key of this group, or 0 if none is retained. */
+  long findKeyTransactionId(BusinessKey key);
 
   /** Returns the outcome of a transaction of this home group, as far as the log is applied. */
   Outcome getOutcome(long transactionId);

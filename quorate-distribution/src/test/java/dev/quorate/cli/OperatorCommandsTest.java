@@ -135,6 +135,10 @@ class OperatorCommandsTest {
           .contains("Reason: Client client rolled back: out of  [31m stock");
       assertThat(readJson("transactions", "rollbacks").findValuesAsText("transaction_id"))
           .containsExactly(id);
+      try (GlobalTransaction keyed = client.beginWithKey("checkout/7", TIMEOUT)) {
+        assertThat(runOnCluster(0, "transactions", "show", "--key", "checkout/7"))
+            .contains("Transaction " + keyed + " is UNDECIDED");
+      }
       assertThat(runOnCluster(0, "transactions", "show", "0000000000000001"))
           .contains("NOT_ISSUED");
     }

@@ -24,6 +24,18 @@ public @interface GlobalTransactional {
   /** The timeout of a transaction that the method begins; 0 is {@code quorate.timeout}. */
   long timeoutMs() default 0;
 
+  /**
+   * A SpEL expression for the transaction's business key, such as {@code 'checkout/' + #cart.id}.
+   * At most one transaction with a key commits within the cluster's outcome retention. A call waits
+   * for an undecided one, and if that has committed, it throws {@link
+   * dev.quorate.client.DuplicateTransactionException} instead of running the method.
+   *
+   * <p>All services of a cluster share one namespace, so start with the operation's name. A call
+   * has no key if the value, or an operand of its concatenation, is null. A call with a key is
+   * refused unless it begins the transaction.
+   */
+  String key() default "";
+
   Propagation propagation() default Propagation.REQUIRED;
 
   /** How a method relates to its caller's global transaction. */

@@ -57,6 +57,7 @@ public final class TransactionTable {
   private final int groupId;
   private final TransactionIndex transactions = new TransactionIndex();
   private final OutcomeHistory outcomes = new OutcomeHistory();
+  private final BusinessKeyTable businessKeys = new BusinessKeyTable();
   private final NavigableMap<Long, Long> skippedEndsByStart = new TreeMap<>();
   private HomeObserver observer = HomeObserver.NONE;
   private long term;
@@ -350,6 +351,17 @@ public final class TransactionTable {
         sequence ->
             find(TransactionIds.create(groupId, sequence)) instanceof Transaction transaction
                 && !transaction.isDecided());
+    businessKeys.removeExpiredKeys(sequence -> !outcomes.hasSegmentBefore(sequence + 1));
+  }
+
+  public BusinessKeyTable getBusinessKeys() {
+    return businessKeys;
+  }
+
+  /** Returns the latest transaction of the business key with this hash, or 0. */
+  public long findKeyTransactionId(long high, long low) {
+    long sequence = businessKeys.findSequence(high, low);
+    return sequence == BusinessKeyTable.NO_SEQUENCE ? 0 : TransactionIds.create(groupId, sequence);
   }
 
   /** Returns COMMITTED, ROLLED_BACK, UNDECIDED or EXPIRED. */
@@ -398,7 +410,7 @@ public final class TransactionTable {
   }
 
   public long estimateSizeBytes() {
-    return transactionBytes + outcomes.estimateSizeBytes();
+    return transactionBytes + outcomes.estimateSizeBytes() + businessKeys.estimateSizeBytes();
   }
 
   public long getTransactionBytes() {

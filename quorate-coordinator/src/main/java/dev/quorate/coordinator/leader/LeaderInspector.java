@@ -16,6 +16,7 @@ import dev.quorate.coordinator.leader.lock.QueueAdmission.HotKey;
 import dev.quorate.coordinator.resource.KeyMode;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.DeclarationSet;
@@ -83,6 +84,12 @@ final class LeaderInspector implements GroupInspector {
                         each.resourceId(),
                         each.vote() == Vote.PREPARED_IMPLIED ? Vote.PREPARED : each.vote()))
             .toList());
+  }
+
+  @Override
+  public long findKeyTransactionId(BusinessKey key) {
+    var hash = key.computeHash();
+    return context.state.getTransactions().findKeyTransactionId(hash.getHigh(), hash.getLow());
   }
 
   @Override

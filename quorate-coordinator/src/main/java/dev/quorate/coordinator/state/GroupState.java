@@ -346,6 +346,15 @@ public final class GroupState {
               commands.getAllowsUnloggedMembers());
       reportResult(callbacks.begins(), index, transaction);
     }
+    long firstSequence = transactions.getNextSequence() - commands.getBeginTimeoutsMsCount();
+    for (int offset = 0; offset < commands.getBeginBusinessKeysCount(); offset += 3) {
+      transactions
+          .getBusinessKeys()
+          .addKey(
+              commands.getBeginBusinessKeys(offset + 1),
+              commands.getBeginBusinessKeys(offset + 2),
+              firstSequence + commands.getBeginBusinessKeys(offset));
+    }
     for (int index = 0; index < commands.getDecidesCount(); index++) {
       Decide decide = commands.getDecides(index);
       for (int offset = 0; offset < decide.getCoveredBranchesCount(); offset += 2) {

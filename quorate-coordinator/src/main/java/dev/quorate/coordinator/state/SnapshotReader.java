@@ -62,6 +62,9 @@ public final class SnapshotReader {
       }
       page.getTransactionsList()
           .forEach(stored -> transactions.add(SnapshotRecords.decode(stored)));
+      for (int index = 0; index < page.getBusinessKeyElementsCount(); index++) {
+        table.getBusinessKeys().restoreElement(page.getBusinessKeyElements(index));
+      }
       if (page.hasResource()) {
         resource = createResource(page.getResource(), state.getClock());
         resource.setBinding(page.getResource().getBinding());

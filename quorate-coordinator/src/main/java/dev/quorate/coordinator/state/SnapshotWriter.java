@@ -27,6 +27,7 @@ public final class SnapshotWriter {
   private final SnapshotHeader header;
   private final List<Segment> outcomeSegments;
   private final List<Transaction> transactions;
+  private final LongQueue businessKeyElements;
   private final List<ResourceView> resources;
 
   private record ResourceView(
@@ -57,6 +58,7 @@ public final class SnapshotWriter {
             .build();
     outcomeSegments = table.getOutcomes().copySegments();
     transactions = table.captureTransactions();
+    businessKeyElements = table.getBusinessKeys().copyElements();
     resources = state.getResources().stream().map(SnapshotWriter::captureResource).toList();
   }
 
@@ -71,6 +73,7 @@ public final class SnapshotWriter {
         output,
         transactions.size(),
         (page, index) -> page.addTransactions(SnapshotRecords.encode(transactions.get(index))));
+    writeQueue(output, businessKeyElements, SnapshotPage.Builder::addBusinessKeyElements);
     for (ResourceView resource : resources) {
       writeResource(output, resource);
     }

@@ -3,6 +3,7 @@ package dev.quorate.server.admin;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
+import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.UndoOrder;
@@ -29,6 +30,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.RemoveReplica.class, name = "remove_replica"),
   @JsonSubTypes.Type(value = AdminRequest.ListTransactions.class, name = "list_transactions"),
   @JsonSubTypes.Type(value = AdminRequest.InspectTransactions.class, name = "inspect_transactions"),
+  @JsonSubTypes.Type(value = AdminRequest.FindBusinessKey.class, name = "find_business_key"),
   @JsonSubTypes.Type(value = AdminRequest.ListLockWaits.class, name = "list_lock_waits"),
   @JsonSubTypes.Type(value = AdminRequest.ListHotKeys.class, name = "list_hot_keys"),
   @JsonSubTypes.Type(value = AdminRequest.ListConflicts.class, name = "list_conflicts"),
@@ -168,6 +170,13 @@ public sealed interface AdminRequest {
     public InspectTransactions {
       transactionIds = List.copyOf(transactionIds);
       requirePage(0, transactionIds.size());
+    }
+  }
+
+  /** Answered with the id of the key's latest transaction, or 0. */
+  record FindBusinessKey(int groupId, String key) implements ToLeader {
+    public FindBusinessKey {
+      key = new BusinessKey(key).value();
     }
   }
 

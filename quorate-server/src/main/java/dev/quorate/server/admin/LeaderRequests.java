@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.GroupInspector;
+import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.raft.Member;
@@ -45,6 +46,8 @@ final class LeaderRequests {
               group, state -> state.listTransactions(page.afterTransactionId(), page.maxCount()));
       case AdminRequest.InspectTransactions inspect ->
           readState(group, state -> reportTransactions(state, inspect));
+      case AdminRequest.FindBusinessKey find ->
+          readState(group, state -> state.findKeyTransactionId(new BusinessKey(find.key())));
       case AdminRequest.ListLockWaits page ->
           readState(group, state -> state.listLockWaits(page.maxCount()));
       case AdminRequest.ListHotKeys page ->

@@ -9,6 +9,7 @@ import dev.quorate.coordinator.GroupInspector.LockWaitView;
 import dev.quorate.coordinator.GroupInspector.ParticipationView;
 import dev.quorate.coordinator.GroupInspector.ResolutionView;
 import dev.quorate.coordinator.GroupInspector.TransactionView;
+import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.UndoOrder;
@@ -72,6 +73,22 @@ public final class TransactionAdmin {
     TransactionReport report = inspectTransactions(ids).getFirst();
     return new DiagnosisAdmin(client, leaders.getCachedStatus())
         .findDiagnoses(ids).stream().findFirst().map(report::withDiagnosis).orElse(report);
+  }
+
+  /**
+   * Returns the latest transaction with a business key.
+   *
+   * @throws IllegalArgumentException if none has begun within the outcome retention
+   */
+  public long findTransactionId(BusinessKey key) throws IOException {
+    int groupId = BusinessKey.computeGroupId(key.computeHash(), leaders.getGroupCount());
+    long transactionId =
+        leaders.callLeader(new AdminRequest.FindBusinessKey(groupId, key.value()), Long.class);
+    if (transactionId == 0) {
+      throw new IllegalArgumentException(
+          "No transaction has begun with this business key within the outcome retention");
+    }
+    return transactionId;
   }
 
   /** Returns one report for each distinct id, in the order given and without a diagnosis. */

@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.coordinator.diagnosis.DiagnosticLog.Category;
+import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.ClusterStatus;
@@ -15,6 +16,7 @@ import dev.quorate.server.admin.Problem;
 import dev.quorate.server.admin.TransactionAdmin;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLDecoder;
 import java.util.Map;
 import java.util.Objects;
 
@@ -26,6 +28,7 @@ final class Console {
   private static final int ROW_COUNT = 100;
   private static final int DIAGNOSIS_COUNT = 20;
   private static final String TRANSACTION_PATH = "/api/transactions/";
+  private static final String KEY_PATH = "/api/keys/";
   private static final String JAVASCRIPT = "text/javascript";
 
   private final RunningNode node;
@@ -51,6 +54,9 @@ final class Console {
       case "/api/history" -> HttpReply.createJson(history.getHistory());
       case "/api/details" -> readDetails();
       case "/api/diagnoses" -> readDiagnoses();
+      case String keyPath when keyPath.startsWith(KEY_PATH) ->
+          readKey(
+              URLDecoder.decode(keyPath.substring(KEY_PATH.length()).replace("+", "%2B"), UTF_8));
       default ->
           path.startsWith(TRANSACTION_PATH)
               ? readTransaction(TransactionIds.parse(path.substring(TRANSACTION_PATH.length())))
@@ -97,6 +103,11 @@ final class Console {
   private HttpReply readTransaction(long transactionId) throws IOException {
     TransactionAdmin admin = new TransactionAdmin(node.createAdminClient(), ADMIN_TIMEOUT);
     return HttpReply.createJson(admin.inspectTransaction(transactionId));
+  }
+
+  private HttpReply readKey(String key) throws IOException {
+    TransactionAdmin admin = new TransactionAdmin(node.createAdminClient(), ADMIN_TIMEOUT);
+    return readTransaction(admin.findTransactionId(new BusinessKey(key)));
   }
 
   private static boolean hasDetails(GroupStatus group) {

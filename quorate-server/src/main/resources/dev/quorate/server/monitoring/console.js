@@ -35,8 +35,9 @@ async function refreshTransaction() {
     return;
   }
   const isSelected = () => transactionId === location.hash.slice(1);
-  await fetchJson(`api/transactions/${encodeURIComponent(transactionId)}`).then(
-    (report) => isSelected() && showTransaction(transactionId, report),
+  const path = transactionId.startsWith('keys/') ? transactionId : `transactions/${encodeURIComponent(transactionId)}`;
+  await fetchJson(`api/${path}`).then(
+    (report) => isSelected() && showTransaction(report.transaction_id, report),
     (failure) => isSelected() && showTransactionFailure(transactionId, failure));
 }
 
@@ -64,7 +65,8 @@ async function refreshRepeatedly(source, intervalMs, refresh, showFailure = () =
 
 document.getElementById('search').addEventListener('submit', (event) => {
   event.preventDefault();
-  location.hash = document.getElementById('search-id').value.trim();
+  const text = document.getElementById('search-id').value.trim();
+  location.hash = event.submitter?.value === 'key' ? `keys/${encodeURIComponent(text)}` : text;
 });
 window.addEventListener('hashchange', () => refreshTransaction().then(() => window.scrollTo(0, 0)));
 refreshRepeatedly('status', 1_000, refreshStatus, (message) => showHealth('Not current', [message]));

@@ -36,6 +36,7 @@ public final class Simulation {
   private static final int SEEDS_PER_OVERLOAD_TRIAL = 125;
   private static final int SEEDS_PER_RECOVERY_TRIAL = 25;
   private static final int SEEDS_PER_UPGRADE_RUN = 10;
+  private static final int SEEDS_PER_KEYED_RUN = 10;
 
   private final Scheduler scheduler;
   private final History history;
@@ -88,6 +89,12 @@ public final class Simulation {
         Simulation upgradeRun = new Simulation(seed, trace, /* isUpgrade= */ true);
         upgradeRun.runLoad();
         upgradeRun.runFaultFreePhase();
+      }
+      if (seed % SEEDS_PER_KEYED_RUN == 7) {
+        Simulation keyedRun = new Simulation(seed, trace, seed % (4 * SEEDS_PER_KEYED_RUN) == 7);
+        keyedRun.services.enableBusinessKeys();
+        keyedRun.runLoad();
+        keyedRun.runFaultFreePhase();
       }
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = Optional.of(e);

@@ -11,6 +11,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.FutureWaits;
+import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
@@ -88,6 +89,21 @@ public final class ClientCore implements QuorateClient {
   @Override
   public CompletableFuture<GlobalTransaction> beginAsync(Duration timeout) {
     return createBeginCall(timeout).submitUnlessThrottled();
+  }
+
+  @Override
+  public GlobalTransaction beginWithKey(String key, Duration timeout) {
+    TransactionHandle transaction =
+        (TransactionHandle)
+            new KeyedBegin(dispatcher, new BusinessKey(key), convertTimeout(timeout))
+                .awaitTransaction();
+    transaction.bindToThread();
+    return transaction;
+  }
+
+  @Override
+  public CompletableFuture<GlobalTransaction> beginWithKeyAsync(String key, Duration timeout) {
+    return new KeyedBegin(dispatcher, new BusinessKey(key), convertTimeout(timeout)).startAsync();
   }
 
   @Override

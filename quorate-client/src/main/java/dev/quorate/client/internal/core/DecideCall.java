@@ -27,7 +27,7 @@ final class DecideCall extends FutureCall<Void> {
 
   private final long transactionId;
   private final long signature;
-  private final long initiatorToken;
+  private long initiatorToken;
   private final @Nullable RollbackCause rollbackCause;
   private final Status expectedOutcome;
   private boolean isLate;
@@ -66,6 +66,10 @@ final class DecideCall extends FutureCall<Void> {
         cause,
         Status.ROLLED_BACK,
         TimeUnit.MILLISECONDS.toNanos(remainingMs + Timeouts.SILENCE_MS));
+  }
+
+  void setInitiatorToken(long initiatorToken) {
+    this.initiatorToken = initiatorToken;
   }
 
   /** Tells the home group that the transaction expired before its initiator had finished. */

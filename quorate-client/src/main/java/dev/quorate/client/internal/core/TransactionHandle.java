@@ -33,6 +33,9 @@ final class TransactionHandle implements GlobalTransaction {
   private volatile TransactionContext.@Nullable Scope scope;
   private volatile boolean isDecisionRequested;
 
+  /** The token of a {@link KeyedBegin}, or 0. It is set before the handle is published. */
+  private long commitToken;
+
   /** Whether a call has ended for its caller without the outcome, which it may query later. */
   private volatile boolean wasOutcomeUnknown;
 
@@ -44,6 +47,10 @@ final class TransactionHandle implements GlobalTransaction {
     receipts = CallReceipts.forContext(context);
     receipts.markInitiator();
     this.deadlineNanos = deadlineNanos;
+  }
+
+  void setCommitToken(long commitToken) {
+    this.commitToken = commitToken;
   }
 
   void bindToThread() {
@@ -241,6 +248,9 @@ final class TransactionHandle implements GlobalTransaction {
   }
 
   private CompletableFuture<Void> submitCall(DecideCall call) {
+    if (commitToken != 0) {
+      call.setInitiatorToken(commitToken);
+    }
     if (isExpired()) {
       call.markLate();
     }

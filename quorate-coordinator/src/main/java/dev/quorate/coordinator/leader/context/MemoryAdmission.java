@@ -17,6 +17,9 @@ public final class MemoryAdmission {
   /** The rest of the budget lets the open transactions finish. */
   private static final double BEGIN_SHARE = 0.9;
 
+  /** Business keys stay for the whole outcome retention, so they leave room for other state. */
+  private static final double BUSINESS_KEY_SHARE = 0.5;
+
   /** A backlog stops growing before the begin share is full. */
   private static final int MAX_BACKLOG_PER_FREE_BYTE = 16;
 
@@ -73,6 +76,28 @@ public final class MemoryAdmission {
         begin,
         isGroupSmall ? 1 : BEGIN_SHARE,
         (long) HEAP_BYTES_PER_LOG_BYTE * BEGIN_LOG_BYTES * waitingCount);
+  }
+
+  /**
+   * Refuses {@code begin} and returns false, unless the group may store another business key. Keys
+   * spread evenly, so a group below its part of their share is not refused for other state.
+   */
+  public boolean checkBusinessKey(Request begin) {
+    long limitBytes =
+        context.nowMs < reportExpiryMs
+            ? Math.min(budget.getLimitBytes(), followerReport.getLimitBytes())
+            : budget.getLimitBytes();
+    long keyBytes = context.state.getTransactions().getBusinessKeys().estimateSizeBytes();
+    boolean hasFreeMemory =
+        keyBytes * context.groupCount < BUSINESS_KEY_SHARE * limitBytes
+            || computeFreeBytes(BUSINESS_KEY_SHARE) > 0;
+    if (!hasFreeMemory) {
+      context.counters.increment(Counter.OVERLOAD_REFUSALS);
+      begin.refuse(
+          Status.OVERLOADED,
+          "Business keys have filled their half of a node's memory budget. Shorten outcome_retention or enlarge the heap");
+    }
+    return hasFreeMemory;
   }
 
   /**

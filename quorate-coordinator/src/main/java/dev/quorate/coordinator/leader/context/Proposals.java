@@ -14,6 +14,7 @@ import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.AcquireOutcome;
 import dev.quorate.coordinator.state.CommandCallbacks;
 import dev.quorate.protocol.Batching;
+import dev.quorate.protocol.wire.BusinessKeyHash;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -107,6 +108,17 @@ public final class Proposals {
   public void addBegin(int timeoutMs, long initiatorToken, Consumer<Transaction> onResult) {
     add().addBeginTimeoutsMs(timeoutMs).addBeginInitiatorTokens(initiatorToken);
     callbacks.begins().add(onResult);
+  }
+
+  /**
+   * Directly follows {@link #addBegin}. It never starts another entry, so both are logged or lost.
+   */
+  public void addKeyToLastBegin(BusinessKeyHash key, Runnable onApplied) {
+    commands
+        .addBeginBusinessKeys(commands.getBeginTimeoutsMsCount() - 1)
+        .addBeginBusinessKeys(key.getHigh())
+        .addBeginBusinessKeys(key.getLow());
+    callbacks.completions().add(onApplied);
   }
 
   public void addMemberList(MemberList list) {

@@ -42,6 +42,7 @@ public final class HomeLeader implements HomeObserver {
   private final OutcomeSender outcomeSender;
   private final MemberScan scan;
   private final BeginAdmission admission;
+  private final KeyedBegins keyedBegins;
   private final Long2ObjectMap<List<Request>> commitsAwaitingVotes =
       new Long2ObjectOpenHashMap<>(256);
   private final DeadlineQueue deadlines = new DeadlineQueue();
@@ -63,6 +64,10 @@ public final class HomeLeader implements HomeObserver {
     this.outcomeSender = new OutcomeSender(context);
     this.scan = new MemberScan(context, outcomeSender);
     this.admission = new BeginAdmission(context, this::proposeBegin);
+    this.keyedBegins =
+        new KeyedBegins(
+            context,
+            begin -> handleBegin(begin.request().session(), begin.message(), begin.idListener()));
     for (Transaction transaction : table.streamTransactions().toList()) {
       if (!transaction.hasAllMembers()) {
         scan.addTransaction(transaction.getId());
@@ -89,13 +94,18 @@ public final class HomeLeader implements HomeObserver {
     var pending =
         new BeginAdmission.PendingBegin(
             new Request(session, begin.getRequestId()), begin, idListener);
-    if (tryAnswerRepetition(pending)) {
+    if (tryAnswerRepetition(pending) || !checkKey(pending)) {
       return;
     } else if (checkBegin(pending.request(), begin)) {
       admission.addBegin(pending);
     } else {
       idListener.accept(NO_TRANSACTION_ID);
     }
+  }
+
+  /** It precedes the admission, so that a duplicate is never refused, and again the proposal. */
+  private boolean checkKey(BeginAdmission.PendingBegin begin) {
+    return !begin.message().hasBusinessKey() || keyedBegins.checkKey(begin);
   }
 
   /** Returns false unless an earlier copy of {@code begin} is appended and undecided (R15). */
@@ -233,6 +243,7 @@ public final class HomeLeader implements HomeObserver {
             .setOutcomeRetentionMs(context.settings.outcomeRetention().toMillis());
       }
     }
+    keyedBegins.expireWaiters();
     admission.flush();
     scan.flush();
     outcomeSender.flush();
@@ -248,6 +259,7 @@ public final class HomeLeader implements HomeObserver {
     countDecision(transaction);
     context.diagnostics.recordDecision(transaction, table.getTimeMs());
     admission.recordDecision(transaction);
+    keyedBegins.handleDecision(transaction.getId());
     transactionIdsByToken.remove(transaction.getInitiatorToken(), transaction.getId());
     if (commitsAwaitingVotes.remove(transaction.getId()) instanceof List<Request> requests) {
       requests.forEach(request -> replyWithOutcome(request, transaction.getId()));
@@ -279,7 +291,7 @@ public final class HomeLeader implements HomeObserver {
 
   /** The timeout counts from the request, so {@code waitMs} does not extend it. */
   private void proposeBegin(BeginAdmission.PendingBegin begin, long waitMs) {
-    if (tryAnswerRepetition(begin)) {
+    if (tryAnswerRepetition(begin) || !checkKey(begin)) {
       return;
     }
     long token = begin.message().getTransactionToken();
@@ -297,6 +309,9 @@ public final class HomeLeader implements HomeObserver {
         (int) Math.max(1, begin.message().getTimeoutMs() - waitMs),
         token != 0 ? token : begin.message().getInitiatorToken(),
         transaction -> finishBegin(begin, nextId, transaction));
+    if (begin.message().hasBusinessKey()) {
+      keyedBegins.proposeKey(begin.message().getBusinessKey());
+    }
     begin.idListener().accept(nextId);
   }
 

@@ -26,6 +26,7 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 final class GlobalTransactionInterceptor implements MethodInterceptor {
   private final Supplier<QuorateClient> client;
   private final Supplier<Initiator> initiator;
+  private final KeyExpressions keys = new KeyExpressions();
   private final Map<MethodClassKey, GlobalTransactional> annotations = new ConcurrentHashMap<>();
 
   GlobalTransactionInterceptor(Supplier<QuorateClient> client, Supplier<Initiator> initiator) {
@@ -36,14 +37,21 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
   @Override
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
     GlobalTransactional annotation = getAnnotation(call);
+    String key = keys.evaluateKey(call, annotation.key());
+    if (key != null && !beginsTransaction(call, annotation)) {
+      throw MethodResults.createRefusal(
+          call,
+          "has a key, but would not begin a transaction. Put the key on the method that does");
+    }
     if (KotlinDetector.isSuspendingFunction(call.getMethod())) {
       return SuspendingFunctions.invokeFunction(call, annotation.propagation(), client.get());
     }
     TransactionContext current = TransactionContext.getCurrent();
 
     return switch (annotation.propagation()) {
-      case REQUIRED -> current == null ? runInNew(call, annotation) : runInCurrent(call, current);
-      case REQUIRES_NEW -> runInNew(call, annotation);
+      case REQUIRED ->
+          current == null ? runInNew(call, annotation, key) : runInCurrent(call, current);
+      case REQUIRES_NEW -> runInNew(call, annotation, key);
       case NOT_SUPPORTED -> runOutside(call);
       case MANDATORY -> {
         if (current == null) {
@@ -53,6 +61,15 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
         yield runInCurrent(call, current);
       }
     };
+  }
+
+  private static boolean beginsTransaction(MethodInvocation call, GlobalTransactional annotation) {
+    return !KotlinDetector.isSuspendingFunction(call.getMethod())
+        && switch (annotation.propagation()) {
+          case REQUIRED -> TransactionContext.getCurrent() == null;
+          case REQUIRES_NEW -> true;
+          case MANDATORY, NOT_SUPPORTED -> false;
+        };
   }
 
   private static Class<?> getTargetClass(MethodInvocation call) {
@@ -75,7 +92,8 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
         });
   }
 
-  private @Nullable Object runInNew(MethodInvocation call, GlobalTransactional annotation)
+  private @Nullable Object runInNew(
+      MethodInvocation call, GlobalTransactional annotation, @Nullable String key)
       throws Throwable {
     // Inside a global transaction, the local one is suspended along with it.
     if (TransactionContext.getCurrent() == null
@@ -88,7 +106,9 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
     try (LocalSuspension ignored = suspendCallerResources()) {
       return RequestAdmission.runIfAdmitted(
           () ->
-              initiator.get().runTransaction((ProxyMethodInvocation) call, annotation.timeoutMs()));
+              initiator
+                  .get()
+                  .runTransaction((ProxyMethodInvocation) call, annotation.timeoutMs(), key));
     }
   }
 

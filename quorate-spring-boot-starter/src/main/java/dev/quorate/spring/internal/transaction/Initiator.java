@@ -5,6 +5,7 @@ import static org.springframework.transaction.support.TransactionSynchronization
 import static org.springframework.transaction.support.TransactionSynchronization.STATUS_ROLLED_BACK;
 import static org.springframework.transaction.support.TransactionSynchronization.STATUS_UNKNOWN;
 
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.OutcomeUnknownException;
@@ -28,6 +29,8 @@ import io.micrometer.observation.Observation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +68,8 @@ public final class Initiator {
    *
    * @param timeoutMs 0 for the default timeout
    */
-  @Nullable Object runTransaction(ProxyMethodInvocation call, long timeoutMs) throws Throwable {
+  @Nullable Object runTransaction(ProxyMethodInvocation call, long timeoutMs, @Nullable String key)
+      throws Throwable {
     if (call.getUserAttribute(ATTEMPT_ATTRIBUTE) instanceof Attempt previous
         && previous.status == STATUS_UNKNOWN
         && previous.repeatCommit()) {
@@ -75,18 +79,19 @@ public final class Initiator {
     Observation observation = observations.createTransactionObservation(call.getMethod());
     Attempt attempt =
         observation.<Attempt, Throwable>observeChecked(
-            () -> runAttempt(call, timeout, observation));
+            () -> runAttempt(call, timeout, key, observation));
     return requireNonNull(attempt).result;
   }
 
-  private Attempt runAttempt(ProxyMethodInvocation call, Duration timeout, Observation observation)
+  private Attempt runAttempt(
+      ProxyMethodInvocation call, Duration timeout, @Nullable String key, Observation observation)
       throws Throwable {
     Attempt attempt =
         new Attempt(
             requireNonNull(
                 observations
                     .createRequestObservation("begin", KeyValue.NONE_VALUE)
-                    .observe(() -> client.beginDeferred(timeout))));
+                    .observe(() -> beginTransaction(timeout, key))));
     TransactionContext context = attempt.transaction.getContext();
     hosts.attachToContext(context);
     call.setUserAttribute(ATTEMPT_ATTRIBUTE, attempt);
@@ -115,6 +120,24 @@ public final class Initiator {
         // Its begin may be in flight. It has no callback yet.
         context.runWhenBegun(id -> callbacks.completeTransaction(id, STATUS_ROLLED_BACK));
       }
+    }
+  }
+
+  /** A key must be granted before the method runs, so that begin is not deferred. */
+  private GlobalTransaction beginTransaction(Duration timeout, @Nullable String key) {
+    if (key == null) {
+      return client.beginDeferred(timeout);
+    }
+    CompletableFuture<GlobalTransaction> begin = client.beginWithKeyAsync(key, timeout);
+    try {
+      return begin.get();
+    } catch (InterruptedException interruption) {
+      begin.cancel(false);
+      var unused = begin.thenAccept(GlobalTransaction::close);
+      Thread.currentThread().interrupt();
+      throw new QuorateException(ErrorCode.INTERRUPTED, "The begin was interrupted", interruption);
+    } catch (ExecutionException failure) {
+      throw (QuorateException) requireNonNull(failure.getCause()).fillInStackTrace();
     }
   }
 

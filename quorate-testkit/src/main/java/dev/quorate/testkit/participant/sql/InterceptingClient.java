@@ -22,6 +22,16 @@ record InterceptingClient(QuorateClient delegate, UnaryOperator<PhaseTwoHandler>
   }
 
   @Override
+  public GlobalTransaction beginWithKey(String key, Duration timeout) {
+    return delegate.beginWithKey(key, timeout);
+  }
+
+  @Override
+  public CompletableFuture<GlobalTransaction> beginWithKeyAsync(String key, Duration timeout) {
+    return delegate.beginWithKeyAsync(key, timeout);
+  }
+
+  @Override
   public void verifyContext(TransactionContext context) {
     delegate.verifyContext(context);
   }

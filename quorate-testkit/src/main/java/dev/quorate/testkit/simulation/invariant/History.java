@@ -17,6 +17,7 @@ public final class History {
           outcomes,
           losses,
           new CommitIsComplete(),
+          new KeyCommitsOnce(),
           new CommitPrecedesDeadline(),
           new LocksExclude(this),
           new LockHoldersShareDeclarations(this),

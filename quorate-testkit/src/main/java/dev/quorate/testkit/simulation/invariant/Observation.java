@@ -14,6 +14,9 @@ public sealed interface Observation {
 
   record Began(long transactionId, int timeoutMs) implements Observation {}
 
+  /** The transaction has begun with {@code key}, or a begin with it was told that it committed. */
+  record KeyShown(long transactionId, String key) implements Observation {}
+
   /** {@code requiredBranchCount} branches must have succeeded if the transaction commits. */
   record CommitRequested(long transactionId, int requiredBranchCount) implements Observation {}
 

@@ -31,6 +31,7 @@ public final class Services {
   private final double reservationShare;
   private final double readerShare;
   private boolean isLoadRunning;
+  private boolean usesBusinessKeys;
 
   public Services(
       Scheduler scheduler,
@@ -57,6 +58,15 @@ public final class Services {
   public void startLoad(int ratePerS) {
     isLoadRunning = true;
     scheduleArrival(ratePerS);
+  }
+
+  /** Gives most later transactions a business key, which others use at about the same time. */
+  public void enableBusinessKeys() {
+    usesBusinessKeys = true;
+  }
+
+  boolean usesBusinessKeys() {
+    return usesBusinessKeys;
   }
 
   /** Lets random instances propose declarations for as long as the load runs. */

@@ -2,6 +2,7 @@ package dev.quorate.testkit.simulation.service;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.quorate.client.DuplicateTransactionException;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.OutgoingCall;
@@ -50,6 +51,10 @@ final class TransactionRun {
 
   static void start(Services services, ServiceInstance.Session session) {
     int timeoutMs = services.getScheduler().drawElement(TIMEOUTS_MS);
+    if (services.usesBusinessKeys() && services.getScheduler().drawChance(0.7)) {
+      startWithKey(services, session, timeoutMs);
+      return;
+    }
     if (services.getScheduler().drawChance(0.3)) {
       startWithOwnBranch(services, session, timeoutMs);
       return;
@@ -64,6 +69,31 @@ final class TransactionRun {
                     .getHistory()
                     .recordObservation(new Observation.Began(transaction.getId(), timeoutMs));
                 new TransactionRun(services, session, transaction, timeoutMs).scheduleNextStep();
+              }
+            });
+  }
+
+  /** The keys in use move with the time, and a few begins repeat one from any earlier time. */
+  private static void startWithKey(
+      Services services, ServiceInstance.Session session, int timeoutMs) {
+    Scheduler scheduler = services.getScheduler();
+    History history = services.getHistory();
+    long newestNumber = scheduler.getTimeNanos() / MILLISECONDS.toNanos(50);
+    long age = scheduler.getRandom().nextLong(scheduler.drawChance(0.2) ? newestNumber + 1 : 4);
+    String key = "key-" + (newestNumber - age);
+    session
+        .process()
+        .runOnCompletion(
+            session.client().beginWithKeyAsync(key, Duration.ofMillis(timeoutMs)),
+            (transaction, failure) -> {
+              if (failure == null) {
+                history.recordObservation(new Observation.Began(transaction.getId(), timeoutMs));
+                history.recordObservation(new Observation.KeyShown(transaction.getId(), key));
+                new TransactionRun(services, session, transaction, timeoutMs).scheduleNextStep();
+              } else if (failure instanceof DuplicateTransactionException duplicate) {
+                long id = duplicate.getTransactionId();
+                history.recordObservation(new Observation.KeyShown(id, key));
+                history.recordObservation(new Observation.OutcomeShown(id, true, "a duplicate"));
               }
             });
   }

@@ -1,0 +1,143 @@
+package dev.quorate.testkit.simulation.service;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.DuplicateTransactionException;
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.testkit.simulation.cluster.LimitChoice;
+import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
+import dev.quorate.testkit.simulation.invariant.History;
+import dev.quorate.testkit.simulation.invariant.Observation;
+import dev.quorate.testkit.simulation.runtime.Network;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** The client's part of K1, in simulated time. */
+class KeyedBeginTest {
+  private static final int CLIENT_HOST_ID = 5;
+  private static final String KEY = "checkout/1";
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final History history = new History(scheduler, null);
+  private final Network network = new Network(scheduler, 10, 100_000);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          scheduler, network, history, new SimulatedCluster.Size(3, 3, 3, 1), LimitChoice.DEFAULTS);
+
+  @SuppressWarnings("NullAway.Init") // Each test calls startService.
+  private ServiceInstance.Session session;
+
+  @Test
+  void retryRunsWithItsFullTimeoutAfterAnAbandonedAttempt() {
+    startService(FormatVersions.V4);
+    awaitResult(() -> beginWithKey(Duration.ofSeconds(3)), 100);
+
+    GlobalTransaction retry = awaitResult(() -> beginWithKey(Duration.ofSeconds(3)), 3_200);
+    scheduler.runFor(2_500);
+    awaitResult(retry::commitAsync, 100);
+
+    assertThatThrownBy(() -> awaitResult(() -> beginWithKey(TIMEOUT), 100))
+        .cause()
+        .isInstanceOfSatisfying(
+            DuplicateTransactionException.class,
+            duplicate -> assertThat(duplicate.getTransactionId()).isEqualTo(retry.getId()));
+  }
+
+  @Test
+  void waitEndsAtTheRetrysTimeout() {
+    startService(FormatVersions.V4);
+    awaitResult(() -> beginWithKey(TIMEOUT), 100);
+
+    assertFailure(ErrorCode.LOCK_WAIT_TIMEOUT, Duration.ofSeconds(2), 3_100);
+  }
+
+  @Test
+  void cancelledBeginFreesItsKey() {
+    startService(FormatVersions.V4);
+    session.process().execute(() -> beginWithKey(TIMEOUT).cancel(false));
+    scheduler.runFor(100);
+
+    awaitResult(awaitResult(() -> beginWithKey(TIMEOUT), 100)::commitAsync, 100);
+  }
+
+  /** The leader logs the begin, and no reply reaches the client. */
+  @Test
+  void unansweredBeginFreesItsKey() {
+    startService(FormatVersions.V4);
+    history.setListener(
+        observation -> {
+          if (observation instanceof Observation.RequestsArrived arrived
+              && arrived.requests().getBeginsCount() > 0) {
+            cluster.getNodes().forEach(node -> network.blockLink(node.getId(), CLIENT_HOST_ID));
+          }
+        });
+    assertFailure(ErrorCode.UNAVAILABLE, TIMEOUT, 6_500);
+    history.setListener(_ -> {});
+    cluster.getNodes().forEach(node -> network.unblockLink(node.getId(), CLIENT_HOST_ID));
+
+    awaitResult(awaitResult(() -> beginWithKey(TIMEOUT), 5_000)::commitAsync, 100);
+  }
+
+  @Test
+  void keyIsNotSentBeforeTheFormatSwitch() {
+    startService(FormatVersions.V3);
+    history.setListener(
+        observation -> {
+          if (observation instanceof Observation.RequestsArrived arrived) {
+            assertThat(arrived.requests().getBeginsList()).isEmpty();
+          }
+        });
+
+    assertFailure(ErrorCode.INVALID_REQUEST, TIMEOUT, 100);
+  }
+
+  private void startService(int formatVersion) {
+    cluster.startFoundingNodes(formatVersion);
+    ServiceInstance instance =
+        new ServiceInstance(
+            CLIENT_HOST_ID,
+            new ModelDatabase(new ResourceName("orders"), 1, history),
+            scheduler,
+            cluster,
+            ClientConfig.builder().setSeeds(cluster.listSeeds()).build(),
+            ServiceInstance.Defect.NONE);
+    instance.stopFaults();
+    scheduler.runFor(3_000);
+    session = requireNonNull(instance.findSession());
+  }
+
+  private CompletableFuture<GlobalTransaction> beginWithKey(Duration timeout) {
+    return session.client().beginWithKeyAsync(KEY, timeout);
+  }
+
+  private void assertFailure(ErrorCode expectedCode, Duration timeout, long maxDurationMs) {
+    assertThatThrownBy(() -> awaitResult(() -> beginWithKey(timeout), maxDurationMs))
+        .cause()
+        .isInstanceOfSatisfying(
+            QuorateException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+  }
+
+  private <T> T awaitResult(Supplier<CompletableFuture<T>> call, long timeoutMs) {
+    List<CompletableFuture<T>> results = new ArrayList<>();
+    session.process().execute(() -> results.add(call.get()));
+    assertThat(
+            scheduler.runUntil(() -> !results.isEmpty() && results.getFirst().isDone(), timeoutMs))
+        .as("a result within %d ms", timeoutMs)
+        .isTrue();
+    return results.getFirst().join();
+  }
+}
