@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       TransactionsCommand.class,
       ResourcesCommand.class,
       NodeCommand.class,
+      RepairCommand.class,
       FormatCommand.class,
       CertificatesCommand.class,
       RecoverCommand.class,

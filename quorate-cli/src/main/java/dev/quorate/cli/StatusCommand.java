@@ -41,6 +41,9 @@ final class StatusCommand extends Subcommand {
       output.println("Cluster " + status.clusterId() + " is " + status.describeHealth() + ".");
       status.listProblems().forEach(problem -> output.println("  " + problem.description()));
       printFormat(status.getFormat(), output);
+      if (status.isRepairPaused()) {
+        output.println("The automatic repair is paused until `quorate repair resume`.");
+      }
       printNodes(status, output);
       printGroups(status, output);
       printBacklogs(status, output);

@@ -137,6 +137,14 @@ public interface QuorateClient extends AutoCloseable {
    */
   void claimDatabase(ResourceName name, DatabaseIdentity identity);
 
+  /**
+   * Makes the cluster's status show, for about ten seconds, that this instance refuses the writes
+   * of global transactions in an open resource. Does not block.
+   *
+   * @param reason for operators, without data of the application
+   */
+  default void reportWriteRefusal(ResourceName name, String reason) {}
+
   /** Returns the event loop, on which asynchronous callers can run without a thread hand-off. */
   Executor getEventLoop();
 

@@ -45,10 +45,14 @@ public record GroupStatistics(
    * @param instanceCount instances that poll or are applying a batch
    * @param oldestOrderAgeMs how long the oldest order that is not parked has waited at this leader
    * @param lastFailure why the latest batch made no progress, or null if it did
+   * @param writeObstacle why the database takes no writes, or null
    */
   public record DeliveryStatistics(
-      int instanceCount, long oldestOrderAgeMs, @Nullable String lastFailure) {
-    public static final DeliveryStatistics NONE = new DeliveryStatistics(0, 0, null);
+      int instanceCount,
+      long oldestOrderAgeMs,
+      @Nullable String lastFailure,
+      @Nullable String writeObstacle) {
+    public static final DeliveryStatistics NONE = new DeliveryStatistics(0, 0, null, null);
   }
 
   public long getBacklogCount() {

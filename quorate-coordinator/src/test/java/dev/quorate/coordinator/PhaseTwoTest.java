@@ -331,7 +331,34 @@ class PhaseTwoTest {
     cluster.runFor(40_000);
 
     assertThat(stock.getStatistics().delivery())
-        .isEqualTo(new GroupStatistics.DeliveryStatistics(0, 40_000, null));
+        .isEqualTo(new GroupStatistics.DeliveryStatistics(0, 40_000, null, null));
+  }
+
+  @Test
+  void writeRefusalOfAnInstanceIsShownUntilItsReportsEnd() {
+    stock.report(stock.receiveOrders(), OrderReport.newBuilder().setWriteRefusal("no standby"));
+    stock.poll();
+    assertThat(stock.getStatistics().delivery().writeObstacle()).isEqualTo("no standby");
+
+    cluster.runFor(3_000);
+    assertThat(stock.getStatistics().delivery().writeObstacle()).isNull();
+  }
+
+  @Test
+  void batchesThatFailForFiveSecondsAreAnObstacleToWrites() {
+    long startMs = cluster.timeMs;
+    OrderBatch batch = stock.receiveOrders();
+    while (stock.getStatistics().delivery().writeObstacle() == null) {
+      assertThat(cluster.timeMs - startMs).isLessThan(8_000);
+      stock.report(batch, OrderReport.newBuilder().setFailure("read-only"));
+      batch = stock.receiveOrders();
+    }
+    assertThat(cluster.timeMs - startMs).isGreaterThanOrEqualTo(5_000);
+    assertThat(stock.getStatistics().delivery().writeObstacle()).endsWith(" s: read-only");
+
+    stock.report(batch, OrderReport.newBuilder());
+    stock.poll();
+    assertThat(stock.getStatistics().delivery().writeObstacle()).isNull();
   }
 
   @Test

@@ -88,10 +88,32 @@ final class MembershipChanger {
     removedNodeId = 0;
     for (Replicator replicator : replicators.getReplicators()) {
       if (!replicator.isVoter() && replicator.isCaughtUp()) {
-        admitIncarnation(replicator);
+        if (!tryRemoveReplacedVoter(replicator.getNodeId())) {
+          admitIncarnation(replicator);
+        }
         return;
       }
     }
+  }
+
+  /**
+   * A promotion that preceded the removal would raise the quorum of an odd number of voters, which
+   * would then need the new voter in addition to all that it needs now.
+   */
+  private boolean tryRemoveReplacedVoter(int learnerNodeId) {
+    Membership membership = log.getMembership();
+    Member learner = membership.findMember(learnerNodeId).orElseThrow();
+    int nodeId = learner.isVoter() ? 0 : context.host().findReplacedNodeId(learner);
+    Replicator replaced = replicators.findReplicator(nodeId);
+    if (replaced == null
+        || replaced.isReachable()
+        || membership.findMember(nodeId).filter(Member::isVoter).isEmpty()
+        || membership.getVoters().size() % 2 == 0) {
+      return false;
+    }
+    removedNodeId = nodeId;
+    appendMembership(membership.withoutMember(nodeId));
+    return true;
   }
 
   /**

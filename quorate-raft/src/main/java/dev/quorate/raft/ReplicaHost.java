@@ -19,4 +19,12 @@ public interface ReplicaHost {
    * changed. The host must react to {@link Role#OBSOLETE}.
    */
   void handleStatusChange(ReplicaStatus status);
+
+  /**
+   * Returns the member whose vote {@code learner} is to take, or 0. If that voter is unreachable
+   * when the learner has caught up, the leader removes it before it promotes the learner.
+   */
+  default int findReplacedNodeId(Member learner) {
+    return 0;
+  }
 }

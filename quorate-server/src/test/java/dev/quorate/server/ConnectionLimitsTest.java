@@ -51,7 +51,14 @@ class ConnectionLimitsTest {
   @BeforeEach
   void startNode() throws IOException {
     RuntimeConfig limits =
-        new RuntimeConfig(null, 1, MAX_CONNECTION_COUNT, MAX_BUFFER_MIB, true, false);
+        new RuntimeConfig(
+            null,
+            1,
+            MAX_CONNECTION_COUNT,
+            MAX_BUFFER_MIB,
+            true,
+            false,
+            RuntimeConfig.DEFAULTS.repairDelay());
     cluster = EmbeddedCluster.start(directory, 1, 1, node -> node.withRuntime(limits), null);
     address = cluster.getConfig(1).getAdvertisedAddress();
   }

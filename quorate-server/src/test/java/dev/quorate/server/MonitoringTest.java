@@ -79,7 +79,14 @@ class MonitoringTest {
   void followerThatHearsItsLeaderButCannotAnswerIsNeitherHealthyNorReady() throws IOException {
     cluster.close();
     RuntimeConfig runtime =
-        new RuntimeConfig(null, 0, 20_000, 256, /* balanceLeaders= */ false, /* busyPoll= */ false);
+        new RuntimeConfig(
+            null,
+            0,
+            20_000,
+            256,
+            /* balanceLeaders= */ false,
+            /* busyPoll= */ false,
+            RuntimeConfig.DEFAULTS.repairDelay());
     cluster =
         EmbeddedCluster.start(
             directory.resolve("one-way"), 3, 1, node -> node.withRuntime(runtime), null);

@@ -134,7 +134,8 @@ public final class FaultyCluster implements AutoCloseable {
               runtime.maxConnectionCount(),
               runtime.maxBufferMib(),
               runtime.balanceLeaders(),
-              runtime.busyPoll()));
+              runtime.busyPoll(),
+              runtime.repairDelay()));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

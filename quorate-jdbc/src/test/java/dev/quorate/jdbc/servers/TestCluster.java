@@ -39,7 +39,7 @@ public final class TestCluster {
         .flatMap(group -> group.resources().stream())
         .filter(resource -> resource.name().equals(resourceName))
         .findFirst()
-        .orElse(new ResourceStatus(resourceName, 0, 0, 0, 0, 0, 0, null));
+        .orElse(new ResourceStatus(resourceName, 0, 0, 0, 0, 0, 0, null, null));
   }
 
   /** Returns false if the transaction is not parked. */

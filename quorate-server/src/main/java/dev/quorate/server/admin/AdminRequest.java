@@ -44,6 +44,7 @@ import java.util.List;
       value = AdminRequest.StoreFormatVersions.class,
       name = "store_format_versions"),
   @JsonSubTypes.Type(value = AdminRequest.LogFormatVersion.class, name = "log_format_version"),
+  @JsonSubTypes.Type(value = AdminRequest.StoreRepairEpoch.class, name = "store_repair_epoch"),
 })
 public sealed interface AdminRequest {
   /** The most items in one request or response, which bounds the time taken from a leader. */
@@ -135,6 +136,19 @@ public sealed interface AdminRequest {
         throw new IllegalArgumentException(
             "clusterVersion %d exceeds requiredVersion %d"
                 .formatted(clusterVersion, requiredVersion));
+      }
+    }
+  }
+
+  /**
+   * Raises the recipient's {@link dev.quorate.server.core.RepairEpochs repair epoch}. Answered with
+   * whether it has stored exactly this one durably.
+   */
+  record StoreRepairEpoch(long epoch) implements Change {
+    public StoreRepairEpoch {
+      if (epoch < 0 || epoch > Integer.MAX_VALUE) {
+        throw new IllegalArgumentException(
+            "epoch must be between 0 and %d, but is %d".formatted(Integer.MAX_VALUE, epoch));
       }
     }
   }

@@ -10,6 +10,7 @@ import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
+import dev.quorate.server.core.NodeFences;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -33,7 +34,6 @@ public final class AdminService {
   private final Supplier<ClusterHistory> history;
   private final Supplier<NodeFormat> format;
   private final Executor background;
-  private final NodeFences fences = new NodeFences();
 
   public AdminService(
       NodeConfig config,
@@ -68,12 +68,16 @@ public final class AdminService {
               CompletableFuture.supplyAsync(
                   () -> diagnostics.findRecords(find.transactionIds()), background);
           case AdminRequest.FenceNode fence ->
-              CompletableFuture.completedFuture(
-                  fences.renewFence(fence.nodeId(), fence.commandId(), System.nanoTime()));
+              loops.callOnLoop(
+                  0,
+                  core ->
+                      core.getFences()
+                          .renewFence(fence.nodeId(), fence.commandId(), core.getTimeNanos()));
           case AdminRequest.ExcludeNode exclude -> excludeNode(exclude.nodeId());
           case AdminRequest.ForgetNode forget -> forgetNode(forget);
           case AdminRequest.RevokeCertificate revoke -> revokeCertificate(revoke.serialNumber());
           case AdminRequest.StoreFormatVersions store -> storeFormatVersions(store);
+          case AdminRequest.StoreRepairEpoch store -> storeRepairEpoch(store.epoch());
           case AdminRequest.ToLeader toLeader -> callLeader(toLeader, operatorName);
         };
     return result.orTimeout(REQUEST_TIMEOUT_S, TimeUnit.SECONDS);
@@ -162,11 +166,18 @@ public final class AdminService {
         .thenCompose(isStored -> isStored);
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
+  private CompletableFuture<Boolean> storeRepairEpoch(long epoch) {
+    return loops
+        .callOnLoop(0, core -> core.storeRepairEpoch(epoch))
+        .thenCompose(isStored -> isStored);
+  }
+
   /** Runs on the group's loop, so an addition that precedes a fence is visible to later checks. */
   private CompletableFuture<Object> answerLeaderRequest(
       LoopCore core, AdminRequest.ToLeader request, String operatorName, boolean mayProceed) {
     if (request instanceof AdminRequest.AddReplica add
-        && fences.isNodeFenced(add.nodeId(), System.nanoTime())) {
+        && core.getFences().isNodeFenced(add.nodeId(), core.getTimeNanos())) {
       return refuseRequest(
           "Node %d is being removed; repeat the command after `node remove`, or %d minutes after its interruption"
               .formatted(add.nodeId(), NodeFences.DURATION.toMinutes()));
@@ -231,7 +242,7 @@ public final class AdminService {
       LoopCore core, AdminRequest.ForgetNode request) {
     int nodeId = request.nodeId();
     if (core.isNodeKnown(nodeId)
-        && !fences.isFenceCurrent(nodeId, request.commandId(), System.nanoTime())) {
+        && !core.getFences().isFenceCurrent(nodeId, request.commandId(), core.getTimeNanos())) {
       return refuseRequest(
           "Node %d was not removed and may have replicas again, because the command paused for %d s or node %d restarted or reconnected; repeat the command"
               .formatted(nodeId, NodeFences.RENEWAL_TIMEOUT.toSeconds(), config.nodeId()));

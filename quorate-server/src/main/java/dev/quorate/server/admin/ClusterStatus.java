@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.quorate.raft.Role;
 import dev.quorate.server.core.RecentOutcomes;
+import dev.quorate.server.core.RepairEpochs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,18 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public ClusterFormat getFormat() {
     return ClusterFormat.summarizeReports(nodes);
+  }
+
+  @JsonProperty(value = "is_repair_paused", access = JsonProperty.Access.READ_ONLY)
+  public boolean isRepairPaused() {
+    return RepairEpochs.isPaused(findRepairEpoch());
+  }
+
+  long findRepairEpoch() {
+    return nodes.stream()
+        .mapToLong(node -> node.health() instanceof NodeHealth health ? health.repairEpoch() : 0)
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether every group has a reachable leader. */

@@ -282,7 +282,9 @@ public final class MembershipAdmin {
     planner.adjustPlan(plan);
 
     for (GroupStatus group : status.groups()) {
-      group.learnerNodeIds().forEach(nodeId -> plan.replaceStoppedLearner(group.groupId(), nodeId));
+      group
+          .learnerNodeIds()
+          .forEach(nodeId -> plan.replaceUnavailableMember(group.groupId(), nodeId));
       Set<Integer> plannedNodeIds = plan.getMembers(group.groupId());
       for (int nodeId : plannedNodeIds) {
         if (availableNodeIds.contains(nodeId) && !group.voterNodeIds().contains(nodeId)) {

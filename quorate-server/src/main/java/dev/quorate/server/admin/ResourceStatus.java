@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param instanceCount service instances that take phase-two work for it; 0 on a follower
  * @param oldestOrderAgeMs how long the oldest order that is not parked has waited at this leader
  * @param lastFailure why its latest phase-two batch made no progress, or null if it did
+ * @param writeObstacle why it takes no writes of global transactions, or null
  */
 public record ResourceStatus(
     String name,
@@ -23,7 +24,8 @@ public record ResourceStatus(
     int waiterCount,
     int instanceCount,
     long oldestOrderAgeMs,
-    @Nullable String lastFailure) {
+    @Nullable String lastFailure,
+    @Nullable String writeObstacle) {
   /** Three times what an order may take while its resource has one healthy instance. */
   private static final long MAX_HEALTHY_ORDER_AGE_MS = 30_000;
 
@@ -39,7 +41,8 @@ public record ResourceStatus(
         resource.waiterCount(),
         resource.delivery().instanceCount(),
         resource.delivery().oldestOrderAgeMs(),
-        resource.delivery().lastFailure());
+        resource.delivery().lastFailure(),
+        resource.delivery().writeObstacle());
   }
 
   /** Returns whether orders are pending, and no instance is there to take them. */
@@ -48,9 +51,13 @@ public record ResourceStatus(
     return instanceCount == 0 && oldestOrderAgeMs > RECONNECTION_TIME_MS;
   }
 
-  /** Describes each reason for which a decided transaction is not applied, as a leader sees it. */
+  /** Describes what keeps writes or decided transactions from the database, as a leader sees it. */
   public List<Problem> listProblems() {
     List<Problem> problems = new ArrayList<>();
+    if (writeObstacle != null) {
+      problems.add(
+          new Problem(name + " takes no writes: " + writeObstacle, name + " takes writes again"));
+    }
     if (conflictCount > 0) {
       problems.add(
           new Problem(

@@ -1,10 +1,14 @@
 package dev.quorate.server.config;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -12,7 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * The members that each group should have, derived from the current ones with few moves. It has no
- * state beyond them, so a plan made after an interruption continues where the last one stopped.
+ * state beyond them, so a plan made after an interruption continues where the last one stopped. The
+ * founding of a cluster, the membership commands and the automatic repair all use it.
  */
 public final class ReplicaPlan {
   private final List<SortedSet<Integer>> membersByGroup = new ArrayList<>();
@@ -40,12 +45,26 @@ public final class ReplicaPlan {
     return membersByGroup.get(groupId);
   }
 
-  /** Replaces a member that cannot become a voter, if an available node can. */
-  public void replaceStoppedLearner(int groupId, int nodeId) {
+  /**
+   * Replaces a member that is not available, if an available node can.
+   *
+   * @return the member that has this replica now, which may be {@code nodeId}
+   */
+  public int replaceUnavailableMember(int groupId, int nodeId) {
     SortedSet<Integer> members = getMembers(groupId);
-    if (!availableNodeIds.contains(nodeId) && members.remove(nodeId)) {
-      members.add(findCandidate(members).orElse(nodeId));
+    if (availableNodeIds.contains(nodeId) || !members.remove(nodeId)) {
+      return nodeId;
     }
+    int successorId = findCandidate(members).orElse(nodeId);
+    members.add(successorId);
+    return successorId;
+  }
+
+  /** Moves a replica to {@code target} if that is available and has fewer than {@code source}. */
+  public boolean tryReturnReplica(int groupId, int source, int target) {
+    return availableNodeIds.contains(target)
+        && countReplicas(source) > countReplicas(target)
+        && tryMoveReplica(groupId, source, target);
   }
 
   /** Takes every replica from {@code nodeId}, and gives it to {@code successorId} unless 0. */
@@ -97,7 +116,7 @@ public final class ReplicaPlan {
    * Moves replicas until the counts of available nodes differ by one, or zones forbid more moves.
    */
   public void balanceReplicas() {
-    while (tryMoveReplica()) {
+    while (tryMoveReplica() || availableNodeIds.stream().anyMatch(this::tryMoveChain)) {
       // Each move lowers the variance of the counts, so the loop ends.
     }
   }
@@ -121,12 +140,56 @@ public final class ReplicaPlan {
     Comparator<Integer> preference =
         Comparator.comparingLong(groupId -> Math.abs(groupLoads.get(groupId) - idealLoad));
     for (int groupId : streamGroupIds().sorted(preference).toList()) {
-      SortedSet<Integer> members = getMembers(groupId);
-      if (members.remove(source)) {
-        boolean isAllowed = canJoin(target, members);
-        members.add(isAllowed ? target : source);
-        if (isAllowed) {
-          return true;
+      if (tryMoveReplica(groupId, source, target)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean tryMoveReplica(int groupId, int source, int target) {
+    boolean isAllowed = canMove(groupId, source, target);
+    if (isAllowed) {
+      getMembers(groupId).remove(source);
+      getMembers(groupId).add(target);
+    }
+    return isAllowed;
+  }
+
+  private boolean canMove(int groupId, int source, int target) {
+    SortedSet<Integer> others = new TreeSet<>(getMembers(groupId));
+    return !others.contains(target) && others.remove(source) && canJoin(target, others);
+  }
+
+  /**
+   * Relieves {@code source} through nodes that each take one replica and give away another, if
+   * zones forbid a direct move. The moves of a shortest chain do not exclude each other.
+   */
+  private boolean tryMoveChain(int source) {
+    record Move(int groupId, int source) {}
+    long maxTargetCount = countReplicas(source) - 2;
+    if (availableNodeIds.stream().allMatch(id -> countReplicas(id) > maxTargetCount)) {
+      return false;
+    }
+    Map<Integer, Move> movesByTarget = new HashMap<>();
+    Queue<Integer> queue = new ArrayDeque<>(List.of(source));
+    while (!queue.isEmpty()) {
+      int nodeId = queue.remove();
+      if (countReplicas(nodeId) <= maxTargetCount) {
+        for (int target = nodeId; movesByTarget.get(target) instanceof Move move; ) {
+          var _ = tryMoveReplica(move.groupId(), move.source(), target);
+          target = move.source();
+        }
+        return true;
+      }
+      for (int target : availableNodeIds) {
+        if (target != source && !movesByTarget.containsKey(target)) {
+          Optional<Integer> groupId =
+              streamGroupIds().filter(id -> canMove(id, nodeId, target)).findFirst();
+          if (groupId.isPresent()) {
+            movesByTarget.put(target, new Move(groupId.get(), nodeId));
+            queue.add(target);
+          }
         }
       }
     }

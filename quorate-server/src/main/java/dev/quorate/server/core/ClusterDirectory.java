@@ -41,6 +41,7 @@ final class ClusterDirectory {
   private @Nullable Topology topology;
   private int requiredFormatVersion = FormatVersions.V3;
   private int clusterFormatVersion = FormatVersions.V3;
+  private long repairEpoch;
 
   /**
    * A peer's configured address overrides the stored one if it was edited since {@code stored} was
@@ -126,6 +127,11 @@ final class ClusterDirectory {
     clusterFormatVersion = clusterVersion;
   }
 
+  /** Sets the node's repair epoch, which {@link #listAllRecords} passes on. */
+  void setRepairEpoch(long epoch) {
+    repairEpoch = epoch;
+  }
+
   void mergeNode(NodeRecord received) {
     NodeRecord known = nodes.getOrDefault(received.getNodeId(), received);
     mergeAddressAndRemoval(received);
@@ -173,6 +179,7 @@ final class ClusterDirectory {
         .addAllRoutes(listRoutes())
         .setRequiredFormatVersion(FormatVersions.encodeVersion(requiredFormatVersion))
         .setClusterFormatVersion(FormatVersions.encodeVersion(clusterFormatVersion))
+        .setRepairEpoch(repairEpoch)
         .addAllRevokedSerialNumbers(revokedSerialNumbers);
   }
 

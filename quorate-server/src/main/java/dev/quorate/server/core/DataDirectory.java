@@ -42,6 +42,7 @@ public final class DataDirectory implements Closeable {
   private final NodeMetadata initialMetadata;
   private final Map<Integer, String> configuredAddresses = new TreeMap<>();
   private final RevocationSync revocationSync;
+  private final NodeRepairState repairState = new NodeRepairState();
 
   /**
    * Guards changes of {@link #metadata}. Unlike this object's monitor, it is never held for I/O.
@@ -216,6 +217,22 @@ public final class DataDirectory implements Closeable {
                   .setClusterFormatVersion(
                       FormatVersions.encodeVersion(
                           Math.max(clusterVersion, getClusterFormatVersion()))));
+    }
+  }
+
+  NodeRepairState getRepairState() {
+    return repairState;
+  }
+
+  /** See {@link RepairEpochs}. Any thread may call it. */
+  long getRepairEpoch() {
+    return metadata.getRepairEpoch();
+  }
+
+  /** Puts a higher epoch into effect, and stores it in the background. Thread-safe. */
+  void raiseRepairEpoch(long epoch) {
+    if (epoch > getRepairEpoch()) {
+      updateMetadata(builder -> builder.setRepairEpoch(Math.max(epoch, getRepairEpoch())));
     }
   }
 

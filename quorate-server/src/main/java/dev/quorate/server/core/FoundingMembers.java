@@ -20,30 +20,26 @@ final class FoundingMembers {
         : metadata.getFoundingMembersList().stream().map(VoterSet::getNodeIdsList).toList();
   }
 
-  /**
-   * Returns the members to store, by group id, as {@code quorate node rebalance} would place them.
-   */
+  /** Returns the members to store, by group id. {@link Zones#checkPlacement} must have passed. */
   static List<VoterSet> placeMembers(NodeMetadata metadata) {
-    List<List<Integer>> rotation = rotateNodes(metadata);
+    int groupCount = metadata.getGroupCount();
     ReplicaPlan plan =
         new ReplicaPlan(
-            rotation,
-            Collections.nCopies(rotation.size(), 1L),
+            Collections.nCopies(groupCount, List.of()),
+            Collections.nCopies(groupCount, 1L),
             metadata.getFoundingNodeIdsList(),
             metadata.getReplicasPerGroup(),
             new Zones(metadata.getFoundingZonesMap()));
-    plan.balanceReplicas();
-    List<VoterSet> members = new ArrayList<>();
-    for (int groupId = 0; groupId < rotation.size(); groupId++) {
-      boolean isUnchanged = plan.getMembers(groupId).containsAll(rotation.get(groupId));
-      members.add(
-          VoterSet.newBuilder()
-              .addAllNodeIds(isUnchanged ? rotation.get(groupId) : plan.getMembers(groupId))
-              .build());
+    if (!plan.tryRestoreReplicaCount()) {
+      throw new IllegalArgumentException(plan.describeShortage());
     }
-    return members;
+    plan.balanceReplicas();
+    return IntStream.range(0, groupCount)
+        .mapToObj(groupId -> VoterSet.newBuilder().addAllNodeIds(plan.getMembers(groupId)).build())
+        .toList();
   }
 
+  /** The placement of release 0.3, which its directories do not store. */
   private static List<List<Integer>> rotateNodes(NodeMetadata metadata) {
     return IntStream.range(0, metadata.getGroupCount())
         .mapToObj(groupId -> selectNodes(metadata, groupId))

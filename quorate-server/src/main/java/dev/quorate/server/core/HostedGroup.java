@@ -178,6 +178,7 @@ public final class HostedGroup {
               .setLeaderNodeId(nodeId)
               .setCommandBytesPerSecond(load.selectBytesPerSecond(router.getRoute(groupId)))
               .addAllMemberNodeIds(members.stream().map(Member::nodeId).toList())
+              .putAllSubstitutions(Substitutions.listSubstitutions(members))
               .build());
     }
   }
@@ -274,6 +275,11 @@ public final class HostedGroup {
       role = status.role();
       hasInput = true;
       isAnnouncementDue = true;
+    }
+
+    @Override
+    public int findReplacedNodeId(Member learner) {
+      return Substitutions.readSubstitution(learner).getReplacedNodeId();
     }
 
     @Override

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class LoopCore {
   private final LoopAdmission admission;
   private final LeaderBalancer balancer;
   private final LatencyMonitor latencyMonitor;
+  private final ReplicaRepairer repairer;
   private final RevocationSync revocationSync;
   private final RevocationQueries revocationQueries;
 
@@ -113,6 +115,11 @@ public final class LoopCore {
     balancer =
         new LeaderBalancer(config.nodeId(), config.cluster().replicasPerGroup(), nextMaintenanceMs);
     latencyMonitor = new LatencyMonitor(config.nodeId(), directory, router, runtime, tickDelay);
+    repairer = new ReplicaRepairer(config, dataDirectory, directory, runtime);
+    directory.setRepairEpoch(dataDirectory.getRepairEpoch());
+    if (loopIndex == 0) {
+      dataDirectory.getRepairState().setQuorumQuery(this::fetchExclusionsFromAnyThread);
+    }
   }
 
   /** Creates the answer to a Hello that {@link HelloValidator} accepts. */
@@ -182,6 +189,7 @@ public final class LoopCore {
     if (config.runtime().balanceLeaders()) {
       balancer.replaceSlowLeaders(groups, router.getSlowNodes(), directory::getRoute, nowMs);
     }
+    repairer.continueMoves(groups, nowMs);
     if (nowMs >= nextMaintenanceMs) {
       nextMaintenanceMs = nowMs + MAINTENANCE_INTERVAL_MS;
       runMaintenance(nowMs);
@@ -323,6 +331,28 @@ public final class LoopCore {
     return dataDirectory.syncMetadata();
   }
 
+  /** Completes with whether this node has stored {@code epoch} durably, and knows no higher one. */
+  public CompletableFuture<Boolean> storeRepairEpoch(long epoch) {
+    mergeRepairEpoch(epoch);
+    return dataDirectory
+        .syncMetadata()
+        .thenApply(isStored -> isStored && getRepairEpoch() == epoch);
+  }
+
+  /** See {@link RepairEpochs}. */
+  public long getRepairEpoch() {
+    return dataDirectory.getRepairEpoch();
+  }
+
+  /** Returns the fences of the whole node, whose times are those of {@link #getTimeNanos}. */
+  public NodeFences getFences() {
+    return dataDirectory.getRepairState().fences;
+  }
+
+  public long getTimeNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(runtime.getMonotonicTimeMs());
+  }
+
   public int getRequiredFormatVersion() {
     return dataDirectory.getRequiredFormatVersion();
   }
@@ -454,6 +484,7 @@ public final class LoopCore {
 
   private void handleGossip(PeerMessage.Gossip gossip) {
     Directory received = gossip.directory();
+    dataDirectory.getRepairState().contacts.recordMessage(gossip.senderNodeId());
     if (received.hasLatencyReport() && gossip.senderNodeId() != config.nodeId()) {
       if (acceptOrForward(/* groupId= */ 0, gossip)) {
         latencyMonitor.handleReport(gossip.senderNodeId(), received.getLatencyReport());
@@ -461,11 +492,13 @@ public final class LoopCore {
       return;
     }
     mergeFormatVersions(received);
+    mergeRepairEpoch(received.getRepairEpoch());
     if (received.getRevocationQueryId() != 0) {
       if (revocationSync.isIntactSource()) {
         Directory.Builder reply =
             Directory.newBuilder()
                 .setRevocationReplyId(received.getRevocationQueryId())
+                .setRepairEpoch(getRepairEpoch())
                 .addAllLedGroups(revocationSync.listLedGroups())
                 .addAllNodes(dataDirectory.listExcludedNodes())
                 .addAllRevokedSerialNumbers(dataDirectory.listRevokedSerialNumbers());
@@ -499,6 +532,21 @@ public final class LoopCore {
         requiredVersion, Math.min(received.getClusterFormatVersion(), requiredVersion));
     directory.setFormatVersions(
         getRequiredFormatVersion(), dataDirectory.getClusterFormatVersion());
+  }
+
+  private void mergeRepairEpoch(long epoch) {
+    dataDirectory.raiseRepairEpoch(epoch);
+    directory.setRepairEpoch(getRepairEpoch());
+  }
+
+  private CompletableFuture<Boolean> fetchExclusionsFromAnyThread(
+      List<Integer> voterNodeIds, int newMemberNodeId) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    runtime.execute(
+        () -> {
+          var _ = fetchExclusions(voterNodeIds, newMemberNodeId).thenAccept(result::complete);
+        });
+    return result;
   }
 
   private List<VoterSet> listLedGroups() {
@@ -564,6 +612,10 @@ public final class LoopCore {
     if (loopIndex == 0) {
       router.runGossipRound();
       dataDirectory.saveNodes(directory.listNodes());
+      dataDirectory
+          .getRepairState()
+          .contacts
+          .recordRound(directory.listPeerIds(), MAINTENANCE_INTERVAL_MS);
     }
     revocationSync.recordLedGroups(loopIndex, listLedGroups());
     revocationSync.recordRoles(
@@ -573,6 +625,7 @@ public final class LoopCore {
     }
     groups.forEach(group -> group.runMaintenance(nowMs));
     groups.forEach(this::checkMembership);
+    repairer.runMaintenance(groups, nowMs);
     balanceLeaders(nowMs);
     listGroups().stream().filter(this::isAbandoned).forEach(this::deleteGroup);
   }

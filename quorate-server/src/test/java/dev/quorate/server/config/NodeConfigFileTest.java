@@ -108,7 +108,9 @@ class NodeConfigFileTest {
             .withTls(
                 new TlsConfig(
                     awkward.resolve("ca"), awkward.resolve("pem"), awkward.resolve("key")))
-            .withRuntime(new RuntimeConfig(Address.parse("[::]:1"), 2, 3, 64, false, false))
+            .withRuntime(
+                new RuntimeConfig(
+                    Address.parse("[::]:1"), 2, 3, 64, false, false, Duration.ofHours(1)))
             .withCoordinator(new CoordinatorSettings(Duration.ofMinutes(5), 6, 7))
             .withRaft(RaftSettings.DEFAULTS.withElectionTimeoutMs(1_000))
             .withStorage(StorageSettings.SMALL);

@@ -8,11 +8,13 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SortedSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class ReplicaPlanTest {
   private static final int REPLICA_COUNT = 3;
@@ -77,6 +79,70 @@ class ReplicaPlanTest {
     plan.balanceReplicas();
 
     assertThat(busyGroupIds).flatMap(plan::getMembers).containsAll(nodeIds);
+  }
+
+  /** No zone has over a third of the nodes, so equal shares are possible. */
+  @Property(seed = "4", tries = 500)
+  void nodesOfEqualZonesGetEqualSharesInAnyOrderAndFromAnyPlacement(
+      @ForAll @IntRange(min = 3, max = 5) int zoneCount,
+      @ForAll @IntRange(min = 1, max = 3) int nodesPerZone,
+      @ForAll @IntRange(min = 1, max = 24) int groupCount,
+      @ForAll @IntRange(max = REPLICA_COUNT) int initialMemberCount,
+      @ForAll Random random) {
+    List<Integer> nodeIds =
+        new ArrayList<>(IntStream.rangeClosed(1, zoneCount * nodesPerZone).boxed().toList());
+    Collections.shuffle(nodeIds, random);
+    Zones zones =
+        new Zones(
+            nodeIds.stream()
+                .collect(
+                    Collectors.toMap(id -> id, id -> "zone-" + nodeIds.indexOf(id) % zoneCount)));
+    List<List<Integer>> current =
+        IntStream.range(0, groupCount)
+            .mapToObj(
+                _ ->
+                    random
+                        .ints(1, nodeIds.size() + 1)
+                        .distinct()
+                        .limit(initialMemberCount)
+                        .boxed()
+                        .toList())
+            .toList();
+    ReplicaPlan plan =
+        new ReplicaPlan(
+            current, Collections.nCopies(groupCount, 1L), nodeIds, REPLICA_COUNT, zones);
+
+    assertThat(plan.tryRestoreReplicaCount()).isTrue();
+    plan.balanceReplicas();
+
+    List<SortedSet<Integer>> planned =
+        IntStream.range(0, groupCount).mapToObj(plan::getMembers).toList();
+    assertThat(planned)
+        .allSatisfy(
+            ids ->
+                assertThat(ids).map(zones.zonesByNodeId()::get).hasSize(3).doesNotHaveDuplicates());
+    IntSummaryStatistics replicaCounts =
+        nodeIds.stream()
+            .mapToInt(id -> (int) planned.stream().filter(ids -> ids.contains(id)).count())
+            .summaryStatistics();
+    assertThat(replicaCounts.getMax() - replicaCounts.getMin()).isLessThanOrEqualTo(1);
+  }
+
+  /** Node 1 cannot give node 5 a replica, because its groups have node 6 of the same zone. */
+  @Test
+  void replicaMovesThroughAThirdNodeIfZonesForbidADirectMove() {
+    Zones zones = new Zones(Map.of(5, "a", 6, "a"));
+    ReplicaPlan plan =
+        new ReplicaPlan(
+            List.of(List.of(1, 6, 7), List.of(1, 6, 7), List.of(2, 7, 8)),
+            List.of(1L, 1L, 1L),
+            List.of(1, 2, 5),
+            REPLICA_COUNT,
+            zones);
+
+    plan.balanceReplicas();
+
+    assertThat(List.of(0, 1, 2)).flatMap(plan::getMembers).containsOnlyOnce(1, 2, 5);
   }
 
   private static List<List<Integer>> drainFirstNode(

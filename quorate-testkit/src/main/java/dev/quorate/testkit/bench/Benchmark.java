@@ -4,7 +4,6 @@ import dev.quorate.cli.ClusterFiles;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.internal.toml.TomlTable;
 import dev.quorate.raft.storage.disk.FileSystemDisk;
-import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.TlsCredentials;
 import dev.quorate.testkit.bench.BenchOptions.Placement;
@@ -145,12 +144,14 @@ public final class Benchmark implements AutoCloseable {
     deployment.prepareMachines(options.spec());
     if (options.placement() instanceof Placement.Local local) {
       clusterFiles.writeFiles(
-          ClusterConfig.create(
-              Stream.generate(() -> Ports.allocateAddress(Ports.LOOPBACK_HOST))
-                  .limit(local.nodeCount())
-                  .toList(),
-              local.groupCount(),
-              workload.replicasPerGroup()),
+          workload
+              .cluster()
+              .createConfig(
+                  Stream.generate(() -> Ports.allocateAddress(Ports.LOOPBACK_HOST))
+                      .limit(local.nodeCount())
+                      .toList(),
+                  local.groupCount(),
+                  workload.replicasPerGroup()),
           local.usesTls());
     }
     ClusterObserver observer = new ClusterObserver(clusterFiles);

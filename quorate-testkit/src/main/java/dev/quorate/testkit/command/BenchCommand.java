@@ -84,7 +84,7 @@ public final class BenchCommand extends ProcessSubcommand {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "Coordinator processes (default: replicas_per_group).")
+      description = "Coordinator processes (default: one per zone entry, or replicas_per_group).")
   private @Nullable Integer nodeCount;
 
   @Option(
@@ -106,8 +106,8 @@ public final class BenchCommand extends ProcessSubcommand {
   @Option(
       names = "--groups",
       paramLabel = "N",
-      description = "Raft groups (default: ${DEFAULT-VALUE}).")
-  private int groupCount = ClusterConfig.DEFAULT_GROUP_COUNT;
+      description = "Raft groups (default: the workload's, or 12).")
+  private @Nullable Integer groupCount;
 
   @Option(names = "--tls", description = "Use mutual TLS on loopback too.")
   private boolean usesTls;
@@ -165,7 +165,8 @@ public final class BenchCommand extends ProcessSubcommand {
     }
     if (addressFile != null && preparesFiles) {
       AddressFile addresses = AddressFile.readFile(addressFile);
-      addresses.writeFiles(groupCount, workload.replicasPerGroup());
+      addresses.writeFiles(
+          workload.cluster(), selectGroupCount(workload), workload.replicasPerGroup());
       getOutput()
           .printf(
               "Copy %s and the address file to %s. On each, replace --prepare with --host NAME.%n",
@@ -192,15 +193,24 @@ public final class BenchCommand extends ProcessSubcommand {
       return new BenchOptions.Placement.Distributed(
           AddressFile.readFile(addressFile), requireNonNull(hostName));
     }
-    int count = nodeCount == null ? workload.replicasPerGroup() : nodeCount;
+    int count =
+        nodeCount == null
+            ? Math.max(workload.replicasPerGroup(), workload.cluster().zones().size())
+            : nodeCount;
     if (count < workload.replicasPerGroup() || count > MAX_NODE_COUNT) {
       throw new IllegalArgumentException(
           "--nodes must be in %d..%d, but is %d"
               .formatted(workload.replicasPerGroup(), MAX_NODE_COUNT, count));
     }
     // Validates the counts before anything is started.
-    var _ = new ClusterConfig("bench", groupCount, workload.replicasPerGroup(), List.of());
-    return new BenchOptions.Placement.Local(count, groupCount, usesTls);
+    var _ =
+        new ClusterConfig(
+            "bench", selectGroupCount(workload), workload.replicasPerGroup(), List.of());
+    return new BenchOptions.Placement.Local(count, selectGroupCount(workload), usesTls);
+  }
+
+  private int selectGroupCount(Workload workload) {
+    return groupCount == null ? workload.cluster().groupCount() : groupCount;
   }
 
   private int runBenchmark(BenchOptions options) throws IOException {

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.fault;
 
 import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.GroupStatus;
 import dev.quorate.testkit.cluster.Tasks;
 import dev.quorate.testkit.history.Catalog;
@@ -12,9 +13,11 @@ import dev.quorate.testkit.workload.FaultKind;
 import dev.quorate.testkit.workload.FaultTarget;
 import dev.quorate.testkit.workload.Workload;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Runs one fault of the workload from start to end, on the calling thread. */
@@ -79,6 +82,8 @@ final class FaultInjection {
       case BLOCK_PHASE_TWO ->
           faultInstances(listInstanceIndexes(resolver.listDatabases(resolution)), durationUs);
       case KILL_WITH_BACKLOG -> killWithBacklog(resolution);
+      case MACHINE_LOSS ->
+          faultNodes(resolution, durationUs, startUs -> awaitRepair(resolution.nodeIds(), startUs));
       case RESET_CONNECTIONS -> resetConnections(resolution.nodeIds());
       case ROLLING_RESTART ->
           restartInTurn(
@@ -139,6 +144,27 @@ final class FaultInjection {
     }
     reportProgress("has ended");
     return new Interval(startUs, HistoryClock.getTimeUs());
+  }
+
+  private void awaitRepair(List<Integer> lostNodeIds, long startUs) {
+    resolver.tracker().recordMovingReplicas();
+    int replicaCount = catalog.getWorkload().replicasPerGroup();
+    Predicate<GroupStatus> isRepaired =
+        group ->
+            group.hasLeader()
+                && group.voterNodeIds().size() == replicaCount
+                && Collections.disjoint(group.listMemberNodeIds(), lostNodeIds);
+    ClusterStatus repaired =
+        resolver
+            .observer()
+            .awaitStatus(
+                Duration.ofMillis(fault.durationMs()),
+                status -> status.groups().stream().allMatch(isRepaired))
+            .orElseThrow(
+                () -> new IllegalStateException("its replicas were not rebuilt within duration_s"));
+    resolver.tracker().setLayout(repaired);
+    reportProgress(
+        "is repaired after %.1f s".formatted((HistoryClock.getTimeUs() - startUs) / 1e6));
   }
 
   private Interval faultInstances(List<Integer> instanceIndexes, long lengthUs) {

@@ -45,7 +45,9 @@ public final class FaultyNode {
         faults.stream()
             .anyMatch(
                 fault ->
-                    fault.kind() == FaultKind.POWER_LOSS || fault.kind() == FaultKind.SLOW_FSYNC),
+                    fault.kind() == FaultKind.POWER_LOSS
+                        || fault.kind() == FaultKind.MACHINE_LOSS
+                        || fault.kind() == FaultKind.SLOW_FSYNC),
         faults.stream()
             .anyMatch(
                 fault ->
@@ -56,7 +58,7 @@ public final class FaultyNode {
 
   static NetworkFault getNetworkFault(Fault fault) {
     return switch (fault.kind()) {
-      case UNREACHABLE, POWER_LOSS -> NetworkFault.ALL;
+      case UNREACHABLE, POWER_LOSS, MACHINE_LOSS -> NetworkFault.ALL;
       case PARTITION_FROM_PEERS -> NetworkFault.PEERS;
       case DROP_INBOUND -> NetworkFault.INBOUND_FROM_PEERS;
       default -> NetworkFault.NONE;

@@ -24,7 +24,7 @@ public enum Liveness {
             fault ->
                 switch (fault.kind()) {
                   case KILL, KILL_WITH_BACKLOG, ROLLING_RESTART, EMPTY_DISK, OLD_DISK -> KILLED;
-                  case POWER_LOSS -> POWERLESS;
+                  case POWER_LOSS, MACHINE_LOSS -> POWERLESS;
                   case PAUSE -> PAUSED;
                   default -> RUNNING;
                 })

@@ -27,9 +27,6 @@ final class QuorumTracker {
 
   private record NodeFault(int nodeId, Fault fault) {}
 
-  /** The layout before any fault. A replaced disk changes the voters only temporarily. */
-  private final ClusterStatus layout;
-
   private final Consumer<FaultEvent> eventSink;
   private final List<NodeFault> startedFaults = new ArrayList<>();
 
@@ -39,6 +36,12 @@ final class QuorumTracker {
   private final List<Long> changeTimesUs = new ArrayList<>();
   private long quorumLossTimeUs = HistoryClock.NEVER;
   private boolean areAllNodesRestarting;
+
+  /** The last known layout. A replaced disk changes the voters only temporarily. */
+  private ClusterStatus layout;
+
+  /** Whether replicas may have moved since {@link #layout}. */
+  private boolean areReplicasMoving;
 
   QuorumTracker(ClusterStatus layout, Consumer<FaultEvent> eventSink) {
     this.layout = layout;
@@ -88,6 +91,16 @@ final class QuorumTracker {
     }
   }
 
+  /** From now on, only the replicas of an isolated node are known to be in a minority. */
+  synchronized void recordMovingReplicas() {
+    areReplicasMoving = true;
+    changeTimesUs.add(HistoryClock.getTimeUs());
+  }
+
+  synchronized void setLayout(ClusterStatus status) {
+    layout = status;
+  }
+
   synchronized boolean isIsolated(int nodeId) {
     return hasFault(startedFaults, nodeId, _ -> true);
   }
@@ -104,7 +117,8 @@ final class QuorumTracker {
                     Liveness.computeForNode(List.of(fault)) != Liveness.RUNNING
                         || FaultyNode.getNetworkFault(fault) == NetworkFault.ALL);
         boolean lacksMajority =
-            hasFault(effectiveFaults, nodeId, _ -> true) || !hasMajority(group, effectiveFaults);
+            hasFault(effectiveFaults, nodeId, _ -> true)
+                || (!areReplicasMoving && !hasMajority(group, effectiveFaults));
         if (isReachable && lacksMajority && group.voterNodeIds().size() > 1) {
           replicas.add(new Replica(nodeId, group.groupId()));
         }

@@ -24,6 +24,17 @@ record TargetResolver(
     if (target instanceof FaultTarget.Coordinators) {
       return createResolution(layout, listAllNodeIds());
     }
+    if (target instanceof FaultTarget.Node || target instanceof FaultTarget.Zone) {
+      List<Integer> nodeIds =
+          layout.nodes().stream()
+              .filter(node -> isNamedBy(node, target) && !tracker.isIsolated(node.nodeId()))
+              .map(NodeStatus::nodeId)
+              .toList();
+      if (nodeIds.isEmpty()) {
+        throw new IllegalStateException("no running process matches the target");
+      }
+      return refreshResolution(new Resolution(nodeIds, List.of()));
+    }
     ClusterStatus status =
         observer
             .awaitStatus(LEADER_TIMEOUT, candidate -> findNodeId(target, candidate).isPresent())
@@ -74,6 +85,11 @@ record TargetResolver(
             group.voterNodeIds().stream()
                 .filter(nodeId -> nodeId != group.leaderNodeId() && !tracker.isIsolated(nodeId))
                 .findFirst());
+  }
+
+  private static boolean isNamedBy(NodeStatus node, FaultTarget target) {
+    return target.equals(new FaultTarget.Node(node.nodeId()))
+        || (node.zone() instanceof String zone && target.equals(new FaultTarget.Zone(zone)));
   }
 
   private boolean hasConnectedLeader(GroupStatus group) {

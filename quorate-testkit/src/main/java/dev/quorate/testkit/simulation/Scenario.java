@@ -48,6 +48,35 @@ record Scenario(
         /* isTrial= */ true);
   }
 
+  /**
+   * Draws a cluster with spare nodes. Only the repair moves replicas, because the simulated
+   * operator lacks the checks with which commands tolerate each other.
+   */
+  static Scenario drawRepairScenario(Scheduler scheduler) {
+    Scenario base = drawScenario(scheduler);
+    int nodeCount = scheduler.drawElement(List.of(4, 5, 6, 6, 7));
+    Set<FaultKind> faultKinds = EnumSet.of(FaultKind.CRASH_NODE);
+    faultKinds.addAll(base.faultKinds);
+    faultKinds.remove(FaultKind.MOVE_REPLICA);
+    return new Scenario(
+        new SimulatedCluster.Size(
+            nodeCount,
+            nodeCount == 7 ? 5 : 3,
+            scheduler.drawElement(List.of(2, 3, 4)),
+            base.clusterSize.eventLoopCount()),
+        base.databaseCount,
+        base.instancesPerDatabase,
+        base.rowCount,
+        base.reservationShare,
+        base.readerShare,
+        /* ratePerS= */ 10,
+        /* durationMs= */ 8_000,
+        base.networkLatencyNanos,
+        scheduler.drawElement(List.of(400, 1_000)),
+        faultKinds,
+        /* isTrial= */ false);
+  }
+
   static Scenario drawScenario(Scheduler scheduler) {
     int nodeCount = scheduler.drawElement(List.of(3, 3, 3, 3, 4, 5));
     Set<FaultKind> faultKinds = EnumSet.of(scheduler.drawElement(List.of(FaultKind.values())));

@@ -37,6 +37,14 @@ public final class Simulation {
   private static final int SEEDS_PER_RECOVERY_TRIAL = 25;
   private static final int SEEDS_PER_UPGRADE_RUN = 10;
   private static final int SEEDS_PER_KEYED_RUN = 10;
+  private static final int SEEDS_PER_REPAIR_RUN = 10;
+
+  /** What a run does besides its load and faults. */
+  private enum Operation {
+    NONE,
+    FORMAT_SWITCH,
+    NODE_LOSS
+  }
 
   private final Scheduler scheduler;
   private final History history;
@@ -44,10 +52,11 @@ public final class Simulation {
   private final Scenario scenario;
   private final SimulatedCluster cluster;
   private final @Nullable FormatUpgrade upgrade;
+  private final @Nullable NodeLoss nodeLoss;
   private final Services services;
   private final FaultInjector faults;
 
-  private Simulation(long seed, @Nullable Consumer<String> trace, boolean isUpgrade) {
+  private Simulation(long seed, @Nullable Consumer<String> trace, Operation operation) {
     scheduler = new Scheduler(seed);
     history = new History(scheduler, trace);
     bottleneck =
@@ -56,15 +65,18 @@ public final class Simulation {
                 .get(Math.floorMod(seed / SEEDS_PER_OVERLOAD_TRIAL, Bottleneck.values().length))
             : null;
     scenario =
-        bottleneck == null
-            ? Scenario.drawScenario(scheduler)
-            : Scenario.drawOverloadScenario(scheduler);
+        bottleneck != null
+            ? Scenario.drawOverloadScenario(scheduler)
+            : operation == Operation.NODE_LOSS
+                ? Scenario.drawRepairScenario(scheduler)
+                : Scenario.drawScenario(scheduler);
     int hostCount =
         FIRST_INSTANCE_HOST_ID + scenario.databaseCount() * (scenario.instancesPerDatabase() + 1);
     Network network = new Network(scheduler, hostCount, scenario.networkLatencyNanos());
     cluster =
         new SimulatedCluster(scheduler, network, history, scenario.clusterSize(), selectLimits());
-    upgrade = isUpgrade ? new FormatUpgrade(scheduler, cluster) : null;
+    upgrade = operation == Operation.FORMAT_SWITCH ? new FormatUpgrade(scheduler, cluster) : null;
+    nodeLoss = operation == Operation.NODE_LOSS ? new NodeLoss(scheduler, cluster) : null;
     services =
         new Services(
             scheduler,
@@ -77,7 +89,7 @@ public final class Simulation {
 
   /** Runs one seed on the calling thread. {@code trace} receives a line for each observation. */
   public static SimulationResult runSeed(long seed, @Nullable Consumer<String> trace) {
-    Simulation simulation = new Simulation(seed, trace, /* isUpgrade= */ false);
+    Simulation simulation = new Simulation(seed, trace, Operation.NONE);
     Optional<Throwable> failure = Optional.empty();
     try {
       simulation.runLoad();
@@ -86,12 +98,17 @@ public final class Simulation {
         new RecoveryTrial(seed, trace).runTrial();
       }
       if (seed % SEEDS_PER_UPGRADE_RUN == 3) {
-        Simulation upgradeRun = new Simulation(seed, trace, /* isUpgrade= */ true);
-        upgradeRun.runLoad();
-        upgradeRun.runFaultFreePhase();
+        runOperation(seed, trace, Operation.FORMAT_SWITCH);
+      }
+      if (seed % SEEDS_PER_REPAIR_RUN == 9) {
+        runOperation(seed, trace, Operation.NODE_LOSS);
       }
       if (seed % SEEDS_PER_KEYED_RUN == 7) {
-        Simulation keyedRun = new Simulation(seed, trace, seed % (4 * SEEDS_PER_KEYED_RUN) == 7);
+        Simulation keyedRun =
+            new Simulation(
+                seed,
+                trace,
+                seed % (4 * SEEDS_PER_KEYED_RUN) == 7 ? Operation.FORMAT_SWITCH : Operation.NONE);
         keyedRun.services.enableBusinessKeys();
         keyedRun.runLoad();
         keyedRun.runFaultFreePhase();
@@ -108,6 +125,13 @@ public final class Simulation {
         simulation.history.listTransactionIds().size(),
         simulation.history.countCommits(),
         failure);
+  }
+
+  private static void runOperation(
+      long seed, @Nullable Consumer<String> trace, Operation operation) {
+    Simulation run = new Simulation(seed, trace, operation);
+    run.runLoad();
+    run.runFaultFreePhase();
   }
 
   private List<ServiceInstance> createInstances() {
@@ -169,6 +193,10 @@ public final class Simulation {
         upgrade.upgradeClients(); // Every instance must stay available.
       }
     }
+    if (nodeLoss != null) {
+      history.recordNote("start of the run with a lost node");
+      nodeLoss.loseNode(new FinalAudit(services));
+    }
     if (scenario.faultKinds().contains(FaultKind.MOVE_REPLICA)) {
       cluster.startJoiningNode();
     }
@@ -224,6 +252,9 @@ public final class Simulation {
     }
     FinalAudit audit = new FinalAudit(services);
     ReplicaAudit replicas = new ReplicaAudit(cluster);
+    if (nodeLoss != null) {
+      nodeLoss.checkRepairAndReturn(audit);
+    }
     audit.waitUntilEmpty("EveryGroupRecovers", cluster::listDegradedGroupIds);
     audit.waitUntilSettled();
     if (upgrade != null) {

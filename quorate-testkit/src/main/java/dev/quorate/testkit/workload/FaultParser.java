@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 
 /** Parses the {@code [[fault]]} entries. */
 final class FaultParser {
-  private static final Pattern NAMED_TARGET = Pattern.compile("(leader|service):(.+)");
+  private static final Pattern NAMED_TARGET = Pattern.compile("(leader|service|zone):(.+)");
+  private static final Pattern NODE_TARGET = Pattern.compile("node:([0-9]{1,5})");
   private static final Pattern INDEXED_TARGET =
       Pattern.compile("(instance|database):(.+)\\.([0-9]{1,6})");
   private static final long MIN_OFFSET_MS = -1_000_000_000_000L;
@@ -53,6 +54,7 @@ final class FaultParser {
     return switch (kind) {
       case PARTITION_FROM_PEERS,
           DROP_INBOUND,
+          MACHINE_LOSS,
           SLOW_UPLINK,
           KILL_WITH_BACKLOG,
           EMPTY_DISK,
@@ -66,9 +68,16 @@ final class FaultParser {
     String text = entry.getString("target");
     Matcher named = NAMED_TARGET.matcher(text);
     if (named.matches()) {
-      return named.group(1).equals("leader")
-          ? new FaultTarget.TableLeader(schema.getTable(named.group(2), entry, "target"))
-          : new FaultTarget.WholeService(schema.getService(named.group(2), entry, "target"));
+      return switch (named.group(1)) {
+        case "leader" ->
+            new FaultTarget.TableLeader(schema.getTable(named.group(2), entry, "target"));
+        case "zone" -> new FaultTarget.Zone(named.group(2));
+        default -> new FaultTarget.WholeService(schema.getService(named.group(2), entry, "target"));
+      };
+    }
+    Matcher node = NODE_TARGET.matcher(text);
+    if (node.matches()) {
+      return new FaultTarget.Node(Integer.parseInt(node.group(1)));
     }
     Matcher indexed = INDEXED_TARGET.matcher(text);
     if (indexed.matches()) {
@@ -81,7 +90,7 @@ final class FaultParser {
       default ->
           throw entry.createError(
               "target",
-              "expected leader, follower, leader:TABLE, coordinators, service:NAME, instance:SERVICE.INDEX or database:SERVICE.INDEX, found \""
+              "expected leader, follower, leader:TABLE, coordinators, node:ID, zone:NAME, service:NAME, instance:SERVICE.INDEX or database:SERVICE.INDEX, found \""
                   + text
                   + "\"");
     };

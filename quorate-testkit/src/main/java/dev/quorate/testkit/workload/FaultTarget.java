@@ -13,6 +13,8 @@ public sealed interface FaultTarget {
       case Follower _ -> "follower";
       case TableLeader target -> "leader:" + target.table().name();
       case Coordinators _ -> "coordinators";
+      case Node target -> "node:" + target.nodeId();
+      case Zone target -> "zone:" + target.name();
       case WholeService target -> "service:" + target.service().name();
       case Instance target -> "instance:" + target.service().name() + "." + target.instanceIndex();
       case Database target -> "database:" + target.service().name() + "." + target.databaseIndex();
@@ -52,6 +54,12 @@ public sealed interface FaultTarget {
 
   /** All coordinator processes. */
   record Coordinators() implements CoordinatorTarget {}
+
+  /** One coordinator process, by its node id. */
+  record Node(int nodeId) implements CoordinatorTarget {}
+
+  /** The coordinator processes of a zone, except those that another fault has stopped. */
+  record Zone(String name) implements CoordinatorTarget {}
 
   /** All instances of {@code service}. */
   record WholeService(Service service) implements ServiceTarget {}

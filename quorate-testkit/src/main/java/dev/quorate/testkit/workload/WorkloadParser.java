@@ -30,6 +30,7 @@ final class WorkloadParser {
                 "duration_s",
                 "warmup_s",
                 "outcome_retention_s",
+                "cluster",
                 "load",
                 "topology",
                 "keys",
@@ -69,6 +70,7 @@ final class WorkloadParser {
         warmupMs,
         phases,
         replicaCount,
+        ClusterShape.parseTable(root.getTable("cluster"), random),
         root.hasField("outcome_retention_s")
             ? Duration.ofMillis(RangeFields.drawTimeMs(root, "outcome_retention_s", 1, random))
             : null,

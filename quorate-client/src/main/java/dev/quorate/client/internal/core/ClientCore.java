@@ -190,6 +190,17 @@ public final class ClientCore implements QuorateClient {
   }
 
   @Override
+  public void reportWriteRefusal(ResourceName name, String reason) {
+    dispatcher.submit(
+        (ignored, nowNanos) -> {
+          PhaseTwoPoller poller = pollers.get(name);
+          if (poller != null) {
+            poller.recordWriteRefusal(reason, nowNanos);
+          }
+        });
+  }
+
+  @Override
   public Executor getEventLoop() {
     return dispatcher.getEnvironment();
   }

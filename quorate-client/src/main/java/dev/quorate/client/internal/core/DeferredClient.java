@@ -110,6 +110,7 @@ public final class DeferredClient {
         }
         yield null;
       }
+      case "reportWriteRefusal" -> null;
       case "getFormatVersion" -> FormatVersions.V3;
       case "allowsDeferredStart" -> true;
       case "getEventLoop" -> environment;

@@ -27,6 +27,8 @@ final class PhaseTwoPoller {
   private static final long REFUSAL_BACKOFF_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
 
+  private static final long WRITE_REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Dispatcher dispatcher;
   private final ResourceRoute resource;
   private final GroupSession session;
@@ -35,6 +37,8 @@ final class PhaseTwoPoller {
   private final List<PhaseTwoHandler> handlers = new ArrayList<>();
 
   private boolean isRefused;
+  private String writeRefusal = "";
+  private long writeRefusalNanos;
 
   PhaseTwoPoller(Dispatcher dispatcher, ResourceRoute resource) {
     this.dispatcher = dispatcher;
@@ -58,6 +62,18 @@ final class PhaseTwoPoller {
       session.getTracker().disconnect();
     }
     return !handlers.isEmpty();
+  }
+
+  /** Adds {@code reason} to the next reports. An idle resource has one every second. */
+  void recordWriteRefusal(String reason, long nowNanos) {
+    writeRefusal = reason;
+    writeRefusalNanos = nowNanos;
+  }
+
+  private OrderReport addWriteRefusal(OrderReport report, long nowNanos) {
+    return writeRefusal.isEmpty() || nowNanos - writeRefusalNanos >= WRITE_REFUSAL_NANOS
+        ? report
+        : report.toBuilder().setWriteRefusal(writeRefusal).build();
   }
 
   private void applyOrders(OrderBatch orders) {
@@ -121,7 +137,8 @@ final class PhaseTwoPoller {
     void addTo(RequestFrame frame, long requestId, long nowNanos) {
       // On another connection, the batch id could name a batch that was not applied.
       if (report != null && reportEpoch == session.getConnectionEpoch()) {
-        frame.addRequest(RequestBatch.ORDER_REPORTS_FIELD_NUMBER, report);
+        frame.addRequest(
+            RequestBatch.ORDER_REPORTS_FIELD_NUMBER, addWriteRefusal(report, nowNanos));
       }
       frame.addRequest(
           RequestBatch.POLLS_FIELD_NUMBER,

@@ -40,6 +40,7 @@ public final class PhaseTwoDispatcher {
   private final Resource resource;
   private final PhaseTwoBacklog backlog;
   private final FailedClaims failedClaims = new FailedClaims();
+  private final WriteAvailability writes = new WriteAvailability();
   private final PhaseTwoWindow window = new PhaseTwoWindow();
   private final PhaseTwoBackoff batchBackoff = new PhaseTwoBackoff();
 
@@ -96,7 +97,10 @@ public final class PhaseTwoDispatcher {
 
   public DeliveryStatistics getStatistics() {
     return new DeliveryStatistics(
-        countInstances(), context.nowMs - backlog.getOldestArrivalMs(context.nowMs), lastFailure);
+        countInstances(),
+        context.nowMs - backlog.getOldestArrivalMs(context.nowMs),
+        lastFailure,
+        writes.findObstacle(countInstances(), context.nowMs));
   }
 
   public void handlePoll(Request poll) {
@@ -288,6 +292,7 @@ public final class PhaseTwoDispatcher {
       SentBatch sent, ClientSession session, OrderReport report, long latencyMs) {
     batch = null;
     isFenced = true;
+    writes.recordCompletion(report.getWriteRefusal(), context.nowMs);
     nextInspectionMs = context.nowMs + Timeouts.OUTAGE_MS;
     // Otherwise a slow instance would get every probe, and a failing one every repetition.
     boolean precedesRepetition = sent.claim == null && claim != null;
@@ -381,6 +386,7 @@ public final class PhaseTwoDispatcher {
               .formatted(resource.getName(), instanceName, cause));
     }
     lastFailure = cause;
+    writes.recordFailure(cause, context.nowMs);
     lastLatencyMs = 0;
     polls.setPreferredSession(null);
     window.recordFailure();

@@ -8,6 +8,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.internal.participant.FailureDescriptions;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.product.ServerInspector;
@@ -267,7 +268,12 @@ public final class DatabaseGuard {
   public void checkDurability(@Nullable CatalogReader callerConnection) throws SQLException {
     DurabilityMonitor monitor = durabilityMonitor;
     if (monitor != null) {
-      monitor.checkDatabase(callerConnection);
+      try {
+        monitor.checkDatabase(callerConnection);
+      } catch (SQLNonTransientException refusal) {
+        client.reportWriteRefusal(resourceName, FailureDescriptions.describeFailure(refusal));
+        throw refusal;
+      }
     }
   }
 

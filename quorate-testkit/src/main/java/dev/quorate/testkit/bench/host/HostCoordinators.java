@@ -12,6 +12,7 @@ import dev.quorate.testkit.fault.FaultStage;
 import dev.quorate.testkit.fault.FaultyNode;
 import dev.quorate.testkit.report.Sample;
 import dev.quorate.testkit.workload.Fault;
+import dev.quorate.testkit.workload.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -90,7 +91,7 @@ final class HostCoordinators {
 
   private CoordinatorProcess createNode(Path configFile, List<String> jvmOptions) {
     try {
-      applyOutcomeRetention(configFile);
+      applyWorkloadSettings(configFile);
       CoordinatorProcess node =
           new CoordinatorProcess(
               configFile,
@@ -104,15 +105,21 @@ final class HostCoordinators {
     }
   }
 
-  private void applyOutcomeRetention(Path configFile) throws IOException {
-    if (context.catalog().getWorkload().outcomeRetention() instanceof Duration retention) {
-      NodeConfig config = NodeConfigFile.read(configFile);
-      CoordinatorSettings settings =
-          new CoordinatorSettings(
-              retention,
-              config.coordinator().maxBacklogCount(),
-              config.coordinator().maxOpenTransactionCount());
-      NodeConfigFile.write(config.withCoordinator(settings), configFile);
+  private void applyWorkloadSettings(Path configFile) throws IOException {
+    Workload workload = context.catalog().getWorkload();
+    NodeConfig original = NodeConfigFile.read(configFile);
+    NodeConfig config =
+        original.withRuntime(original.runtime().withRepairDelay(workload.cluster().repairDelay()));
+    if (workload.outcomeRetention() instanceof Duration retention) {
+      config =
+          config.withCoordinator(
+              new CoordinatorSettings(
+                  retention,
+                  config.coordinator().maxBacklogCount(),
+                  config.coordinator().maxOpenTransactionCount()));
+    }
+    if (!config.equals(original)) {
+      NodeConfigFile.write(config, configFile);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.quorate.testkit.bench.remote;
 import dev.quorate.cli.ClusterFiles;
 import dev.quorate.client.internal.toml.TomlTable;
 import dev.quorate.server.config.Address;
-import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.CertificateAuthority;
 import dev.quorate.server.security.TlsCredentials;
@@ -11,6 +10,7 @@ import dev.quorate.testkit.bench.host.HostPlan;
 import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.cluster.Directories;
 import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.workload.ClusterShape;
 import dev.quorate.testkit.workload.DatabasePartition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,10 +104,11 @@ public record AddressFile(
    * Writes the cluster's files, unless it is external, and certificates for the control
    * connections. Those have an authority of their own, so they give no access to the cluster.
    */
-  public void writeFiles(int groupCount, int replicasPerGroup) throws IOException {
+  public void writeFiles(ClusterShape shape, int groupCount, int replicasPerGroup)
+      throws IOException {
     if (!coordinators.isEmpty()) {
       clusterFiles.writeFiles(
-          ClusterConfig.create(coordinators, groupCount, replicasPerGroup), /* usesTls= */ true);
+          shape.createConfig(coordinators, groupCount, replicasPerGroup), /* usesTls= */ true);
     } else if (!Files.exists(clusterFiles.getOperatorFile())
         || !Files.exists(clusterFiles.getClientFile())) {
       throw new IllegalArgumentException(

@@ -12,6 +12,7 @@ import dev.quorate.raft.Role;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.config.RuntimeConfig;
 import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.PeerMessage;
 import dev.quorate.server.core.PeerMessageCodec;
@@ -25,6 +26,7 @@ import dev.quorate.testkit.simulation.service.Connector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,12 +44,13 @@ public final class SimulatedCluster implements Connector {
   private final Scheduler scheduler;
   private final Network network;
   private final History history;
-  private final ClusterConfig config;
   private final int eventLoopCount;
   private final LimitChoice limitChoice;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedConnection> connections = new ArrayList<>();
   private final Map<Integer, Integer> schedulingDelaysUs = new HashMap<>();
+  private ClusterConfig config;
+  private Duration repairDelay = RuntimeConfig.DEFAULTS.repairDelay();
   private int lastConnectionId;
 
   /** The size of a cluster when it is founded. */
@@ -63,6 +66,30 @@ public final class SimulatedCluster implements Connector {
     config =
         new ClusterConfig(
             "simulation", size.groupCount(), size.replicaCount(), listEndpoints(size.nodeCount()));
+  }
+
+  /** Gives the founding nodes zones in rotation, unless {@code zoneCount} is 0. Call it first. */
+  public void configureRepair(int zoneCount, Duration delay) {
+    repairDelay = delay;
+    if (zoneCount > 0) {
+      config =
+          config.withNodes(
+              config.nodes().stream()
+                  .map(
+                      node ->
+                          new NodeEndpoint(
+                              node.id(), node.address(), "zone-" + node.id() % zoneCount))
+                  .toList());
+    }
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  /** Returns the state of the leader of {@code groupId}, if there is one. */
+  public Optional<ReplicaStatus> findLeaderStatus(int groupId) {
+    return findLeader(groupId).flatMap(node -> node.findReplica(groupId)).map(Replica::getStatus);
   }
 
   public void startFoundingNodes() {
@@ -167,6 +194,10 @@ public final class SimulatedCluster implements Connector {
     return scheduler;
   }
 
+  Duration getRepairDelay() {
+    return repairDelay;
+  }
+
   LimitChoice getLimitChoice() {
     return limitChoice;
   }
@@ -219,8 +250,7 @@ public final class SimulatedCluster implements Connector {
   }
 
   private boolean isDegraded(int groupId) {
-    Optional<ReplicaStatus> leader =
-        findLeader(groupId).flatMap(node -> node.findReplica(groupId)).map(Replica::getStatus);
+    Optional<ReplicaStatus> leader = findLeaderStatus(groupId);
     return leader.isEmpty()
         || !leader.get().membership().equals(leader.get().committedMembership())
         || leader.get().membership().members().size() < config.replicasPerGroup()

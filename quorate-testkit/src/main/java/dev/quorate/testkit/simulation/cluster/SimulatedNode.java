@@ -14,6 +14,7 @@ import dev.quorate.raft.storage.StorageSettings;
 import dev.quorate.raft.storage.node.NodeStorage;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.RuntimeConfig;
 import dev.quorate.server.core.DataDirectory;
 import dev.quorate.server.core.HeapLayout;
 import dev.quorate.server.core.HostedGroup;
@@ -48,13 +49,16 @@ public final class SimulatedNode {
   private SimulatedProcess process;
   private List<SimulatedLoop> loops = List.of();
   private boolean hasPower = true;
+  private boolean isLost;
   private boolean isWriteScheduled;
   private long requestCostNanos;
 
   SimulatedNode(SimulatedCluster cluster, int nodeId, ClusterConfig view, int eventLoopCount) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
-    NodeConfig defaults = NodeConfig.create(nodeId, DATA_DIRECTORY, view);
+    NodeConfig defaults =
+        NodeConfig.create(nodeId, DATA_DIRECTORY, view)
+            .withRuntime(RuntimeConfig.DEFAULTS.withRepairDelay(cluster.getRepairDelay()));
     config =
         cluster.getLimitChoice() == LimitChoice.DEFAULTS
             ? defaults
@@ -86,9 +90,17 @@ public final class SimulatedNode {
     return loops.stream().flatMap(loop -> loop.getCore().listGroups().stream()).toList();
   }
 
-  /** Starts a process unless one is alive. */
+  /** While a node is lost, it has no power and cannot start. */
+  public void setLost(boolean value) {
+    isLost = value;
+    if (isLost) {
+      crash(/* isPowerLoss= */ true);
+    }
+  }
+
+  /** Starts a process unless one is alive, or the node is lost. */
   public void start() {
-    if (process.isAlive()) {
+    if (process.isAlive() || isLost) {
       return;
     }
     hasPower = true;

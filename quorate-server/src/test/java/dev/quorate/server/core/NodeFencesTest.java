@@ -1,4 +1,4 @@
-package dev.quorate.server.admin;
+package dev.quorate.server.core;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,0 +1,50 @@
+package dev.quorate.testkit.workload;
+
+import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.Limits;
+import dev.quorate.server.config.Address;
+import dev.quorate.server.config.ClusterConfig;
+import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.config.RuntimeConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The {@code [cluster]} table: what a workload needs of the coordinators that the benchmark starts.
+ *
+ * @param zones one for each node, or none
+ */
+public record ClusterShape(List<String> zones, int groupCount, Duration repairDelay) {
+  private static final int MIN_REPAIR_DELAY_MS = 1_000;
+
+  static ClusterShape parseTable(TomlTable table, RandomGenerator random) {
+    table.checkFields("zones", "group_count", "repair_delay_s");
+    return new ClusterShape(
+        table.hasField("zones") ? table.getStrings("zones") : List.of(),
+        table.hasField("group_count")
+            ? table.getInteger("group_count", 1, Limits.MAX_GROUP_COUNT)
+            : ClusterConfig.DEFAULT_GROUP_COUNT,
+        table.hasField("repair_delay_s")
+            ? Duration.ofMillis(
+                RangeFields.drawTimeMs(table, "repair_delay_s", MIN_REPAIR_DELAY_MS, random))
+            : RuntimeConfig.DEFAULTS.repairDelay());
+  }
+
+  /** Like {@link ClusterConfig#create}, with these zones. */
+  public ClusterConfig createConfig(List<Address> addresses, int groupCount, int replicaCount) {
+    ClusterConfig config = ClusterConfig.create(addresses, groupCount, replicaCount);
+    if (zones.isEmpty()) {
+      return config;
+    }
+    if (zones.size() != addresses.size()) {
+      throw new IllegalArgumentException(
+          "cluster.zones has %d elements, but the run has %d nodes"
+              .formatted(zones.size(), addresses.size()));
+    }
+    return config.withNodes(
+        config.nodes().stream()
+            .map(node -> new NodeEndpoint(node.id(), node.address(), zones.get(node.id() - 1)))
+            .toList());
+  }
+}
