@@ -73,3 +73,8 @@ the next leaders. MySQL still inserts each record with its own call, because its
 
 A table with safe triggers was never combined, because a trigger may read the session. So the benchmark's audit had never seen a combined commit. `declareTriggersCombinable` permits it, and the audit
 attributes each write by the order of the undo records, and checks its amount. `marketplace.toml --scale 0.025 --audit` on PostgreSQL committed 131 per second without it, and 575, 302 and 304 with it, on saturated processors.
+
+## Debits that meet no other
+
+A follower's debit runs on another transaction's connection, so its own must first prove the default schema. Every debit did that, with a borrow of its own. Now only the debit of a row that
+has another one does. In `marketplace.toml --audit` on PostgreSQL, whose pool sets session variables at each borrow, that had cost three of a debit's seven round trips.

@@ -335,7 +335,7 @@ record StatementRouter(
       WriteStep step, List<Command> commands, List<UsedNames> usedNames) throws SQLException {
     try {
       Debit debit = commands.size() == 1 ? findDebit(commands.get(0)) : null;
-      if (debit != null) {
+      if (debit != null && connection.getParticipant().hotRows().hasDebit(debit.getTarget())) {
         // Another transaction's connection may run it.
         connection.getHolder().confirmPrediction(/* releasesSession= */ true);
       }
@@ -346,7 +346,8 @@ record StatementRouter(
               debit,
               step,
               each -> addCallCheck(each, usedNames),
-              connection.isAutoCommit())) {
+              connection.isAutoCommit(),
+              /* isNamespaceKnown= */ !connection.getHolder().hasOpenPrediction())) {
         return false;
       }
     } catch (SQLException failure) {

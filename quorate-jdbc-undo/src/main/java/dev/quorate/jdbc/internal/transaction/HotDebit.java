@@ -116,6 +116,7 @@ public final class HotDebit {
    * next step or with its commit. Unless that {@code precedesCommit}, the update count is 1.
    *
    * @param callChecker adds the checks of the statement's calls to a step
+   * @param isNamespaceKnown false if only the debit's own connection can verify its table
    */
   public static boolean tryPostponeDebit(
       Participant participant,
@@ -123,12 +124,13 @@ public final class HotDebit {
       Debit debit,
       WriteStep write,
       UnaryOperator<Step> callChecker,
-      boolean precedesCommit)
+      boolean precedesCommit,
+      boolean isNamespaceKnown)
       throws SQLException {
     HotDebit hot = new HotDebit(participant, debit, write);
     try {
       HotRow row = hot.row;
-      if (row != null && (precedesCommit || debit.expectsCommit())) {
+      if (row != null && isNamespaceKnown && (precedesCommit || debit.expectsCommit())) {
         transaction.runStep(
             callChecker.apply(
                 new ReservationStep(debit, row.getPreviews(), debit.listPredicateValues())),

@@ -35,6 +35,11 @@ public final class HotRows {
             tablesWithCombinableTriggers, debit.getTarget().plan().getTable().getName());
   }
 
+  /** Returns whether another debit of the row would be contended. */
+  public synchronized boolean hasDebit(Target target) {
+    return debitCounts.containsKey(target);
+  }
+
   /** Returns null unless the row has another debit. */
   synchronized @Nullable HotRow addDebit(Target target) {
     return debitCounts.merge(target, 1, Integer::sum) > 1

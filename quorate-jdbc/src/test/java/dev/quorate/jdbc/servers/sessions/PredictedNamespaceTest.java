@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.zaxxer.hikari.metrics.IMetricsTracker;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.servers.Engine;
@@ -15,6 +16,8 @@ import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,10 +33,19 @@ import org.junit.jupiter.params.provider.MethodSource;
 @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
 class PredictedNamespaceTest {
   private static final String READ = "SELECT cents FROM wallet WHERE id = 1";
+  private static final String DEBIT = "UPDATE stock SET quantity = quantity - 1 WHERE id = 1";
   private static final String UPDATE = "UPDATE wallet SET cents = cents + 1 WHERE id = 1";
+
+  private final class BorrowCounter implements IMetricsTracker {
+    @Override
+    public void recordConnectionAcquiredNanos(long elapsedNanos) {
+      borrowingThreads.add(Thread.currentThread());
+    }
+  }
 
   @Parameter Engine engine;
 
+  private final Queue<Thread> borrowingThreads = new ConcurrentLinkedQueue<>();
   private ScratchDatabase database;
   private WrappedDatabase wrapped;
   private String tenant;
@@ -47,12 +59,21 @@ class PredictedNamespaceTest {
         "INSERT INTO wallet VALUES (1, 10)",
         "CREATE SCHEMA " + tenant,
         "CREATE TABLE " + tenant + ".wallet (cents INT, id INT PRIMARY KEY)",
-        "INSERT INTO " + tenant + ".wallet VALUES (20, 1)");
+        "INSERT INTO " + tenant + ".wallet VALUES (20, 1)",
+        "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
+        "INSERT INTO stock VALUES (1, 100)",
+        "CREATE TABLE " + tenant + ".stock (quantity INT, id INT PRIMARY KEY)",
+        "INSERT INTO " + tenant + ".stock VALUES (200, 1)");
     wrapped =
         new WrappedDatabase(
             database,
-            pool -> pool.setMaximumPoolSize(1),
-            DataSourceOptions.builder().setPhaseTwoDataSource(database.createDataSource("")));
+            pool -> {
+              pool.setMaximumPoolSize(1);
+              pool.setMetricsTrackerFactory((name, statistics) -> new BorrowCounter());
+            },
+            DataSourceOptions.builder()
+                .addReservableColumn("stock", "quantity", 0)
+                .setPhaseTwoDataSource(database.createDataSource("")));
   }
 
   @AfterEach
@@ -104,6 +125,32 @@ class PredictedNamespaceTest {
 
     wrapped.waitUntilSettled();
     assertThat(readTenantRows()).containsExactly("21,1");
+  }
+
+  @Test
+  void uncontendedDebitBorrowsOneConnection() throws Exception {
+    warmUp(connection -> executeSql(connection, DEBIT));
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    borrowingThreads.clear();
+
+    wrapped.execute(transaction, DEBIT);
+
+    assertThat(borrowingThreads).containsOnlyOnce(Thread.currentThread());
+    wrapped.rollBack(transaction);
+  }
+
+  @Test
+  void debitIsUndoneInTheActualSchema() throws Exception {
+    warmUp(connection -> executeSql(connection, DEBIT));
+    selectTenant();
+    String query = "SELECT a.quantity, b.quantity FROM stock a, " + tenant + ".stock b";
+
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, DEBIT);
+
+    assertThat(database.queryRows(query)).containsExactly("100,199");
+    wrapped.rollBack(transaction);
+    assertThat(database.queryRows(query)).containsExactly("100,200");
   }
 
   @Test
