@@ -31,6 +31,7 @@
     <module>quorate-coordinator</module>
     <module>quorate-server</module>
     <module>quorate-cli</module>
+    <module>quorate-gateway</module>
     <module>quorate-testkit</module>
     <module>quorate-distribution</module>
     <module>quorate-sdk</module>
@@ -117,6 +118,11 @@
       <dependency>
         <groupId>dev.quorate</groupId>
         <artifactId>quorate-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.quorate</groupId>
+        <artifactId>quorate-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

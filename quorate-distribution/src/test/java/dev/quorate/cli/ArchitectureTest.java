@@ -42,6 +42,7 @@ class ArchitectureTest {
     "coordinator, protocol",
     "server, protocol raft coordinator",
     "cli, protocol client jdbc raft coordinator server",
+    "gateway, cli protocol client jdbc server",
     "testkit, cli protocol client jdbc raft coordinator server testdatabases",
   })
   void moduleDependsOnlyOnLowerModules(String module, String lowerModules) {

@@ -15,6 +15,7 @@ import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
@@ -146,6 +147,25 @@ public final class ClientCore implements QuorateClient {
   public void abortTransaction(TransactionContext context) {
     DecideCall.awaitDecision(
         dispatcher, context.getTransactionId(), () -> abortTransactionAsync(context));
+  }
+
+  /** Returns the secret with which another client can commit the results of {@link #beginAsync}. */
+  public long getInitiatorToken() {
+    return dispatcher.getInitiatorToken();
+  }
+
+  /**
+   * Returns a new handle for a transaction that the client with {@code initiatorToken} has begun.
+   * That client must have opened no branch as its initiator. The caller adds the receipts of all
+   * calls.
+   */
+  public GlobalTransaction resumeTransaction(TransactionHeader header, long initiatorToken) {
+    long deadlineNanos =
+        dispatcher.getEnvironment().getTimeNanos() + header.remainingTime().toNanos();
+    TransactionHandle transaction =
+        new TransactionHandle(dispatcher, TransactionContext.fromHeader(header), deadlineNanos);
+    transaction.setCommitToken(initiatorToken);
+    return transaction;
   }
 
   @Override

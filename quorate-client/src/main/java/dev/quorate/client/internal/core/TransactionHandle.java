@@ -33,7 +33,7 @@ final class TransactionHandle implements GlobalTransaction {
   private volatile TransactionContext.@Nullable Scope scope;
   private volatile boolean isDecisionRequested;
 
-  /** The token of a {@link KeyedBegin}, or 0. It is set before the handle is published. */
+  /** The token of a {@link KeyedBegin} or of another client, or 0. It precedes the first use. */
   private long commitToken;
 
   /** Whether a call has ended for its caller without the outcome, which it may query later. */

@@ -1,0 +1,38 @@
+/** A failure with one of the codes of the gateway's OpenAPI file. */
+export class QuorateError extends Error {
+  constructor(
+    readonly code: string,
+    message: string,
+    options?: ErrorOptions,
+  ) {
+    super(message, options);
+    this.name = new.target.name;
+  }
+}
+
+/** Every branch is or will be undone. */
+export class RolledBackError extends QuorateError {
+  constructor(
+    readonly transactionId: string,
+    message: string,
+  ) {
+    super("ROLLED_BACK", message);
+  }
+}
+
+/** The transaction may have committed. Call `queryOutcome` until the answer is not UNDECIDED. */
+export class OutcomeUnknownError extends QuorateError {
+  constructor(
+    readonly transactionId: string,
+    cause: unknown,
+  ) {
+    super("OUTCOME_UNKNOWN", `The outcome of transaction ${transactionId} is unknown`, { cause });
+  }
+}
+
+/** A try throws it if it has certainly had no effect. The transaction rolls back without a cancel. */
+export class TryRejectedError extends QuorateError {
+  constructor(message: string) {
+    super("TRY_REJECTED", message);
+  }
+}

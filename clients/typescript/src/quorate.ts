@@ -1,0 +1,204 @@
+import { AsyncLocalStorage } from "node:async_hooks";
+import type { IncomingMessage } from "node:http";
+import type { AgentOptions } from "node:https";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Action } from "./actions.js";
+import { OutcomeUnknownError, QuorateError, RolledBackError } from "./errors.js";
+import { fetchInTransaction, type Hosts } from "./fetch.js";
+import { Gateway } from "./gateway.js";
+import {
+  attachReceipt,
+  getHeader,
+  type Middleware,
+  refuseCall,
+  verifyTarget,
+} from "./middleware.js";
+import { type Transaction, TRANSACTION_HEADER, TransactionContext } from "./transaction.js";
+
+const DEFAULT_GATEWAY_URL = "http://127.0.0.1:7460";
+const DEFAULT_COMMIT_RETRY_MS = 10_000;
+const COMMIT_RETRY_INTERVAL_MS = 100;
+
+export type Outcome = "COMMITTED" | "ROLLED_BACK" | "UNDECIDED" | "EXPIRED";
+
+export interface QuorateOptions extends Hosts {
+  /** The default is http://127.0.0.1:7460. */
+  gatewayUrl?: string;
+  /** The `ca`, `cert` and `key` for a gateway with TLS. */
+  gatewayTls?: AgentOptions;
+  /** How long a commit without an answer is repeated. The default is 10,000. */
+  commitRetryMs?: number;
+}
+
+/** A service's access to global transactions. The current one follows `await`, as `AsyncLocalStorage` does. */
+export class Quorate {
+  readonly #options: QuorateOptions;
+  readonly #gateway: Gateway;
+  readonly #contexts = new AsyncLocalStorage<TransactionContext | undefined>();
+
+  constructor(options: QuorateOptions = {}) {
+    this.#options = options;
+    this.#gateway = new Gateway(options.gatewayUrl ?? DEFAULT_GATEWAY_URL, options.gatewayTls);
+  }
+
+  /** Returns the current transaction, or undefined. */
+  findTransaction(): Transaction | undefined {
+    return this.#contexts.getStore();
+  }
+
+  /**
+   * Runs `work` in a new transaction, and returns its result only if that has committed. If `work`
+   * throws, the transaction rolls back and the error is rethrown. Inside a transaction, `work`
+   * joins that one, and its initiator decides.
+   *
+   * @throws RolledBackError or OutcomeUnknownError from the commit
+   */
+  async runTransaction<T>(
+    options: { timeoutMs: number },
+    work: (transaction: Transaction) => Promise<T>,
+  ): Promise<T> {
+    const outer = this.#contexts.getStore();
+    if (outer !== undefined) {
+      return runMarkingFailure(outer, work);
+    }
+    const { header, commitToken } = await this.#gateway.postJson<{
+      header: string;
+      commitToken: string;
+    }>("begin", { timeoutMs: options.timeoutMs });
+    const context = this.#createContext(header);
+    let result: T;
+    try {
+      result = await this.#contexts.run(context, work, context);
+    } catch (failure) {
+      await this.#requestRollback(context, context.close() ?? "an error in the initiator");
+      throw failure;
+    }
+    const reason = context.close();
+    if (reason !== undefined) {
+      await this.#requestRollback(context, reason);
+      throw new RolledBackError(context.id, `Transaction ${context.id} rolled back: ${reason}`);
+    }
+    await this.#commitTransaction(context, commitToken);
+    return result;
+  }
+
+  /** Runs `work` outside the current transaction, as for an optional call. */
+  runOutsideTransaction<T>(work: () => T): T {
+    return this.#contexts.run(undefined, work);
+  }
+
+  async queryOutcome(transactionId: string): Promise<Outcome> {
+    return (await this.#gateway.postJson<{ outcome: Outcome }>("outcome", { transactionId }))
+      .outcome;
+  }
+
+  /** Like the global `fetch`. A participant joins the current transaction. */
+  readonly fetch = (input: string | URL | Request, init?: RequestInit): Promise<Response> => {
+    const context = this.#contexts.getStore();
+    return context === undefined
+      ? fetch(input, init)
+      : fetchInTransaction(context, this.#options, input, init);
+  };
+
+  /** Runs the try of `action` as a branch of the current transaction. Any failure rolls that back. */
+  async executeTry<Request, Result>(
+    action: Action<Request, Result>,
+    request: Request,
+  ): Promise<Result> {
+    const context = this.#contexts.getStore();
+    if (context === undefined) {
+      throw new QuorateError(
+        "INVALID_REQUEST",
+        `Action ${action.name} needs a global transaction, and there is none`,
+      );
+    }
+    return context.runCall(async (header) => {
+      const { receipt, result } = await this.#gateway.postJson<{ receipt: string; result: Result }>(
+        `actions/${encodeURIComponent(action.name)}/try`,
+        { header, request: request ?? null },
+        context.getRemainingMs(),
+      );
+      return { receipt, value: result };
+    });
+  }
+
+  /** Returns a middleware that runs each request in its caller's transaction. Add it after authentication. */
+  createMiddleware(): Middleware {
+    return (request, response, next) => {
+      const header = getHeader(request, TRANSACTION_HEADER);
+      if (header === undefined) {
+        this.runOutsideTransaction(next);
+        return;
+      }
+      void this.#joinTransaction(request, header).then(
+        (context) => {
+          attachReceipt(context, response);
+          this.#contexts.run(context, next);
+        },
+        (failure: unknown) => {
+          refuseCall(response, failure as QuorateError);
+        },
+      );
+    };
+  }
+
+  /** Closes the connections to the gateway. */
+  close(): void {
+    this.#gateway.close();
+  }
+
+  #createContext(header: string): TransactionContext {
+    return new TransactionContext(
+      header,
+      (context, reason) => void this.#requestRollback(context, reason),
+    );
+  }
+
+  async #joinTransaction(request: IncomingMessage, header: string): Promise<TransactionContext> {
+    const context = this.#createContext(header);
+    verifyTarget(request);
+    await this.#gateway.postJson("join", { header });
+    return context;
+  }
+
+  /** It only ends the transaction early: without a commit request, that rolls back at its timeout. */
+  async #requestRollback(context: TransactionContext, reason: string): Promise<void> {
+    await this.#gateway
+      .postJson("rollback", { header: context.formatHeader(), reason })
+      .catch(() => undefined);
+  }
+
+  async #commitTransaction(context: TransactionContext, commitToken: string): Promise<void> {
+    const retryEndMs = performance.now() + (this.#options.commitRetryMs ?? DEFAULT_COMMIT_RETRY_MS);
+    for (;;) {
+      try {
+        await this.#gateway.postJson("commit", {
+          header: context.formatHeader(),
+          commitToken,
+          calls: context.calls,
+        });
+        return;
+      } catch (failure) {
+        if (failure instanceof QuorateError && failure.code === "ROLLED_BACK") {
+          throw new RolledBackError(context.id, failure.message);
+        }
+        if (performance.now() >= retryEndMs) {
+          throw new OutcomeUnknownError(context.id, failure);
+        }
+      }
+      await sleep(COMMIT_RETRY_INTERVAL_MS);
+    }
+  }
+}
+
+async function runMarkingFailure<T>(
+  transaction: Transaction,
+  work: (transaction: Transaction) => Promise<T>,
+): Promise<T> {
+  try {
+    return await work(transaction);
+  } catch (failure) {
+    transaction.markRollbackOnly("an error in a nested runTransaction");
+    throw failure;
+  }
+}

@@ -1,0 +1,131 @@
+package dev.quorate.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.quorate.client.tcc.TccAction;
+import dev.quorate.client.tcc.TccOptions;
+import dev.quorate.client.tcc.TryRejectedException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An action whose three steps are HTTP requests to the service. Its request and result are JSON
+ * texts.
+ */
+final class CallbackAction implements TccAction<String, String> {
+  /** With it, a try declares that it has had no effect. */
+  private static final int REJECTION_STATUS = 422;
+
+  private static final int MAX_MESSAGE_LENGTH = 500;
+  private static final long TIMEOUT_MS = TccOptions.DEFAULTS.callbackLease().toMillis();
+
+  private final String name;
+  private final URI callbackUrl;
+  private final HttpClient http;
+
+  /** {@code callbackUrl} ends with a slash, and {@code http} follows no redirects. */
+  CallbackAction(String name, URI callbackUrl, HttpClient http) {
+    this.name = name;
+    this.callbackUrl = callbackUrl;
+    this.http = http;
+  }
+
+  static String encodeValue(JsonNode value) {
+    return new String(Json.formatValue(value), UTF_8);
+  }
+
+  static JsonNode decodeValue(String json) {
+    return Json.parseValue(json.getBytes(UTF_8));
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public String executeTry(String idempotencyKey, String request) {
+    byte[] body = sendCallback("try", idempotencyKey, request, null);
+    try {
+      return encodeValue(body.length == 0 ? NullNode.getInstance() : Json.parseValue(body));
+    } catch (IllegalArgumentException malformed) {
+      throw createFailure("try", String.valueOf(malformed.getMessage()));
+    }
+  }
+
+  @Override
+  public void confirm(String idempotencyKey, String request, String result) {
+    sendCallback("confirm", idempotencyKey, request, result);
+  }
+
+  @Override
+  public void cancel(String idempotencyKey, String request, @Nullable String result) {
+    sendCallback("cancel", idempotencyKey, request, result);
+  }
+
+  /** Returns the body of a response with a 2xx status. */
+  private byte[] sendCallback(
+      String step, String idempotencyKey, String request, @Nullable String result) {
+    ObjectNode body =
+        Json.createObject()
+            .put("idempotencyKey", idempotencyKey)
+            .set("request", decodeValue(request));
+    if (result != null) {
+      body.set("result", decodeValue(result));
+    }
+    HttpResponse<byte[]> response;
+    try {
+      response = sendRequest(step, body);
+    } catch (IOException failure) {
+      throw createFailure(step, failure.toString());
+    }
+    if (response.statusCode() / 100 == 2) {
+      return response.body();
+    }
+    String text = new String(response.body(), UTF_8).replaceAll("\\p{Cntrl}", " ");
+    String message = text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH));
+    throw step.equals("try") && response.statusCode() == REJECTION_STATUS
+        ? new TryRejectedException(message)
+        : createFailure(step, "status " + response.statusCode() + ": " + message);
+  }
+
+  /** The timeout of a request would not cover the response's body. */
+  private HttpResponse<byte[]> sendRequest(String step, JsonNode body) throws IOException {
+    CompletableFuture<HttpResponse<byte[]>> response =
+        http.sendAsync(
+            HttpRequest.newBuilder(callbackUrl.resolve(name + "/" + step))
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(Json.formatValue(body)))
+                .build(),
+            BodyHandlers.limiting(BodyHandlers.ofByteArray(), Router.MAX_BODY_BYTES));
+    try {
+      return response.get(TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException failure) {
+      throw new IOException(failure.getCause());
+    } catch (TimeoutException timeout) {
+      throw new IOException("no response within " + TIMEOUT_MS + " ms", timeout);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new IOException(interruption);
+    } finally {
+      response.cancel(/* mayInterruptIfRunning= */ true);
+    }
+  }
+
+  private GatewayException createFailure(String step, String reason) {
+    return new GatewayException(
+        502, "CALLBACK_FAILED", "The %s of action %s failed: %s".formatted(step, name, reason));
+  }
+}

@@ -1,0 +1,140 @@
+package dev.quorate.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsServer;
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.internal.core.ClientCore;
+import dev.quorate.client.tcc.TccOptions;
+import dev.quorate.client.tcc.TccParticipant;
+import dev.quorate.jdbc.tcc.JdbcTccStore;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import javax.sql.DataSource;
+
+/** A running gateway: its client, its pool and its HTTP server. */
+final class Gateway implements AutoCloseable {
+  private static final int ACCEPT_QUEUE_LENGTH = 4_096;
+  private static final int SHUTDOWN_TIMEOUT_S = 2;
+
+  static {
+    // The JDK's server reads these once. Without the first, each response waits 40 ms for an ACK.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+    System.setProperty("sun.net.httpserver.maxIdleConnections", "10000");
+    System.setProperty("sun.net.httpserver.maxReqTime", "30");
+  }
+
+  /** The most recently started part is first. */
+  private final Deque<Runnable> closeActions;
+
+  private final URI url;
+
+  private Gateway(Deque<Runnable> closeActions, URI url) {
+    this.closeActions = closeActions;
+    this.url = url;
+  }
+
+  static Gateway start(GatewayConfig config) throws IOException, SQLException {
+    Deque<Runnable> closeActions = new ArrayDeque<>();
+    try {
+      ClientCore client = (ClientCore) QuorateClient.connect(config.client());
+      closeActions.push(client::close);
+      Router router = new Router();
+      new TransactionEndpoints(client).addRoutes(router);
+      if (config.database() != null) {
+        HikariDataSource pool = openPool(config.database());
+        closeActions.push(pool::close);
+        startActions(config, client, pool, router, closeActions);
+      }
+      HttpServer server = createServer(config);
+      server.createContext("/", router);
+      server.setExecutor(Thread::startVirtualThread);
+      server.start();
+      closeActions.push(() -> server.stop(SHUTDOWN_TIMEOUT_S));
+      String scheme = config.tls() == null ? "http://" : "https://";
+      return new Gateway(
+          closeActions,
+          URI.create(
+              scheme
+                  + NetUtil.toSocketAddressString(
+                      config.listenAddress().getHostString(), server.getAddress().getPort())));
+    } catch (IOException | SQLException | RuntimeException failure) {
+      closeActions.forEach(Runnable::run);
+      throw failure;
+    }
+  }
+
+  URI getUrl() {
+    return url;
+  }
+
+  @Override
+  public void close() {
+    closeActions.forEach(Runnable::run);
+    closeActions.clear();
+  }
+
+  private static void startActions(
+      GatewayConfig config,
+      QuorateClient client,
+      DataSource pool,
+      Router router,
+      Deque<Runnable> closeActions)
+      throws IOException, SQLException {
+    GatewayConfig.Actions settings = config.actions();
+    if (settings == null) {
+      return;
+    }
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    if (config.tls() != null) {
+      builder.sslContext(config.tls().createContext());
+    }
+    HttpClient http = builder.build();
+    closeActions.push(http::shutdownNow);
+    List<CallbackAction> actions =
+        settings.names().stream()
+            .map(name -> new CallbackAction(name, settings.callbackUrl(), http))
+            .toList();
+    TccParticipant participant =
+        TccParticipant.start(
+            client, JdbcTccStore.open(settings.resourceName(), pool), actions, TccOptions.DEFAULTS);
+    closeActions.push(participant::close);
+    new ActionEndpoints(participant, actions).addRoutes(router);
+  }
+
+  private static HikariDataSource openPool(GatewayConfig.Database database) {
+    HikariConfig pool = new HikariConfig();
+    pool.setJdbcUrl(database.jdbcUrl());
+    pool.setUsername(database.user());
+    pool.setPassword(System.getenv("QUORATE_DATABASE_PASSWORD"));
+    pool.setMaximumPoolSize(database.poolSize());
+    return new HikariDataSource(pool);
+  }
+
+  private static HttpServer createServer(GatewayConfig config) throws IOException {
+    try {
+      if (config.tls() == null) {
+        return HttpServer.create(config.listenAddress(), ACCEPT_QUEUE_LENGTH);
+      }
+      HttpsServer server = HttpsServer.create();
+      server.setHttpsConfigurator(requireNonNull(config.tls()).createConfigurator());
+      server.bind(config.listenAddress(), ACCEPT_QUEUE_LENGTH);
+      return server;
+    } catch (IOException failure) {
+      throw new IOException(
+          "Listening on " + config.listenAddress() + " failed: " + failure.getMessage(), failure);
+    }
+  }
+}
