@@ -1,5 +1,7 @@
 # Durable after-commit events
 
+Status: current.
+
 ## Problem
 
 In 0.3, after-commit listeners waited in memory. A crash after the commit lost them, and their exceptions were only logged.

@@ -1,5 +1,7 @@
 # Try-confirm-cancel: late tries and slow callbacks
 
+Status: current.
+
 ## Problem
 
 A SQL branch commits its write and its undo record atomically, so a barrier stops a late one (R3). A call to a payment

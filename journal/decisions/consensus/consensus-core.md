@@ -1,5 +1,7 @@
 # The consensus core
 
+Status: current.
+
 ## Problem
 
 Every Java Raft library that was measured loses acknowledged entries when a replica returns with an empty or old disk,

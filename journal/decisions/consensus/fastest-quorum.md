@@ -1,5 +1,7 @@
 # Replicating at once only to the fastest quorum
 
+Status: superseded by [One batch level for every wait](../runtime/batch-level.md).
+
 Superseded: [batch-level.md](../runtime/batch-level.md) removed it.
 
 ## Problem

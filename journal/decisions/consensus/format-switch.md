@@ -1,5 +1,7 @@
 # The switch to format version 4
 
+Status: current.
+
 ## Problem
 
 Release 0.4 stores data that 0.3 cannot settle or replay, and 400 instances cannot stop together. The upgrade to 0.3 began with "Stop all

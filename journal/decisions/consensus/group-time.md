@@ -1,5 +1,7 @@
 # Group time
 
+Status: current.
+
 ## Problem
 
 A transaction must not commit after its timeout, whatever happens to leaders and wall clocks, and a failover should not

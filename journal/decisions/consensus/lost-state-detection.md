@@ -1,5 +1,7 @@
 # Telling a crash from lost state
 
+Status: current.
+
 ## Problem
 
 Raft is safe only if a replica remembers what it acknowledged. A replica that may have forgotten must not vote. But a

@@ -1,5 +1,7 @@
 # Needless elections in overload
 
+Status: current.
+
 **Problem.** Three 8-core coordinators had elections near 100,000 checkouts/s, with no fault. Each one costs a failover when
 there is no capacity for it. One rising run reproduced it: one group changed its leader at 85,000/s, and that phase committed 0.87.
 

@@ -1,5 +1,7 @@
 # Recovery of a replica that lost state
 
+Status: current.
+
 ## Problem
 
 Stop replica C, commit on A and B, kill both, wipe B or restore its backup, start B and C. Textbook Raft elects a leader

@@ -1,5 +1,7 @@
 # From a restart of all nodes to the first begin
 
+Status: current.
+
 ## Problem
 
 A begin must succeed within 2 s while a majority is reachable. After a restart of all nodes it took 2.2 to 2.6 s with a dozen TLS

@@ -1,5 +1,7 @@
 # One write-ahead log per node
 
+Status: current.
+
 ## Problem
 
 Every consensus round waits for an fsync, and a node hosts many groups. Separate logs would compete: 12 concurrent

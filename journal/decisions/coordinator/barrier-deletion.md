@@ -1,5 +1,7 @@
 # Deleting the barriers of dead instances
 
+Status: current.
+
 **Problem.** A barrier was deleted only when its branch voted. A killed instance left one row for each open branch for ever: 100 after
 one abort in an outside check. Age alone is no criterion, because a paused instance looks the same, and its late commit would never be undone.
 

@@ -1,5 +1,7 @@
 # What a branch allocates
 
+Status: current.
+
 ## Problem
 
 At 20,000 checkouts/s with SQLite, the services' collector took 2.3 to 3.5 of 32 cores. Their CPU profile had no hot method: its largest Java entries were

@@ -1,5 +1,7 @@
 # Concurrent branch calls
 
+Status: current.
+
 **Problem.** A checkout of four branches had 19.7 round trips in series. No change of the protocol removes more than four of them, but
 a checkout's branches rarely need each other's results. Calling them together should leave 8: two for the begin, four for one branch and two
 for the commit.

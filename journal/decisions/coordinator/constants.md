@@ -1,5 +1,7 @@
 # Constants on the request path
 
+Status: current.
+
 ## Problem
 
 A review of release 0.1.0 listed about 130 constants on the request path, many fitted to one network or correcting another controller. The aim was half as many.

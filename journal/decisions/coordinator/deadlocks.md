@@ -1,5 +1,7 @@
 # Deadlocks and lock thrashing
 
+Status: current.
+
 ## Problem
 
 `deadlock_and_timeout_storm.toml` offers 1,000 and then 5,000 transactions per second to 32 rows, half of them in each

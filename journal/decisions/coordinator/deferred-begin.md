@@ -1,5 +1,7 @@
 # The begin travels with the first acquire
 
+Status: current.
+
 **Problem.** A `@GlobalTransactional` method waited for its begin, and then for its first acquire: two replicated entries in series, usually in the same group, because a client begins in the
 group of its first resource. Nothing before the first local commit or call needs the id. The roofline is one wait, one frame and one entry.
 

@@ -1,5 +1,7 @@
 # Retransmitted deliveries kept a cluster overloaded
 
+Status: current.
+
 **Problem.** Twelve 8-core coordinators with 48 groups carried 400,000 checkouts/s when the rate rose gradually. After a step from 40,000/s
 to the same rate they committed 40%, and stayed at a third even when the offer fell to 300,000/s. The RSS reached 2.9 GiB,
 and a node sent up to 69 MB/s, against 47 MB/s at the full rate in the healthy run.

@@ -1,5 +1,7 @@
 # The first signed reply verifies a header
 
+Status: current.
+
 This supersedes the cost and the last rejected option of `journal/bugs/coordinator/K39-foreign-transaction.md`.
 
 **Problem.** A Spring participant asked a node to verify each incoming header before its handler ran: two of the checkout's 16 waits, and four messages. Nodes verify the

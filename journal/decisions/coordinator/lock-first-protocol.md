@@ -1,5 +1,7 @@
 # The lock-first branch protocol
 
+Status: current.
+
 **Problem.** Seata runs the SQL, then asks for the global lock while it holds the database's row lock, and
 polls on conflict. The waiter then blocks the holder's undo (fault case 41), and one hot row takes the
 connection pool with it: 1 to 2 commits/s when 5,000/s are offered. On SQLite, with its single writer, even an

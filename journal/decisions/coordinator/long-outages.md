@@ -1,5 +1,7 @@
 # What the long runs found
 
+Status: current.
+
 Short runs on one machine passed. The first full-length runs on separate machines (8 cores each, 1 to 2 ms round trip)
 found the following.
 

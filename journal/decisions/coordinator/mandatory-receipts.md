@@ -1,5 +1,7 @@
 # Every call has a receipt
 
+Status: current.
+
 **Problem.** Release 0.3 permitted calls without a receipt. A dropped one committed. A repeated one was found through 22 random bits in its branch ids, so one in four million committed twice.
 A participant accepted any path that was a suffix of the original, and a client that followed a proxy's redirect sent the transaction header to its target.
 

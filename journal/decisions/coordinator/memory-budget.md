@@ -1,5 +1,7 @@
 # One memory budget per node
 
+Status: current.
+
 ## Problem
 
 Release 0.1.0 limited open transactions to 250,000 per group. A node holds twelve groups in one heap, and the count ignored branches and keys. At 2.3 million

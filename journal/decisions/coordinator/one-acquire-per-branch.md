@@ -1,5 +1,7 @@
 # One acquire per branch
 
+Status: partly superseded by [A shorter protocol](shorter-protocol.md).
+
 The overlapped acquire of the last section is superseded by [covered branches](shorter-protocol.md).
 
 **Problem.** An ORM checkout waited for the coordinator 14 times in a new user's trial, and the reference checkout 16 times once marks needed a

@@ -1,5 +1,7 @@
 # One participant protocol
 
+Status: current.
+
 **Problem.** Fencing, barriers, conflicts and missing records were written four times: for JDBC, try-confirm-cancel, the benchmark's memory
 databases and the simulator. The simulator therefore checked none of the code that users get, and a fix for lost records would have been made four times.
 

@@ -1,5 +1,7 @@
 # Pacing phase two
 
+Status: current.
+
 **Problem.** A new leader, or a database that comes back, faces up to millions of orders. Seata scans every session each
 second and sends one request per branch. The database must also keep serving new branches within 100 ms.
 

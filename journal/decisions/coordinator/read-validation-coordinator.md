@@ -1,5 +1,7 @@
 # Read validation in the coordinator
 
+Status: current.
+
 ## Problem
 
 A branch commits locally before its transaction is decided, so others can read a write that is undone later. An outside trial showed

@@ -1,5 +1,7 @@
 # Sharding: home groups and resource groups
 
+Status: current.
+
 **Problem.** One Raft group runs on one thread and one leader's network card. Seata has one group and
 saturates near 3,500 checkouts/s. The target is 400,000, so transactions and locks must be split.
 

@@ -1,5 +1,7 @@
 # A shorter protocol
 
+Status: current.
+
 **Problem.** In release 0.3, one Spring checkout logged 38 records and sent 40 messages between leaders. Every acquire enlisted its branch again, every vote was relayed and logged, and a
 group sent messages to itself. `CheckoutCostTest` reproduced both counts with production clients and simulated nodes before any change.
 

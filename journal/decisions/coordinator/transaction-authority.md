@@ -1,5 +1,7 @@
 # Who may join, roll back and commit
 
+Status: current.
+
 ## Problem
 
 The header of 0.1 was the transaction id, and ids are consecutive. Any sender of a header joined, and a participant's error

@@ -1,5 +1,7 @@
 # Taking the home group's log off each branch
 
+Status: superseded by [An unreachable group blocked the commits of a healthy one](../../bugs/coordinator/K30-scan-blocks-commits.md).
+
 **Problem.** The slope of the p50 against the link delay showed about 20 round trips in series per four-branch checkout. An acquire took three:
 client to resource leader, resource leader to home leader, and the home group's quorum. Syncs and votes were 8 of 19 commands.
 

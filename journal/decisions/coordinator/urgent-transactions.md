@@ -1,5 +1,7 @@
 # Letting the holder of a contended lock skip batches
 
+Status: current.
+
 **Problem.** One exclusive row sells at the inverse of its hold time: two more branches and a commit. On a congested network each of those waits for its connection's previous
 frame, in three different processes that do not know about the lock.
 

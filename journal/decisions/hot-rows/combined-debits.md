@@ -1,5 +1,7 @@
 # Combining the debits of one row
 
+Status: current.
+
 **Problem.** A reservation removes the wait for the global lock, but each debit still holds the database's row lock through its own fsync. That allows about 1,500 per second
 without Quorate, and the flash sale offers 5,000. A debit by `sku` also read the row under that lock, and the reference checkout sold at 0.33 times the bare rate.
 

@@ -1,5 +1,7 @@
 # Debits and credits of one row commute
 
+Status: current.
+
 This supersedes the exclusive credits of [history/01](../../bugs/hot-rows/history-01-credit-applied-twice.md), and the parts of [reservable-columns.md](reservable-columns.md) about credits.
 
 **Problem.** A credit took the write lock. A fee account that every checkout credits accepted 33 to 119 per second, and `marketplace.toml --scale 0.25 --reservable`

@@ -1,5 +1,7 @@
 # A debit fails only if no undecided debit has its amount
 
+Status: current.
+
 **Problem.** With a stock of 1 and one undecided debit, a second buyer's guard counted 0 and its transaction committed "sold out". The first rolled back, and the stock ended at 1.
 
 A debit gets its marks before it runs, so a buyer that has failed holds the same marks as one that has succeeded.

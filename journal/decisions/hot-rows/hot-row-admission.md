@@ -1,5 +1,7 @@
 # Admission to the queue of a hot row
 
+Status: current.
+
 ## Problem
 
 A leader refuses a lock request at once if its predicted wait is too long. In 0.1, a refusal on a standing queue put the whole

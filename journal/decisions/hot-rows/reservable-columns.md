@@ -1,5 +1,7 @@
 # Reservable columns in the JDBC wrapper
 
+Status: partly superseded by [Debits and credits of one row commute](escrow.md).
+
 **Problem.** A write lock lasts from the grant to the decision, about 4 ms, so one row commits about
 250 times per second, and a flash sale offers 5,000.
 

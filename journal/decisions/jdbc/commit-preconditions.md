@@ -1,5 +1,7 @@
 # One statement for a commit's preconditions, its undo record and the commit
 
+Status: current.
+
 It supersedes the costs that `journal/bugs/migrations/k19-migration-overlaps-branch.md`, `journal/bugs/jdbc/operator2-02-restore-in-place.md` and `journal/bugs/jdbc/operator-02-pooler-changes-server.md` state.
 Their guarantees stay.
 

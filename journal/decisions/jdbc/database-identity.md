@@ -1,5 +1,7 @@
 # Which database a resource is
 
+Status: current.
+
 **Problem.** An order went to any instance that polled for the name, and a database without the record reported success. Outside
 checks of the first release lost 137 of 301 rollbacks to a second database of the same name, and 10 of 10 to a writable MariaDB
 replica, which had the records and applied the undos to itself. The status stayed healthy.

@@ -1,5 +1,7 @@
 # Locks before the connection, and replay instead of waiting
 
+Status: current.
+
 **Problem.** A branch that waits for a global lock while it holds a database row lock blocks the
 undo that it is waiting for (fault case 41), and one that holds a pooled connection lets a hot row
 drain the pool (44). But JDBC reveals a transaction one statement at a time, and a generated key

@@ -1,5 +1,7 @@
 # A queue in front of the connection pool
 
+Status: current.
+
 **Problem.** After 20 s at three times the capacity of PostgreSQL with a small pool, goodput stayed at 17% for 36 s. HikariCP serves
 in order of arrival for up to 30 s, and transactions had 5 s, so every connection went to a branch that had already rolled back.
 

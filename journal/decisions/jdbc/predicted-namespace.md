@@ -1,5 +1,7 @@
 # The first statement verifies a predicted namespace
 
+Status: current.
+
 This supersedes the cost of [bug-suspected-01](../../bugs/jdbc/suspected-01-tenant-pool.md), and keeps its guarantee.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Provisional results of a branch
 
+Status: current.
+
 **Problem.** After `journal/decisions/jdbc/statement-waits.md`, a statement still waits if an undo could change its result. Only the request before the local commit is needed for safety, so those waits can be
 traded against failures: the application gets a result at once, and 40001 if a replay contradicts it. That reverts K69 on purpose.
 

@@ -1,5 +1,7 @@
 # Every write has a declared scope
 
+Status: current.
+
 ## Problem
 
 A write that had lost its global transaction committed alone and survived the rollback. Strict mode refused it, but also refused `NOT_SUPPORTED` methods,

@@ -1,5 +1,7 @@
 # Statements that commit by themselves
 
+Status: current.
+
 ## Problem
 
 A local write is run, validated and then committed. MariaDB and MySQL commit `TRUNCATE` and `CREATE TABLE ... SELECT` at once, so the wrapper

@@ -1,5 +1,7 @@
 # Semi-synchronous replication must never fall back
 
+Status: current.
+
 **Problem.** The durability check accepted the status `ON`. With the default timeout of 10 s and a stopped replica, the primary became asynchronous, and then
 had no connected replica, so the check still passed. A model's trial committed 189 transactions on MariaDB and 193 on MySQL in 35 s that the replica lacked.
 

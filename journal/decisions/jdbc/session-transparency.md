@@ -1,5 +1,7 @@
 # Leaving results and sessions as the driver would
 
+Status: current.
+
 Comparing scripts on the bare driver and through the wrapper showed differences even outside global transactions. The wrapper's own
 statements share the session with the application, and behind PgBouncer with strangers. `DriverEquivalenceTest` repeats that
 comparison.

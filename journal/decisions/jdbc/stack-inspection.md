@@ -1,5 +1,7 @@
 # Inspecting the stack for a future's stages
 
+Status: current.
+
 ## Problem
 
 A write or call must not use the transaction of a thread that runs another request's callback (`bug-spring-02`, `bug-core6-01`, `bug-fixes24-03`).

@@ -1,5 +1,7 @@
 # A statement waits only if an undo could change its result
 
+Status: current.
+
 This supersedes the policy of `journal/bugs/reads/K69-count-precedes-its-lock.md` and the row "When marks are sent" of `journal/decisions/reads/read-validation-in-the-wrapper.md`. The guarantees of both stay.
 
 **Problem.** The reference checkout waited 16 times for the coordinator. After K69, every insert asked for its locks before it returned (five waits), and each branch sent its marks

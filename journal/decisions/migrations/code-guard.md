@@ -1,5 +1,7 @@
 # PostgreSQL checks stored code when it plans a statement
 
+Status: current.
+
 For statements without stored code, this supersedes the fingerprint of [bug-suspected-k18](../../bugs/jdbc/suspected-k18-replaced-function.md) and the write count of [database-cost.md](../../measurements/database-cost.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # Noticing DDL and hidden effects
 
+Status: partly superseded by [PostgreSQL checks stored code when it plans a statement](code-guard.md).
+
 The checks that PostgreSQL ran with every statement have since been replaced; see [database-cost.md](../../measurements/database-cost.md).
 
 ## Problem

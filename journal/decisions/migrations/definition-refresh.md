@@ -1,5 +1,7 @@
 # Definitions are refreshed on another thread
 
+Status: current.
+
 **Problem.** Cached definitions expire after 10 s, which bounds the age of what no write verifies, such as privileges. Request threads reloaded them, and then resolved every name and routine again.
 At 60 checkouts per second that cost PostgreSQL 0.4 ms per checkout, and one checkout took over 100 round trips.
 

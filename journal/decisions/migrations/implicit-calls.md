@@ -1,5 +1,7 @@
 # Functions that PostgreSQL calls implicitly
 
+Status: current.
+
 The checks that PostgreSQL ran with every statement have since been replaced; see [database-cost.md](../../measurements/database-cost.md).
 
 ## Problem

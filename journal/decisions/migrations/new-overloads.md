@@ -1,5 +1,7 @@
 # Read plans follow the fingerprint of stored code
 
+Status: current.
+
 **Problem.** A plan verified only the functions that it had found. In a model's trial on PostgreSQL, a new overload that read a table committed an undone 7; 12 s later it did not.
 
 | Option | Verdict |

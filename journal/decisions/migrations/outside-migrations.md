@@ -1,5 +1,7 @@
 # Guarding migrations that bypass the wrapper
 
+Status: current.
+
 **Problem.** A backfill from `psql` copied an undecided 7, which stayed after the undo. Outside DDL parked undos ([k19](../../bugs/migrations/k19-migration-overlaps-branch.md)).
 
 ## `quorate migrate`

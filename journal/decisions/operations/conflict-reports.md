@@ -1,5 +1,7 @@
 # Conflict reports
 
+Status: current.
+
 **Problems.** The undo stopped at the first changed row, and `restore` then overwrote all of them. The report copied 64 characters per column, and the
 database's error text, into the coordinator's log.
 

@@ -1,5 +1,7 @@
 # The console's history
 
+Status: current.
+
 **Problem.** An operator opens the console after an incident, and its plots started empty: the page computed them from its own polls. In the same browser trial
 a stopped node left the page green for over 65 s, transactions of 526 ms read as p50 768 and p99 1,019, and a lost majority showed running services as absent.
 

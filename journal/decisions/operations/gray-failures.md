@@ -1,5 +1,7 @@
 # Gray failures
 
+Status: current.
+
 ## Problem
 
 A leader with a congested uplink kept leading, because its heartbeats still arrived and its idle timer was punctual. With `tc tbf` at 1,800 kbit/s on one of three nodes, about half of its traffic

@@ -1,5 +1,7 @@
 # Leadership by load, and away from a slow node
 
+Status: superseded by [Gray failures](gray-failures.md).
+
 **Problem.** In a trial with three databases, a cluster grew from three to six nodes. Nodes 4 to 6 then did all the work, and nodes 1 to 3
 idled. `LeaderBalancer` evens out the number of groups that each node leads, not their load, so the guess was that leadership should follow load.
 

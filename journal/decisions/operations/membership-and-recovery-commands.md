@@ -1,5 +1,7 @@
 # Membership changes and forced recovery as commands
 
+Status: current.
+
 ## Problem
 
 `node add`, `remove` and `replace` change many groups, and must survive an interruption of the command, of a leader or of the

@@ -1,5 +1,7 @@
 # An independent check of statement capture
 
+Status: current.
+
 ## Problem
 
 The wrapper splits SQL with its own lexer and trusts cached definitions. Its author listed five gaps, and nobody else had

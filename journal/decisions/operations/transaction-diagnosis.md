@@ -1,5 +1,7 @@
 # Explaining a rollback or a slow transaction
 
+Status: current.
+
 **Problem.** A new user ran a checkout of 4 s, one whose wallet failed and one whose initiator threw. `transactions show` gave only the outcomes, because a finished
 transaction is one bit. Its facts are in several places: the decision at the home leader, lock waits at each resource leader, and the exception in a service.
 

@@ -1,5 +1,7 @@
 # Ranges that keep meeting undone updates
 
+Status: current.
+
 ## Problem
 
 To keep exports live, `RangeRepair` replaced each row of an undone update with its value from a later run. A local transaction that changed such a row and another one between the runs was then

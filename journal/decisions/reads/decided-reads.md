@@ -1,5 +1,7 @@
 # Local queries return only decided rows
 
+Status: current.
+
 ## The problem
 
 Branches commit locally before the decision, and release 0.3 validated a read only before a write. A cache, a response or an outbox relay kept undone

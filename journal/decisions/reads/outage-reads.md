@@ -1,5 +1,7 @@
 # Local queries without the coordinator
 
+Status: current.
+
 ## Problem
 
 A local query now waits for a coordinator check, so an outage of the cluster would take down every product page. The database must be able to show on its own that a query saw no undecided or undone write.

@@ -1,5 +1,7 @@
 # Read keys
 
+Status: current.
+
 ## Problem
 
 A branch commits locally before the decision, so another transaction can read a write that is later undone, and commit

@@ -1,5 +1,7 @@
 # Read validation in the wrapper
 
+Status: partly superseded by [A statement waits only if an undo could change its result](../jdbc/statement-waits.md).
+
 **Problem.** A write could commit after its transaction had read a value that was then undone. An immediate retry after a
 rollback debited twice in 47 of 50 tries, and a guarded debit that matched no row, because of an undecided one, was lost. The
 replay made it worse: it did not compare closed reads under READ COMMITTED, and it released advisory locks, so 200 commits

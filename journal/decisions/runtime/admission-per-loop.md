@@ -1,5 +1,7 @@
 # One admission window per event loop, in units of work
 
+Status: current.
+
 ## Problem
 
 With many groups, an overload took commits to zero. Release 0.3, with 50 branches at 1,500/s on seven cores, committed 720 to 1,018/s with 3 groups, and nothing with 48. With four branches at 25,000/s,

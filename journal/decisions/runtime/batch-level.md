@@ -1,5 +1,7 @@
 # One batch level for every wait
 
+Status: current.
+
 It supersedes the fixed limits of [wake-ups.md](wake-ups.md) and [frame-pacing.md](frame-pacing.md), which now apply at full load, and removes the [fastest quorum](../consensus/fastest-quorum.md).
 
 Unless stated, figures are for `checkout.toml --participants memory` on a quiet 32-core virtual machine, over loopback with fsync. Node CPU is that of three replicas without the

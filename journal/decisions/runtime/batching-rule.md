@@ -1,5 +1,7 @@
 # One batching rule
 
+Status: superseded by [One batch level for every wait](batch-level.md).
+
 The rule below was replaced by [frame-pacing.md](frame-pacing.md) and [wake-ups.md](wake-ups.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # Client batching
 
+Status: partly superseded by [Clocking request frames by replies](frame-pacing.md).
+
 ## Problem
 
 At 400,000 checkouts per second, each of 400 connections carries 4,000 branches per second, each an acquire and a vote. A

@@ -1,5 +1,7 @@
 # How a client finds the leader
 
+Status: current.
+
 ## Problem
 
 A crashed leader resets its connections, but a paused or cut-off one is silent, and so is one that is merely slow.

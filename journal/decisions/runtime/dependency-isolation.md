@@ -1,5 +1,7 @@
 # Isolating the client's dependencies
 
+Status: current.
+
 ## Problem
 
 Spring Boot 3.5 manages Netty 4.1, and its versions override a library's. With the plain `quorate-jdbc` the starter's tests

@@ -1,5 +1,7 @@
 # Clocking request frames by replies
 
+Status: partly superseded by [One batch level for every wait](batch-level.md).
+
 The limit below now applies at the full [batch level](batch-level.md).
 
 **Problem.** Frames three round trips apart ([batching-rule.md](batching-rule.md)) were wrong in both directions. Distance says nothing about what a packet costs,

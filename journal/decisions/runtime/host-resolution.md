@@ -1,5 +1,7 @@
 # Nodes that restart under new addresses
 
+Status: current.
+
 A review restarted two nodes under new addresses, and the outage took 29 s instead of 3. The JVM caches an address for 30 s and a failed
 lookup for 10 s. A node owns its JVM, so `quorate` lowers both to 1 s. A client does not.
 

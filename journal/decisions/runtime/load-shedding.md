@@ -1,5 +1,7 @@
 # Shedding load
 
+Status: superseded by [Admission under overload](overload.md).
+
 [overload.md](overload.md) has the design that replaced these shedders, and why.
 
 **Problem.** The first run at 30,000 checkouts/s on an 8-core machine committed 5,412/s, and at 60,000/s none at all,

@@ -1,5 +1,7 @@
 # Batching between machines
 
+Status: superseded by [One batch level for every wait](batch-level.md).
+
 ## Problem
 
 On separate machines, three coordinators with memory participants took 395 ms per checkout at 20,000/s, with a quarter of their cores

@@ -1,5 +1,7 @@
 # The node runtime: turns, routing and one port
 
+Status: current.
+
 ## Problem
 
 A node runs many groups on a few threads. A cross-CPU wake-up costs 0.07 to 0.18 ms, and between machines packets are the

@@ -1,5 +1,7 @@
 # Admission under overload
 
+Status: partly superseded by [One admission window per event loop, in units of work](admission-per-loop.md).
+
 [admission-per-loop.md](admission-per-loop.md) supersedes the window per home leader.
 
 ## Problem

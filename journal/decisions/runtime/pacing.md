@@ -1,5 +1,7 @@
 # Pacing event loops and connections
 
+Status: superseded by [One batch level for every wait](batch-level.md).
+
 **Problem.** On these virtual machines a loopback send costs several microseconds and waking a thread tens of them, while
 the logic of a request costs under one. Loops that run a turn for every event therefore use most of a core at any rate:
 the coordinators took 7,300 µs per checkout at 500/s, 900 µs at 10,000/s and 90 µs at 130,000/s.

@@ -1,5 +1,7 @@
 # Reconnecting 400 TLS clients
 
+Status: current.
+
 ## Problem
 
 The independent check (`journal/decisions/verification/independent-check.md`, findings 4 and 6) saw begins of up to 3.5 s after a power loss of all nodes, 4.9 s in one group,

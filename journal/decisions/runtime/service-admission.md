@@ -1,5 +1,7 @@
 # Admission in a Spring service
 
+Status: current.
+
 ## Problem
 
 A shop of three Spring services committed 10 of 20 checkouts offered per second, and 4 of 40. Most requests timed out instead of being refused. The coordinators' windows see event loops and the duration of commits,

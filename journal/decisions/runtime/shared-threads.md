@@ -1,5 +1,7 @@
 # Event loops that share a thread
 
+Status: current.
+
 ## Problem
 
 A node needs four loops at its peak. Below that, each pays for its own wake-ups and peer packets, and a message between groups changes threads.

@@ -1,5 +1,7 @@
 # A limit on the turns of a thread
 
+Status: partly superseded by [One batch level for every wait](batch-level.md).
+
 The limit below now applies at the full [batch level](batch-level.md).
 
 ## Problem

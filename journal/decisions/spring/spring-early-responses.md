@@ -1,5 +1,7 @@
 # A participant that responds before it has finished
 
+Status: current.
+
 ## Problem
 
 The commit waits for the branches that have registered. It knows nothing of a branch that has not, so the protocol relied on

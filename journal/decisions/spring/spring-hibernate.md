@@ -1,5 +1,7 @@
 # Hibernate's memory after an undo
 
+Status: current.
+
 ## Problem
 
 An undo changes rows without Hibernate, which keeps state in memory. An outside trial of the first release found:

@@ -1,5 +1,7 @@
 # Spring's local transactions inside a global one
 
+Status: current.
+
 ## Problem
 
 Spring's features assume that the local commit is final. An outside trial of the first release found:

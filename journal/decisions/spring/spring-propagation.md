@@ -1,5 +1,7 @@
 # Spring: lost contexts and swallowed failures
 
+Status: current.
+
 ## Problem
 
 A write that loses its transaction commits by itself, and a swallowed failure commits half a checkout. Both are silent.

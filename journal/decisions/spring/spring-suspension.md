@@ -1,5 +1,7 @@
 # Suspending a global transaction
 
+Status: current.
+
 ## Problem
 
 `NOT_SUPPORTED` and both kinds of `REQUIRES_NEW` hid only the thread's global context. An ORM buffers writes, and the data source

@@ -1,5 +1,7 @@
 # Results that know their transaction
 
+Status: current.
+
 **Problem.** Release 0.3 searched a transaction's arguments and all components for unset futures at each begin, added callbacks to learn the completing thread, and linked
 threads to requests. Seven tests were still expected to fail. Three got 200 for a rollback: a result that became reachable after the begin, and two stages of a future that a worker completes.
 Four got 500 for a commit, after which a retrying client pays twice. `journal/bugs/actions/worker-rollback-fails-first-request.md` shows two programs that give the starter the same events and need

@@ -1,5 +1,7 @@
 # Batches and local writes
 
+Status: current.
+
 ## Problem
 
 Only the checkout had been timed against the bare driver. `scripts/bench-jdbc` showed that the worst gap elsewhere was a large batch on

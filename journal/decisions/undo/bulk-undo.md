@@ -1,5 +1,7 @@
 # Large undos
 
+Status: current.
+
 **Problem.** With one healthy instance, an undo must run within 10 s. An undo took one round trip per row, and a database has one batch in flight.
 Behind a proxy that adds 1 ms, 20,000 rows took 37.6 s, and an unrelated undo of one row waited 36.6 s.
 

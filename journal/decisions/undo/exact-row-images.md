@@ -1,5 +1,7 @@
 # Exact row images and lock keys on PostgreSQL, MariaDB and MySQL
 
+Status: current.
+
 ## Problem
 
 Most reports against comparable systems are undo records that are silently wrong: a timestamp loses its

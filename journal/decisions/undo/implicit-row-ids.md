@@ -1,5 +1,7 @@
 # SQL may not name SQLite's implicit row id
 
+Status: current.
+
 **Problem.** A transaction deletes the row with the highest implicit id, another insert takes that id and commits, and the undo must assign a new one.
 
 | Option | Verdict |

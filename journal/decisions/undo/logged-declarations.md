@@ -1,5 +1,7 @@
 # One logged set of declarations for each resource
 
+Status: current.
+
 **Problem.** An instance chose its locks and read keys by its own options. With two deployments running, one spent the other's undecided addition to a newly
 reservable column. One that newly excluded a table stored the value of an undecided write, which the undo then reverted without a conflict.
 

@@ -1,5 +1,7 @@
 # Modification times are declared, not guessed
 
+Status: current.
+
 **Problem.** An undo left a later time in any timestamp whose name matched a pattern, such as `updated_at` or `write_date`. Nobody had agreed to that,
 and a column such as `changed_on` can be business data. Concurrent debits cannot restore a time ([proof](../../bugs/hot-rows/k20-debit-modification-time.md)), nor can
 an ordinary account bypass a PostgreSQL trigger.

@@ -1,5 +1,7 @@
 # Tables that only some instances refuse
 
+Status: current.
+
 **Problem.** An instance assumed that no global transaction writes a table that it refuses. But safe triggers, safe functions and an unusable version
 column are options of one instance, so during a rolling deployment another instance may write that table. A review found this, and `RefusedTableTest` showed on all
 four databases that the refusing instance:

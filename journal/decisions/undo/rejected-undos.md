@@ -1,5 +1,7 @@
 # Undos that the server would reject
 
+Status: current.
+
 Five cases still parked or repeated an undo without any outside write. [Testing](../../testing/testing-refusals.md) later changed the rules for time checks and for batches.
 
 ## A check that is not immutable

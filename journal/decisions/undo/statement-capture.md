@@ -1,5 +1,7 @@
 # Capturing exactly the rows that a statement changes
 
+Status: current.
+
 **Problem.** Most reports against comparable systems are undo records that are silently wrong: a
 phantom between the image query and the write, a LIMIT that picks other rows the second time, an
 upsert taken for an insert.

@@ -1,5 +1,7 @@
 # Undo and constraints
 
+Status: current.
+
 **Problem.** Undo reverted statements in reverse order, which assumes that every constraint held before each statement. It does not with deferred constraints,
 disabled checks or orphan rows, and a single transaction could park itself. Working through the cases showed a worse one: point a row at a parent, then insert the parent.
 The undo deletes the parent first, `ON DELETE CASCADE` is never deferred, and the restoring update matches nothing.

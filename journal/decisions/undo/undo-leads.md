@@ -1,5 +1,7 @@
 # Leads on undo, DDL and durability
 
+Status: current.
+
 A model went through the testers' leads.
 
 | Lead | Result |

@@ -1,5 +1,7 @@
 # `ON UPDATE` times without a query
 
+Status: current.
+
 ## Problem
 
 An undo record needs the new value of an `ON UPDATE CURRENT_TIMESTAMP` column, so that the undo notices a later write (`journal/decisions/operations/sql-check.md`). MariaDB and MySQL

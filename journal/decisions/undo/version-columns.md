@@ -1,5 +1,7 @@
 # Version columns
 
+Status: current.
+
 **Problem.** An undo restored the version column like any other, so the next writer issued the undone number again, and a save based on the
 undone state passed its `WHERE version = ?`. With JPA at 44 requests/s on one row, 33 of 34 rolled-back writes survived.
 

@@ -1,5 +1,7 @@
 # Measuring from the history, and running on several machines
 
+Status: current.
+
 ## Figures come from records, not from live counters
 
 What a subset excludes depends on when each database finished draining, and whether a commit counts depends on whether it

@@ -1,5 +1,7 @@
 # Fault injection without switches in the server
 
+Status: current.
+
 ## Problem
 
 `quorate bench` must inject fourteen kinds of fault into real processes, on a laptop and in CI, without root and without

@@ -1,5 +1,7 @@
 # Recording and checking tens of millions of transactions
 
+Status: current.
+
 ## Problem
 
 At 400,000 checkouts per second, a 90-second run has 36 million transactions and about 160 million

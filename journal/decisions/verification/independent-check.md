@@ -1,5 +1,7 @@
 # The independent check
 
+Status: current.
+
 Someone who wrote none of the code listed the promises (`docs/concepts/guarantees.md`), recorded clients under faults, and checked the
 record against each promise.
 

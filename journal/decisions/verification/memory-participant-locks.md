@@ -1,5 +1,7 @@
 # The locks of memory participants
 
+Status: current.
+
 `--participants memory` still deferred credits under a reservation, and declared no marks, as release 0.2 did. The audit shared those settings. So it accepted
 overlapping credits, and any number of writes in a transaction with a credit, also on real databases.
 

@@ -1,5 +1,7 @@
 # Parallel tests
 
+Status: current.
+
 Continuous integration took 21.5 minutes on 32 processors, one module and one test JVM at a time.
 
 | Option | Measured on 8 busy processors | Decision |

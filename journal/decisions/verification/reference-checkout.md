@@ -1,5 +1,7 @@
 # Measuring a real checkout
 
+Status: current.
+
 ## Problem
 
 `quorate bench` declares its rows and runs on SQLite, so it measures the coordinator and hides the wrapper. In the

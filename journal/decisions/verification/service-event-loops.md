@@ -1,5 +1,7 @@
 # Running the SQLite services on their clients' event loops
 
+Status: partly superseded by [The peak rate with SQLite](../../measurements/peak-rate.md).
+
 **Problem.** At 15,000 checkouts per second the services took 800 µs of CPU per checkout, five times
 the cost of its SQL in a loop, with a p50 of 103 ms. A branch passed through the call server, a
 carrier thread, the client's loop, a carrier again and the server again. The carriers waited for a

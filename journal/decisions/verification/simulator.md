@@ -1,5 +1,7 @@
 # The whole-system simulator
 
+Status: current.
+
 ## Problem
 
 `protocol_model.py` covers one branch and assumes Raft. The tests of each module mock its neighbours. Nothing covered the

@@ -1,5 +1,7 @@
 # Configuring SQLite as the stand-in for 120 databases
 
+Status: current.
+
 ## Problem
 
 40,000 checkouts per second are 160,000 local commits, 1,333 in each database, on the disk that also
