@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.SQLIntegrityConstraintViolationException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -43,6 +44,8 @@ final class CounterBounds {
   private final BigDecimal floor;
 
   private final @Nullable BigDecimal ceiling;
+  private final boolean hasUnknownLimits;
+  private final int nameHash;
 
   CounterBounds(Table table, int columnIndex, BigDecimal lowerBound) {
     this.table = table;
@@ -74,6 +77,15 @@ final class CounterBounds {
       }
     }
     ceiling = maxValue;
+    hasUnknownLimits =
+        column.hasTrait(Column.Trait.DOMAIN)
+            || TablePolicy.isInGeneratedColumn(table.getMetadata(), column);
+    nameHash = column.name().toLowerCase(Locale.ROOT).hashCode();
+  }
+
+  /** Returns what distinguishes this counter from the others of its row, on every instance. */
+  int getNameHash() {
+    return nameHash;
   }
 
   BigDecimal getLowerBound() {
@@ -86,9 +98,7 @@ final class CounterBounds {
 
   /** Returns whether an undo could fail for a value in this range that no statement has stored. */
   boolean hasUnknownLimits() {
-    Column column = table.getColumn(columnIndex);
-    return column.hasTrait(Column.Trait.DOMAIN)
-        || TablePolicy.isInGeneratedColumn(table.getMetadata(), column);
+    return hasUnknownLimits;
   }
 
   /**

@@ -11,7 +11,6 @@ import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 
 /** The row of one execution under a reservation, and the escrow entry of each of its amounts. */
 final class Reservation {
@@ -67,11 +66,10 @@ final class Reservation {
     for (Amount amount : amounts) {
       CounterBounds bounds = amount.counter().bounds();
       if (bounds != null && (amount.debitDemand() != 0 || amount.creditDemand() != 0)) {
-        String name = table.getColumn(amount.counter().columnIndex()).name();
         Demand demand =
             new Demand(
                 lockKey,
-                rowHash + name.toLowerCase(Locale.ROOT).hashCode(),
+                rowHash + bounds.getNameHash(),
                 amount.debitDemand(),
                 amount.creditDemand());
         EscrowEntry entry =

@@ -420,7 +420,12 @@ final class ReservationPlan implements Plan.Write {
   }
 
   private static boolean hasCredit(List<Amount> amounts) {
-    return amounts.stream().anyMatch(Amount::isCredit);
+    for (Amount amount : amounts) {
+      if (amount.isCredit()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean changesCounter(List<Amount> amounts) {

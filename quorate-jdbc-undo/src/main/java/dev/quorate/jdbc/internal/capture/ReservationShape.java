@@ -57,6 +57,9 @@ final class ReservationShape {
   private final Map<Integer, CounterGuards> guards = new HashMap<>();
   private final Set<Integer> assignedColumns;
   private final boolean assignsReservableColumn;
+  private final List<Integer> otherCounterIndexes;
+  private final boolean selectsByCounter;
+  private final int[] changingColumnIndexes;
   private @Nullable String exclusionReason;
 
   ReservationShape(Modification statement, Table table, SqlSyntax syntax) throws SQLException {
@@ -70,7 +73,19 @@ final class ReservationShape {
     for (Map.Entry<Integer, Operand> value : values.entrySet()) {
       addAssignment(value.getKey(), value.getValue());
     }
-    if (statement.selection().isJoin() || !statement.selection().limitClause().isEmpty()) {
+    otherCounterIndexes =
+        counters.stream()
+            .filter(counter -> counter.bounds == null)
+            .map(Counter::columnIndex)
+            .toList();
+    boolean hasJoinOrLimit =
+        statement.selection().isJoin() || !statement.selection().limitClause().isEmpty();
+    selectsByCounter = hasJoinOrLimit || streamPredicateCounters().findAny().isPresent();
+    changingColumnIndexes =
+        IntStream.range(0, table.getColumnCount())
+            .filter(index -> mayChangeColumn(index) && !table.getKey().contains(index))
+            .toArray();
+    if (hasJoinOrLimit) {
       exclusionReason = "it has a join or a limit";
     } else if (!parseGuards(syntax) || mayReturnCounter(syntax)) {
       exclusionReason =
@@ -102,7 +117,7 @@ final class ReservationShape {
   }
 
   boolean addsToReservableColumn() {
-    return counters.stream().anyMatch(counter -> counter.bounds != null);
+    return otherCounterIndexes.size() < counters.size();
   }
 
   /**
@@ -137,17 +152,12 @@ final class ReservationShape {
 
   /** Returns the columns that it adds to and that are not reservable. */
   List<Integer> listOtherCounters() {
-    return counters.stream()
-        .filter(counter -> counter.bounds == null)
-        .map(Counter::columnIndex)
-        .toList();
+    return otherCounterIndexes;
   }
 
   /** Returns whether a reservable column may decide which rows the statement selects. */
   boolean selectsByCounter() {
-    return !statement.selection().limitClause().isEmpty()
-        || statement.selection().isJoin()
-        || streamPredicateCounters().findAny().isPresent();
+    return selectsByCounter;
   }
 
   /** Returns whether the predicate gives one value for each column of a unique key. */
@@ -175,10 +185,8 @@ final class ReservationShape {
   /** Returns {@code image} without the values that other reservations change. */
   Tuple selectStableValues(Tuple image) {
     @Nullable Object[] values = image.copyValues();
-    for (int index = 0; index < table.getColumnCount(); index++) {
-      if (mayChangeColumn(index) && !table.getKey().contains(index)) {
-        values[index] = Parameters.UNKNOWN_VALUE;
-      }
+    for (int index : changingColumnIndexes) {
+      values[index] = Parameters.UNKNOWN_VALUE;
     }
     return new Tuple(values);
   }
