@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open limits of reads, reservations and replays. The README lists them as known issues. */
+/** The open limits of reads, reservations and replays. The manual lists them as known issues. */
 @MethodSource("listEngines")
 final class SessionKnownIssueTest extends UndecidedWriteTest {
   private static final String DEBIT =

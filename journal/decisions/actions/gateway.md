@@ -1,0 +1,27 @@
+# A gateway without state
+
+Status: current.
+
+## Problem
+
+A native client for another language would repeat about 7,600 lines for leader tracking, batching, admission, receipts and fencing. A sidecar can wrap the Java client instead, but its restart must lose nothing.
+The Java client keeps three things for a transaction: the initiator's token, the sum of the receipts, and a rollback-only flag.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The gateway keeps a handle for each transaction | Rejected. A restart would roll back every open transaction, and a lost flag could commit half of one |
+| A try in two requests, around the service's own code | Rejected. The gateway would hold an open branch between them |
+| **The service keeps the header and its calls' receipts. Each try is a call, with its own header and receipt** | Chosen. The existing rule then covers a lost, repeated or omitted request to the gateway: the home group counts the branches |
+| gRPC | Rejected. JSON needs no generated code, and works with `curl` |
+
+The begin returns the client's initiator token, so that a restarted gateway can commit. It is the same for all transactions of one gateway process, and so must stay within the service.
+
+The gateway acknowledges an outcome when it learns it, and its response can still be lost. So a service can query a lost outcome only during the retention period, an hour by default. Without the acknowledgements,
+its transactions would displace other clients' entries from the 65,536 outcomes that a group keeps without a time limit.
+
+## The TypeScript client
+
+It computes its receipt itself, because a response's `end` cannot wait for a request. Computing it when the headers are written was not enough: a handler that streams could make a later try, which the receipt would not count.
+So the response is held until its end. Express reports an exception as a status, so a 4xx after a try counts as a failure, unlike in Spring.
