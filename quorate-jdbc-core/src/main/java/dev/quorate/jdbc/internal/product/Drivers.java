@@ -48,6 +48,14 @@ public final class Drivers {
     return properties != null && isEnabled(properties, "padCharsWithSpace");
   }
 
+  /** Returns whether Connector/J may have been told explicitly to prepare nothing on the server. */
+  public static boolean disablesServerPreparation(Connection connection) throws SQLException {
+    Properties properties = findProperties(connection.unwrap(Connection.class));
+    String name = "useServerPrepStmts";
+    return properties == null
+        || (properties.getProperty(name) != null && !isEnabled(properties, name));
+  }
+
   /** Returns whether the driver has received {@code connectionId} in its handshake. */
   public static boolean hasHandshakeId(Connection connection, String connectionId)
       throws SQLException {

@@ -38,13 +38,16 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
   private final boolean takesOneRoundTrip;
   private final UpdateClock.@Nullable Target clockTarget;
   private final String additionColumn;
+  private final @Nullable TypedOperands typedOperands;
 
-  ModificationPlan(Modification statement, RowSelector selector, Assignments assignments) {
+  ModificationPlan(Modification statement, RowSelector selector, Assignments assignments)
+      throws SQLException {
     this.statement = statement;
     this.selector = selector;
     this.table = selector.getTable();
     this.assignments = assignments;
     assignsKey = assignments.getValues().keySet().stream().anyMatch(table.getKey()::contains);
+    typedOperands = TypedOperands.findOperands(statement, selector, assignments);
     clockTarget =
         assignments.areImagesComputable() ? UpdateClock.findTarget(table, statement) : null;
     additionColumn =
@@ -95,6 +98,27 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     if (takesOneRoundTrip) {
       return executeAsWritten(capture, keys, parameters, keyRequest);
     }
+    Parameters typed = typedOperands == null ? null : typedOperands.bindValues(parameters);
+    if (typed == null) {
+      return executeConfined(capture, keys, parameters, /* isTyped= */ false, keyRequest);
+    }
+    session.setTypedTable(table.getMetadata());
+    try {
+      return executeConfined(capture, keys, typed, /* isTyped= */ true, keyRequest);
+    } finally {
+      session.setTypedTable(null);
+    }
+  }
+
+  /** {@code isTyped} is true if {@code parameters} are those of {@link TypedOperands}. */
+  private WriteResult executeConfined(
+      Capture capture,
+      @Nullable List<Tuple> keys,
+      Parameters parameters,
+      boolean isTyped,
+      KeyRequest keyRequest)
+      throws SQLException {
+    Session session = capture.getSession();
     UpdateClock clock =
         clockTarget == null || capture.getBranch() == null ? null : new UpdateClock(clockTarget);
     List<Tuple> images = lockRows(capture, keys, parameters, clock);
@@ -110,7 +134,16 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
       clock.appendAssignment(sql);
       computed = clock.applyTo(computed);
     }
-    appendClauses(sql, session.getDialect(), keys, images, parameters);
+    if (computed == null) {
+      // The write may overflow, with an error that quotes its operands. A delete may cascade.
+      session.setTypedTable(null);
+    }
+    if (isTyped && keys == null && images.size() == 1) {
+      sql.appendText(" WHERE ").appendText(table.getKeyPredicate());
+      table.getKey().bindValues(sql, table.getKey().selectValues(images.get(0)));
+    } else {
+      appendClauses(sql, session.getDialect(), keys, images, parameters);
+    }
     SqlFragment returningList =
         WriteExecutor.getReturningList(session.getDialect(), statement.returningList(), keyRequest);
     return statement.kind() == WriteKind.DELETE

@@ -255,6 +255,10 @@ public final class Table {
     return columnIndexes.getOrDefault(dialect.foldIdentifier(name), -1);
   }
 
+  public Dialect getDialect() {
+    return dialect;
+  }
+
   public int getColumnIndex(Identifier name) throws SQLException {
     int columnIndex = findColumn(name);
     if (columnIndex < 0 || getColumn(columnIndex).hasTrait(Trait.ROW_ID)) {

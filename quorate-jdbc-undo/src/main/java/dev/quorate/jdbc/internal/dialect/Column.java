@@ -37,6 +37,8 @@ public record Column(
     HIDDEN,
     /** An integer or decimal type, in which adding and then subtracting a value is exact. */
     EXACT_NUMERIC,
+    /** On MariaDB and MySQL: a CHAR, VARCHAR or TEXT type. */
+    CHARACTER_STRING,
     /** Has a PostgreSQL domain, whose constraints are not among those of the table. */
     DOMAIN,
     /** Holds a date and a time. */

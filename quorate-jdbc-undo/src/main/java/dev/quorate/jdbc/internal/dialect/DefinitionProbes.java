@@ -25,6 +25,12 @@ public interface DefinitionProbes {
   /** Creates or replaces the connection's probe with the number {@code probeNumber}. */
   void prepareProbe(Connection connection, int probeNumber, TableName table) throws SQLException;
 
+  /**
+   * Returns null unless the wrapper may keep statements prepared on the server session of the
+   * pool's {@code handle}.
+   */
+  @Nullable StatementPreparer createPreparer(Connection handle) throws SQLException;
+
   /** Lets any statement {@code sql} run wherever the probe with {@code probeNumber} would. */
   void prepareStatement(Connection connection, int probeNumber, String sql) throws SQLException;
 

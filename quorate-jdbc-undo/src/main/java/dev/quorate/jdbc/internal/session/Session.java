@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SingleWriter;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.sql.Subqueries;
@@ -78,6 +79,7 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
   private List<String> beginStatements = List.of();
 
   private @Nullable SqlBuilder deferredWrite;
+  private @Nullable TableMetadata typedTable;
   private boolean hasApplicationSnapshot;
   private boolean hasEarlySnapshot;
   private boolean isReadOnlyFlagSuspended;
@@ -88,6 +90,7 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
       ConnectionLease lease,
       Dialect dialect,
       @Nullable StatementCache statementCache,
+      @Nullable ServerStatements serverStatements,
       ReturnedNamespace returnedNamespace,
       Duration phaseTwoIdleTimeout)
       throws SQLException {
@@ -101,7 +104,8 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
     marker = markerVariable == null ? null : new TransactionMarker(connection, markerVariable);
     idleTimeout = new IdleTimeout(this, dialect);
     diagnostics = new Diagnostics(dialect);
-    sender = new StatementSender(connection, statementCache, idleTimeout, diagnostics);
+    sender =
+        new StatementSender(connection, statementCache, serverStatements, idleTimeout, diagnostics);
     writtenTables = new WrittenTables(this, dialect);
     definitionLocks = new DefinitionLocks(this, sender, dialect.getDefinitionProbes());
     isPoolAutoCommit = connection.getAutoCommit();
@@ -173,6 +177,14 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
   /** Makes {@code guard} check each further statement that may contain the application's SQL. */
   public void setCodeGuard(@Nullable CodeGuard guard) {
     sender.setCodeGuard(guard);
+  }
+
+  /**
+   * Declares that further statements use only {@code table}, and bind each value with its column's
+   * type, so that they mean the same if the server prepares them. Null ends that.
+   */
+  public void setTypedTable(@Nullable TableMetadata table) {
+    typedTable = table;
   }
 
   public boolean hasCodeGuard() {
@@ -547,7 +559,12 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
     definitionLocks.runScheduledCheck();
     restoreIdleMode();
     separateSavepointCommand(sql.getText());
-    T result = sender.executeStatement(sender.applyCodeGuard(sql), kind, reader);
+    // Connector/J cannot read the result of a prepared query whose columns have changed.
+    TableMetadata table = typedTable;
+    T result =
+        table != null && definitionLocks.isVerified(table) && !owner.isPinned()
+            ? sender.executeOnServer(table.name(), sql, kind, reader)
+            : sender.executeStatement(sender.applyCodeGuard(sql), kind, reader);
     if (sql.hasApplicationWrite()) {
       writeCounter.recordCommand();
     }

@@ -1,7 +1,9 @@
 package dev.quorate.jdbc.internal.session;
 
 import dev.quorate.jdbc.internal.core.ConnectionLease;
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.StatementPreparer;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.protocol.Timeouts;
@@ -41,6 +43,7 @@ public final class SessionSource {
   private record KnownConnection(
       ConnectionLease lease,
       @Nullable StatementCache statementCache,
+      @Nullable ServerStatements serverStatements,
       ReturnedNamespace namespace) {}
 
   private final DataSource pool;
@@ -106,6 +109,7 @@ public final class SessionSource {
           known.lease,
           dialect,
           known.statementCache,
+          known.serverStatements,
           known.namespace,
           idleTransactionTimeout);
     } catch (SQLException failure) {
@@ -280,10 +284,13 @@ public final class SessionSource {
       knownConnections.clear();
     }
     knownConnections.keySet().removeIf(ConnectionLease::isClosed);
+    DefinitionProbes probes = dialect.getDefinitionProbes();
+    StatementPreparer preparer = probes == null ? null : probes.createPreparer(connection);
     known =
         new KnownConnection(
             ConnectionLease.findLease(connection),
             dialect.needsStatementCache() ? StatementCache.forConnection(driverConnection) : null,
+            preparer == null ? null : new ServerStatements(preparer),
             new ReturnedNamespace(driverConnection, dialect.getNamespaceChecks()));
     knownConnections.put(driverConnection, known);
     return known;

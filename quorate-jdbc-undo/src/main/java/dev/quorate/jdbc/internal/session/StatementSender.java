@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.session;
 
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -25,6 +26,7 @@ final class StatementSender {
 
   private final Connection connection;
   private final @Nullable StatementCache statementCache;
+  private final @Nullable ServerStatements serverStatements;
   private final IdleTimeout idleTimeout;
   private final Diagnostics diagnostics;
   private final List<LeadingStatements.Entry> leadingStatements = new ArrayList<>(0);
@@ -37,11 +39,13 @@ final class StatementSender {
   StatementSender(
       Connection connection,
       @Nullable StatementCache statementCache,
+      @Nullable ServerStatements serverStatements,
       IdleTimeout idleTimeout,
       Diagnostics diagnostics) {
     this.diagnostics = diagnostics;
     this.connection = connection;
     this.statementCache = statementCache;
+    this.serverStatements = serverStatements;
     this.idleTimeout = idleTimeout;
   }
 
@@ -225,6 +229,48 @@ final class StatementSender {
       } else {
         statement.close();
       }
+    }
+  }
+
+  /**
+   * Like {@link #executeStatement}, but the server may keep {@code sql} prepared. A transaction
+   * must be open, because the pool learns of a lost connection only from its rollback.
+   */
+  <T extends @Nullable Object> T executeOnServer(
+      TableName table, SqlBuilder sql, Kind kind, Session.StatementReader<T> reader)
+      throws SQLException {
+    if (serverStatements == null || kind == Kind.UPDATE_WITH_KEYS || hasQueryTimeout()) {
+      return executeStatement(sql, kind, reader);
+    }
+    sendLeadingStatements();
+    verifyNamespace();
+    String text = sql.getText();
+    PreparedStatement statement = serverStatements.findStatement(table, text);
+    if (statement == null) {
+      return executeStatement(sql, kind, reader);
+    }
+    try {
+      sql.bindAll(statement);
+      activeStatement = statement;
+      int updateCount = -1;
+      if (kind == Kind.QUERY) {
+        statement.execute();
+      } else {
+        updateCount = statement.executeUpdate();
+      }
+      T result = reader.readResults(statement, updateCount);
+      if (sql.hasApplicationWrite()) {
+        diagnostics.recordStatement(statement, text, /* isQuery= */ false);
+      }
+      return result;
+    } catch (SQLException failure) {
+      if (serverStatements.discardStatement(table, text, failure)) {
+        return executeStatement(sql, kind, reader);
+      }
+      diagnostics.recordError(connection, statement, text, failure);
+      throw failure;
+    } finally {
+      activeStatement = null;
     }
   }
 

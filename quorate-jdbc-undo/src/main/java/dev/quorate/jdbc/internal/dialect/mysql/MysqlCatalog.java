@@ -409,6 +409,7 @@ final class MysqlCatalog {
                 row.type()
                     .name()
                     .matches(".*(text|blob|point|linestring|polygon)|json|vector|geom.*")),
+            Map.entry(Trait.CHARACTER_STRING, row.type().name().matches(".*(char|text)")),
             Map.entry(Trait.EXACT_NUMERIC, row.type().isExactNumeric()),
             Map.entry(Trait.VIRTUAL, extra.contains("virtual generated"))));
   }

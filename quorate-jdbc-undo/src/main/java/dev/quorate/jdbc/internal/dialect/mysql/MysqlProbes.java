@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.dialect.mysql;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
+import dev.quorate.jdbc.internal.dialect.StatementPreparer;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -108,6 +109,11 @@ final class MysqlProbes implements DefinitionProbes {
     } finally {
       Queries.executeSql(connection, "SET collation_connection = @quorate_collation");
     }
+  }
+
+  @Override
+  public @Nullable StatementPreparer createPreparer(Connection handle) throws SQLException {
+    return ConnectorJPreparer.createPreparer(settings, handle);
   }
 
   @Override

@@ -27,6 +27,7 @@ record ServerSettings(
     boolean hasCaseSensitiveTableNames,
     long maxPacketBytes,
     long waitTimeoutS,
+    long preparedStatementsPerConnection,
     boolean rollsBackOnLockTimeout,
     boolean usesMariadbDriver,
     boolean keepsServerSession) {
@@ -58,7 +59,8 @@ record ServerSettings(
                 connection,
                 "SELECT @@sql_mode, @@lower_case_table_names,"
                     + " @@max_allowed_packet, @@innodb_rollback_on_timeout, VERSION(), @@wait_timeout, "
-                    + TIME_ZONE_SQL,
+                    + TIME_ZONE_SQL
+                    + ", @@max_prepared_stmt_count DIV @@max_connections",
                 row ->
                     new ServerSettings(
                         product,
@@ -70,6 +72,7 @@ record ServerSettings(
                         row.getInt(2) == 0,
                         row.getLong(3),
                         row.getLong(6),
+                        row.getLong(8),
                         row.getBoolean(4),
                         usesMariadbDriver,
                         keepsServerSession))
