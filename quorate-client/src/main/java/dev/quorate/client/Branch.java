@@ -68,6 +68,13 @@ public interface Branch {
    */
   AcquireResult acquire(LockRequest request, Duration lockWait);
 
+  /**
+   * Like {@link #acquire(LockRequest, Duration)}, and runs {@code concurrentWork} on the calling
+   * thread while the request is under way. That work must not use this branch. If it throws, the
+   * only vote left is {@link BranchVote#FAILED}.
+   */
+  AcquireResult acquire(LockRequest request, Duration lockWait, Runnable concurrentWork);
+
   CompletableFuture<AcquireResult> acquireAsync(LockRequest request, Duration lockWait);
 
   /**

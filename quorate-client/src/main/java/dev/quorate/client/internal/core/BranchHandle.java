@@ -157,6 +157,12 @@ final class BranchHandle implements Branch {
   }
 
   @Override
+  public AcquireResult acquire(LockRequest request, Duration lockWait, Runnable concurrentWork) {
+    return awaitAcquire(
+        createRequest(request), convertWaitToMs("lockWait", lockWait), concurrentWork);
+  }
+
+  @Override
   public CompletableFuture<AcquireResult> acquireAsync(LockRequest request, Duration lockWait) {
     int waitMs = convertWaitToMs("lockWait", lockWait);
     return startAcquire(createRequest(request), waitMs, Function.identity());
@@ -344,8 +350,19 @@ final class BranchHandle implements Branch {
   }
 
   private AcquireResult awaitAcquire(AcquireRequest.Builder request, int waitMs) {
+    return awaitAcquire(request, waitMs, () -> {});
+  }
+
+  private AcquireResult awaitAcquire(
+      AcquireRequest.Builder request, int waitMs, Runnable concurrentWork) {
     try {
-      return dispatcher.awaitResult(() -> startAcquire(request, waitMs, Function.identity()));
+      return dispatcher.awaitResult(
+          () -> {
+            CompletableFuture<AcquireResult> reply =
+                startAcquire(request, waitMs, Function.identity());
+            concurrentWork.run();
+            return reply;
+          });
     } catch (QuorateException e) {
       requestRollbackOnce(); // An interrupt ends the wait, but not the call.
       throw e;

@@ -35,6 +35,19 @@ public final class Capture implements SessionSupplier {
     void runAction() throws SQLException;
   }
 
+  /** Sends a write whose before images are locked. */
+  @FunctionalInterface
+  public interface Write {
+    WriteResult runWrite() throws SQLException;
+  }
+
+  /** Hides the time of a write behind the request for its global locks. */
+  @FunctionalInterface
+  public interface LockRequester {
+    /** Runs {@code write} once, and may request and modify {@code predicted} meanwhile. */
+    WriteResult requestDuringWrite(LockSet predicted, Write write) throws SQLException;
+  }
+
   /** The branch that a capture belongs to. */
   public interface BranchState {
     /** Returns the branch's undo record so far, to which a capture appends. */
@@ -55,6 +68,7 @@ public final class Capture implements SessionSupplier {
   private final List<Change> changes = new ArrayList<>();
   private @Nullable List<Change> statementChanges;
   private @Nullable Action previewCheck;
+  private @Nullable LockRequester lockRequester;
   private final List<FailedDebit> failedDebits = new ArrayList<>(0);
   private final List<InsertedRows> insertedRows = new ArrayList<>(0);
   private Debit.@Nullable Row debitedRow;
@@ -220,6 +234,15 @@ public final class Capture implements SessionSupplier {
 
   void countWrittenRows(long rowCount) throws SQLException {
     getSession().getWriteCounter().addExpectedRows(rowCount);
+  }
+
+  /** Declares that the attempt is one write, after which the caller would request its locks. */
+  public void setLockRequester(LockRequester requester) {
+    lockRequester = requester;
+  }
+
+  @Nullable LockRequester findLockRequester() {
+    return lockRequester;
   }
 
   /** Makes {@code check} precede the first preliminary read, if there is one. */

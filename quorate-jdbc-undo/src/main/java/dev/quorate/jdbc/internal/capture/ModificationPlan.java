@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.jdbc.internal.capture.WriteExecutor.Outcome;
+import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column;
@@ -35,6 +36,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
   private final Table table;
   private final Assignments assignments;
   private final boolean assignsKey;
+  private final boolean namesUniqueKey;
   private final boolean takesOneRoundTrip;
   private final UpdateClock.@Nullable Target clockTarget;
   private final String additionColumn;
@@ -47,6 +49,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     this.table = selector.getTable();
     this.assignments = assignments;
     assignsKey = assignments.getValues().keySet().stream().anyMatch(table.getKey()::contains);
+    namesUniqueKey = selector.namesUniqueKey();
     typedOperands = TypedOperands.findOperands(statement, selector, assignments);
     clockTarget =
         assignments.areImagesComputable() ? UpdateClock.findTarget(table, statement) : null;
@@ -63,7 +66,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
                     && table.getChildKeys().stream()
                         .allMatch(key -> key.deleteAction() == ForeignKey.Action.RESTRICT)
                 : WriteExecutor.returnsFinalRows(table)
-                    && selector.namesUniqueKey()
+                    && namesUniqueKey
                     && !selector.getTraits().getVolatility().isAtLeast(Volatility.RANDOM));
   }
 
@@ -146,9 +149,34 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     }
     SqlFragment returningList =
         WriteExecutor.getReturningList(session.getDialect(), statement.returningList(), keyRequest);
-    return statement.kind() == WriteKind.DELETE
-        ? executeDelete(capture, sql, images, returningList, parameters, keyRequest)
-        : executeUpdate(capture, sql, images, computed, returningList, parameters, keyRequest);
+    if (statement.kind() == WriteKind.DELETE) {
+      return executeDelete(capture, sql, images, returningList, parameters, keyRequest);
+    }
+    List<Tuple> afterImages = computed;
+    Capture.Write write =
+        () ->
+            executeUpdate(capture, sql, images, afterImages, returningList, parameters, keyRequest);
+    Capture.LockRequester requester = capture.findLockRequester();
+    // Any other predicate is validated by the request after the write.
+    return requester != null
+            && isTyped
+            && keys == null
+            && namesUniqueKey
+            && !assignsKey
+            && afterImages != null
+            && afterImages.size() == 1
+        ? requester.requestDuringWrite(computeLocks(images.get(0), afterImages.get(0)), write)
+        : write.runWrite();
+  }
+
+  private LockSet computeLocks(Tuple before, Tuple after) {
+    LockSet locks = new LockSet();
+    locks.setAdditionColumn(additionColumn);
+    table.getLockKeyFormat().addLocks(before, after, locks);
+    if (!before.equals(after)) {
+      table.getMarkFormat().addMarks(before, after, locks);
+    }
+    return locks;
   }
 
   @Override

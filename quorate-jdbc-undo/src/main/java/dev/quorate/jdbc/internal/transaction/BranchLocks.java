@@ -136,13 +136,24 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public AcquireResult awaitLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout) {
+    return acquireLocks(missing, reads, declarationsVersion, timeout, () -> {});
+  }
+
+  /** Like {@link #awaitLocks}, and runs {@code concurrentWork} while the request is under way. */
+  AcquireResult acquireLocks(
+      LockSet missing,
+      List<ReadSet> reads,
+      long declarationsVersion,
+      Duration timeout,
+      Runnable concurrentWork) {
     earlyMarks.recordReads(reads);
     AcquireResult result;
     try {
       result =
           branch.acquire(
               GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)),
-              timeout);
+              timeout,
+              concurrentWork);
     } catch (QuorateException refusal) {
       if (refusal.getCode() == ErrorCode.DEADLOCK_VICTIM) {
         earlyMarks.recordDeadlock();

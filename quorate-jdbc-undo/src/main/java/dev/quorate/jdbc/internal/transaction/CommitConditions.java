@@ -144,6 +144,17 @@ final class CommitConditions {
     return isConfirmed;
   }
 
+  /** Like {@link #tryConfirm} without reads, and runs {@code work} once, during the request. */
+  boolean tryConfirmDuring(BranchLocks branch, LockSet missing, Runnable work) {
+    if (areDeclarationsOutdated()) {
+      work.run();
+      return false;
+    }
+    return recordResult(
+        List.of(),
+        branch.acquireLocks(missing, List.of(), agreement.version(), Duration.ZERO, work));
+  }
+
   /** Like {@link #tryConfirm}, but waits. The caller must hold no database locks. */
   boolean awaitConfirmation(LockSet missing, List<Request> requests, Duration timeout) {
     return !areDeclarationsOutdated()

@@ -52,6 +52,9 @@ final class StepRunner {
   /** Whether the next attempt is a locking read that may return before it has its lock. */
   private boolean isProvisionalRead;
 
+  /** The current attempt's request during its write, if it may send one. */
+  private @Nullable OverlappedRequest overlappedRequest;
+
   private int failedAttemptCount;
   private @Nullable FailedDebitCheck debitCheck;
   private boolean hasRepeatedSkippingRead;
@@ -283,6 +286,7 @@ final class StepRunner {
     if (cancellation != null) {
       throw cancellation;
     }
+    allowOverlappedRequest();
     try {
       step.execute(capture);
     } catch (SQLException failure) {
@@ -315,7 +319,10 @@ final class StepRunner {
       return true;
     }
     LockSet missing = conditions.getUnconfirmedLocks(precedesCommit);
-    if (precedesCommit || !(missing.isEmpty() || mayDeferLocks(missing)) || needsValidation()) {
+    if (precedesCommit
+        || isRequestDeclined()
+        || !(missing.isEmpty() || mayDeferLocks(missing))
+        || needsValidation()) {
       return confirmOrWait(
           branch != null && branch.sendsMarksWith(missing)
               ? conditions.getUnconfirmedLocks(true)
@@ -328,6 +335,24 @@ final class StepRunner {
       conditions.recordUnconfirmedRows();
     }
     return true;
+  }
+
+  /** A write that has not asked for its locks yet would do so directly afterwards. */
+  private void allowOverlappedRequest() {
+    WriteStep write = step.findWrite();
+    overlappedRequest = null;
+    if (branch != null
+        && isOptimistic
+        && write != null
+        && write.hasOneCommand()
+        && !mayReturnProvisionally()) {
+      overlappedRequest = new OverlappedRequest(conditions, branch, precedesCommit);
+      capture.setLockRequester(overlappedRequest);
+    }
+  }
+
+  private boolean isRequestDeclined() {
+    return overlappedRequest != null && overlappedRequest.isDeclined();
   }
 
   /** An absent row has no database lock, so its query must follow the grant of the global one. */
@@ -492,7 +517,7 @@ final class StepRunner {
       if (branch == null && mayWait() && log.isRecording() && !hasAwaitedOutage) {
         release.scheduleRelease(participant.queryValidator().computeOutageDelayNanos());
       }
-      isConfirmed = conditions.tryConfirm(missing, dueReads);
+      isConfirmed = !isRequestDeclined() && conditions.tryConfirm(missing, dueReads);
       if (release.hasRolledBack()) {
         hasAwaitedOutage =
             true; // A coordinator that is always slow must not cause endless replays.
@@ -552,6 +577,7 @@ final class StepRunner {
 
   void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
     isReplayPending = true;
+    overlappedRequest = null;
     debitPermit.releasePermit();
     boolean wasInTransaction = holder.isInTransaction();
     holder.prepareReplay();

@@ -102,8 +102,11 @@ public final class WriteStep implements Step {
 
   /** Notes that the step is its whole transaction, whose results are read after the commit. */
   public void markAutoCommit() {
-    mayDeferWrite =
-        groups.size() == 1 && groups.get(0).entries.size() == 1 && queryTimeoutSeconds == 0;
+    mayDeferWrite = hasOneCommand() && queryTimeoutSeconds == 0;
+  }
+
+  boolean hasOneCommand() {
+    return groups.size() == 1 && groups.get(0).entries.size() == 1;
   }
 
   public ReceivedColumns getReceivedKeys() {
@@ -354,8 +357,7 @@ public final class WriteStep implements Step {
 
   /** In a branch, {@link CallCheckingStep} has done that. */
   private void prepareLocalCodeCheck(Capture capture, Session session) throws SQLException {
-    boolean mayUseGuard =
-        groups.size() == 1 && groups.get(0).entries.size() == 1 && capture.isReplayable();
+    boolean mayUseGuard = hasOneCommand() && capture.isReplayable();
     session.setCodeGuard(
         mayUseGuard ? holder.findCodeGuard(groups.get(0).sql, /* isGlobal= */ false) : null);
     if (!session.hasCodeGuard()) {

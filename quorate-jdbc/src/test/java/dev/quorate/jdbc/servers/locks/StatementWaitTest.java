@@ -32,6 +32,9 @@ final class StatementWaitTest extends UndecidedWriteTest {
   private static final String DEBIT =
       "UPDATE stock SET quantity = quantity - ? WHERE sku = ? AND quantity >= ?";
 
+  private static final String READ_UNCOMMITTED =
+      "SET SESSION TRANSACTION ISOLATION LEVEL READ UNCOMMITTED";
+
   /** For each acquire or check, whether it has marks. */
   private final List<Boolean> requests = new CopyOnWriteArrayList<>();
 
@@ -191,6 +194,50 @@ final class StatementWaitTest extends UndecidedWriteTest {
 
     assertThat(runBranch(update)).containsExactly(false, true);
     assertThat(runBranch(update)).containsExactly(true);
+  }
+
+  /** PostgreSQL sends the query for the row's key with the update, so it learns the key later. */
+  @Test
+  void requestOverlapsAnUpdateByUniqueKeyOnMysql() throws Exception {
+    List<String> quantities = new CopyOnWriteArrayList<>();
+    executeSql(database.getConnection(), chooseSql("SELECT 1", READ_UNCOMMITTED));
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (!method.getName().equals("acquire")) {
+                return invocation.call();
+              }
+              quantities.add(readQuantities().get(0));
+              Object result = invocation.call();
+              quantities.add(readQuantities().get(0));
+              return result;
+            });
+    GlobalTransaction transaction = wrapped.beginTransaction();
+
+    wrapped.runInTransaction(transaction, connection -> debitStock(connection, 1, 1));
+
+    assertThat(quantities).containsExactly("10", chooseSql("10", "9"));
+    wrapped.rollBack(transaction);
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+
+  @Test
+  void updateByUniqueKeyQueuesAfterOneDeclinedRequest() throws Exception {
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 99 WHERE id = 1");
+    requests.clear();
+    CompletableFuture<Integer> updateCount = new CompletableFuture<>();
+
+    CompletableFuture<Void> debit =
+        startWaiter(
+            Scope.GLOBAL,
+            inTransaction(connection -> updateCount.complete(debitStock(connection, 1, 50))));
+
+    assertThat(requests).as("the declined acquire, a check of the holder, and the wait").hasSize(3);
+    writer.rollback();
+    debit.join();
+    assertThat(updateCount).isCompletedWithValue(0);
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
   }
 
   /** With early marks, each would wait for the other's decision. */
