@@ -193,6 +193,24 @@ class PhaseTwoTest {
   }
 
   @Test
+  void windowFollowsTheReportedApplyTimeWhileTheLatencyVaries() {
+    int undoTimeUs = 50;
+    IntStream.range(0, 10_000).mapToObj(stock::prepare).forEach(cluster::rollBack);
+    stock.group.electLeader();
+    TestInstance instance = cluster.connectInstance(1);
+    int applyTimeUs = 0;
+
+    for (int batchIndex = 0; batchIndex < 30; batchIndex++) {
+      OrderBatch batch = instance.receiveOrders();
+      applyTimeUs = 1_000 + undoTimeUs * batch.getUndosCount();
+      cluster.runFor(applyTimeUs / 1_000 + (batchIndex % 2 == 0 ? 0 : 40));
+      instance.report(batch, OrderReport.newBuilder().setApplyTimeUs(applyTimeUs));
+    }
+
+    assertThat(applyTimeUs).isBetween(10_000, 25_000);
+  }
+
+  @Test
   void lateReportOfTheOnlyInstanceCompletesItsBatch() {
     cluster.rollBack(stock.prepare(1));
     OrderBatch batch = stock.receiveOrders();

@@ -78,7 +78,7 @@ final class PhaseTwoPoller {
 
   private void applyOrders(OrderBatch orders) {
     long connectionEpoch = session.getConnectionEpoch();
-    session.addUnreportedBatches(1);
+    session.addUnreportedBatches(1); long startNanos = dispatcher.getEnvironment().getTimeNanos();
     // Composing turns anything that the handler throws into a failed stage.
     CompletionStage<PhaseTwoReport> result =
         CompletableFuture.completedFuture(WireConversions.convertOrders(orders))
@@ -88,9 +88,15 @@ final class PhaseTwoPoller {
           OrderReport.Builder wireReport =
               WireConversions.convertReport(report != null ? report : describeFailure(failure))
                   .setResourceId(resource.id())
-                  .setBatchId(orders.getBatchId());
+                  .setBatchId(orders.getBatchId()).setApplyTimeUs(measureElapsedUs(startNanos));
           dispatcher.submit(new PollCall(wireReport.build(), connectionEpoch));
         });
+  }
+
+  /** Rounds up, because 0 means that the time was not measured. */
+  private int measureElapsedUs(long startNanos) {
+    long elapsedNanos = dispatcher.getEnvironment().getTimeNanos() - startNanos;
+    return (int) Math.min(TimeUnit.NANOSECONDS.toMicros(elapsedNanos) + 1, Integer.MAX_VALUE);
   }
 
   private PhaseTwoReport describeFailure(@Nullable Throwable failure) {

@@ -61,9 +61,7 @@ class PhaseTwoTest extends ClientFixture {
         .containsExactly(
             OrderReport.newBuilder()
                 .setResourceId(RESOURCE_NAME.computeId())
-                .setBatchId(9)
-                .build());
-  }
+                .setBatchId(9).setApplyTimeUs(1).build()); }
 
   @ParameterizedTest
   @MethodSource("createFailingHandlers")
@@ -108,7 +106,7 @@ class PhaseTwoTest extends ClientFixture {
     report.complete(PhaseTwoReport.ALL_APPLIED);
     cluster.runFor(100);
 
-    assertThat(cluster.listRequests(RequestBatch::getOrderReportsList)).hasSize(1);
+    assertThat(cluster.listRequests(RequestBatch::getOrderReportsList)).singleElement().satisfies(sent -> assertThat(sent.getApplyTimeUs()).isBetween(40_000_000, 40_100_000));
   }
 
   @Test

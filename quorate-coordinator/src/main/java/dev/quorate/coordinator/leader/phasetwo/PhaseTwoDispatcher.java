@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.leader.phasetwo;
 
+import java.util.concurrent.TimeUnit;
 import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
 import dev.quorate.coordinator.format.Conflict;
@@ -320,7 +321,9 @@ public final class PhaseTwoDispatcher {
       Claim reported, ClientSession session, OrderReport report, long latencyMs) {
     PhaseTwoBacklog.Completion completion = backlog.completeClaim(reported, report);
     PhaseTwoDone result = completion.command();
-    window.recordReport(reported.isFull(), completion.appliedCost(), latencyMs, context.nowMs);
+    // A client of release 0.3 reports no time.
+    long applyTimeUs = report.getApplyTimeUs() == 0 ? TimeUnit.MILLISECONDS.toMicros(latencyMs) : Integer.toUnsignedLong(report.getApplyTimeUs());
+    window.recordReport(reported.isFull(), completion.appliedCost(), applyTimeUs, context.nowMs);
     // Another instance must be able to take these orders at the rate at which they arrive.
     recordArrivals(completion.returnedCost());
     // A late callback settles only by a repetition.

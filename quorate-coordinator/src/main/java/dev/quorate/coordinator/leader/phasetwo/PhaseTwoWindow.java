@@ -1,11 +1,12 @@
 package dev.quorate.coordinator.leader.phasetwo;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import dev.quorate.protocol.Timeouts;
 
 /**
  * Limits the size of one database's batches. A batch covers what arrived since the last one, so
  * phase two keeps up with a slow database, plus a window of the backlog. The window grows while it
- * adds little to the latency of a batch.
+ * adds little to the time for which a batch occupies the database. See journal/decisions/coordinator/phase-two-pacing.md.
  */
 final class PhaseTwoWindow {
   /** Batch sizes are in units of one deletion. An undo or a confirm costs this many. */
@@ -22,13 +23,13 @@ final class PhaseTwoWindow {
   private static final long SLOW_START_PAUSE_MS = Timeouts.PROBE_MS;
 
   /** How long the window may occupy the database, and so delay a new branch. */
-  private static final long TARGET_LATENCY_MS = 15;
+  private static final long TARGET_TIME_US = 15_000;
 
   private int size = MIN_SIZE;
   private int arrivedCost;
 
-  /** The latency of a batch with the smallest window, which includes the network's. */
-  private long baseLatencyMs;
+  /** The apply time of a batch with the smallest window, which includes its commits. */
+  private long baseTimeUs;
 
   private long slowStartPauseMs = SLOW_START_PAUSE_MS;
   private long resumeMs;
@@ -49,14 +50,18 @@ final class PhaseTwoWindow {
     arrivedCost = Math.max(0, arrivedCost - cost);
   }
 
-  /** {@code wasFull} is true if the limit, and not the amount of work, ended the batch. */
-  void recordReport(boolean wasFull, int appliedCost, long latencyMs, long nowMs) {
-    baseLatencyMs = wasFull && size > MIN_SIZE ? Math.min(baseLatencyMs, latencyMs) : latencyMs;
+  /**
+   * Adjusts the window after a batch.
+   *
+   * @param wasFull true if the limit, and not the amount of work, ended the batch
+   * @param applyTimeUs the instance's own measurement. The batch's latency also has the waits of its four messages, which vary by more than the target under load.
+   */
+  void recordReport(boolean wasFull, int appliedCost, long applyTimeUs, long nowMs) { baseTimeUs = wasFull && size > MIN_SIZE ? Math.min(baseTimeUs, applyTimeUs) : applyTimeUs;
     if (wasFull) {
-      int change = latencyMs - baseLatencyMs <= TARGET_LATENCY_MS ? size / 4 : -size / 4;
+      int change = applyTimeUs - baseTimeUs <= TARGET_TIME_US ? size / 4 : -size / 4;
       size = Math.clamp(Math.min(size, appliedCost) + change, MIN_SIZE, MAX_SIZE);
       // A backlog leaves the database a third of its time for new branches.
-      resumeMs = nowMs + Math.max(slowStartPauseMs, Math.min(latencyMs / 2, TARGET_LATENCY_MS));
+      long pauseMs = MICROSECONDS.toMillis(Math.min(applyTimeUs / 2, TARGET_TIME_US)); resumeMs = nowMs + Math.max(slowStartPauseMs, pauseMs);
       slowStartPauseMs = slowStartPauseMs * 31 / 32;
     }
   }

@@ -16,7 +16,7 @@ class PhaseTwoWindowTest {
     for (int batchIndex = 0; batchIndex < 100; batchIndex++) {
       int latencyMs = roundTripMs + window.getCostLimit() / DELETIONS_PER_MS;
       window.recordReport(
-          /* wasFull= */ true, window.getCostLimit(), latencyMs, 1_000L * batchIndex);
+          /* wasFull= */ true, window.getCostLimit(), 1_000L * latencyMs, 1_000L * batchIndex);
     }
 
     assertThat(window.getCostLimit() / DELETIONS_PER_MS).isBetween(10, 30);

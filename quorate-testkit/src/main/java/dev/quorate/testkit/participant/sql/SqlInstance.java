@@ -172,7 +172,8 @@ final class SqlInstance implements AutoCloseable {
             .skipTableCreation()
             .setPhaseTwoDataSource(phaseTwoConnections);
     if (database.isNonBlocking()) {
-      options.borrowPhaseTwoConnectionPerBatch().setPhaseTwoExecutor(threads);
+      // decorateHandler has already moved the batch to a thread of its own.
+ options.borrowPhaseTwoConnectionPerBatch().setPhaseTwoExecutor(Runnable::run);
     }
     for (Table table : environment.catalog().listTables(instance.database())) {
       if (isAudited) {
