@@ -25,13 +25,13 @@ public record HostContext(
     Workspace workspace) {
   private static final List<String> WORKER_JVM_OPTIONS =
       List.of(
-          "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=10",
           "-XX:+UseCompactObjectHeaders",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+PerfDisableSharedMem",
           "-XX:InitialRAMPercentage=1",
           "-XX:MaxRAMPercentage=40",
+          // On a large machine, that percentage would otherwise double the size of every reference.
+          "-XX:+UseCompressedOops",
           // First touches of memory stall threads, so the heap grows only for live data.
           "-XX:GCTimeRatio=2",
           "-XX:NewSize=256m",
@@ -61,6 +61,9 @@ public record HostContext(
     options.add(EventLoopThreads.JVM_OPTION);
     options.add("-D" + HistoryClock.OFFSET_PROPERTY + "=" + clockOffsetUs);
     options.addAll(heapOptions);
+    if (!heapOptions.contains(HostTuning.PARALLEL_COLLECTOR_OPTION)) {
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+    }
     // SQLite unpacks its native library, and a killed process would leave it behind.
     options.add("-Djava.io.tmpdir=" + getOutput().getDataDirectory());
     // A commit that syncs blocks its carrier thread, and then needs the default count.

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.bench.host;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -18,6 +19,11 @@ public record HostTuning(
   /** For short runs at low rates, in which the optimizing compiler costs more than it gains. */
   public static final HostTuning LIGHT_LOAD =
       new HostTuning(1, 1, false, List.of("-XX:TieredStopAtLevel=1"));
+
+  static final String PARALLEL_COLLECTOR_OPTION = "-XX:+UseParallelGC";
+
+  /** Keeps the initial heap within the 32 GB that compressed references address. */
+  private static final int MAX_HEAP_THREAD_COUNT = 48;
 
   public HostTuning {
     if (serviceProcessCount < 0 || loadThreadCount < 0) {
@@ -55,7 +61,7 @@ public record HostTuning(
    * See journal/measurements/load-process-cpu.md.
    */
   static List<String> listBusyLoopHeapOptions(int loopCount) {
-    int threadCount = Math.min(loopCount, countProcessors());
+    int threadCount = Math.min(Math.min(loopCount, countProcessors()), MAX_HEAP_THREAD_COUNT);
     return List.of(
         "-Xms" + (256 + 512 * threadCount) + "m",
         "-XX:NewSize=" + 128 * threadCount + "m",
@@ -63,6 +69,24 @@ public record HostTuning(
         "-XX:G1HeapRegionSize=4m",
         "-XX:+AlwaysPreTouch",
         "-XX:+UseTransparentHugePages");
+  }
+
+  /**
+   * Like {@link #listBusyLoopHeapOptions}, for loops that run the wrapper. Almost nothing of theirs
+   * survives a collection, and G1's write barriers cost them 5%. See
+   * journal/measurements/peak-rate.md.
+   */
+  static List<String> listDatabaseLoopHeapOptions(int loopCount) {
+    List<String> options = new ArrayList<>(listBusyLoopHeapOptions(loopCount));
+    options.addAll(
+        List.of(
+            PARALLEL_COLLECTOR_OPTION,
+            "-XX:-UseAdaptiveSizePolicy",
+            // With this collector, growth of the classes or of the compiled code starts a full
+            // collection.
+            "-XX:MetaspaceSize=256m",
+            "-XX:SweeperThreshold=75"));
+    return options;
   }
 
   static int countProcessors() {

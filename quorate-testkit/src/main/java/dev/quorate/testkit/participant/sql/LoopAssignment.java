@@ -17,24 +17,31 @@ import java.util.stream.IntStream;
 final class LoopAssignment {
   private LoopAssignment() {}
 
-  /** Returns each database's loop index. The busiest remaining one takes the least busy loop. */
+  /**
+   * Returns each database's loop index. The busiest remaining one takes the least busy loop.
+   * Equally busy ones follow in the order of their indexes, so that each loop gets a similar mix of
+   * services, whose branches differ in cost.
+   */
   static Map<Catalog.Database, Integer> assignLoops(
       Workload workload, Collection<Catalog.Database> databases, int loopCount) {
-    Map<Catalog.Database, Double> ratesPerS =
+    Map<Catalog.Database, Long> ratesPerS =
         databases.stream()
             .collect(
                 Collectors.toMap(
-                    database -> database, database -> estimatePeakRatePerS(workload, database)));
-    double[] loopRatesPerS = new double[loopCount];
+                    database -> database,
+                    database -> 1 + Math.round(estimatePeakRatePerS(workload, database))));
+    long[] loopRatesPerS = new long[loopCount];
     Map<Catalog.Database, Integer> loopIndexes = new HashMap<>();
     ratesPerS.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .sorted(
+            Map.Entry.<Catalog.Database, Long>comparingByValue(Comparator.reverseOrder())
+                .thenComparingInt(entry -> entry.getKey().index()))
         .forEachOrdered(
             entry -> {
               int loopIndex =
                   IntStream.range(0, loopCount)
                       .boxed()
-                      .min(Comparator.comparingDouble(index -> loopRatesPerS[index]))
+                      .min(Comparator.comparingLong(index -> loopRatesPerS[index]))
                       .orElseThrow();
               loopRatesPerS[loopIndex] += entry.getValue();
               loopIndexes.put(entry.getKey(), loopIndex);

@@ -15,6 +15,21 @@ final class LoopAssignmentTest {
   private static final int LOOP_COUNT = 30;
 
   @Test
+  void equallyBusyDatabasesOfOneServiceGetDifferentLoops() throws Exception {
+    Workload workload =
+        WorkloadSource.fromText(Files.readString(Path.of("../workloads/checkout.toml")))
+            .parseWorkload();
+    Catalog catalog = new Catalog(workload);
+
+    Map<Catalog.Database, Integer> loopIndexes =
+        LoopAssignment.assignLoops(workload, catalog.listDatabases(), LOOP_COUNT);
+
+    assertThat(catalog.listDatabases())
+        .extracting(database -> database.service().name() + " on " + loopIndexes.get(database))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void databaseOfTheHotRowSharesItsLoopWithNoOther() throws Exception {
     Workload workload =
         WorkloadSource.fromText(Files.readString(Path.of("../workloads/flash_sale.toml")))
