@@ -76,17 +76,14 @@ record TccBranchStore(TccStore store, BranchFinisher finisher, long term)
   }
 
   @Override
-  public List<Long> deleteRecords(List<Long> transactionIds) {
-    List<Long> deletedIds = new ArrayList<>();
+  public void deleteRecords(List<Long> transactionIds) {
     for (long transactionId : transactionIds) {
       for (BranchRecord record : store.readRecords(transactionId)) {
         if (!record.isBarrier()) {
           store.deleteRecord(record);
-          deletedIds.add(transactionId);
         }
       }
     }
-    return deletedIds;
   }
 
   @Override

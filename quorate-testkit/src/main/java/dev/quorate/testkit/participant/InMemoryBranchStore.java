@@ -109,15 +109,12 @@ public final class InMemoryBranchStore<R> implements BranchStore<R> {
   }
 
   @Override
-  public List<Long> deleteRecords(List<Long> transactionIds) {
-    List<Long> deletedIds = new ArrayList<>();
+  public void deleteRecords(List<Long> transactionIds) {
     for (long transactionId : transactionIds) {
       if (records.remove(transactionId) instanceof List<R> deleted) {
         rows.onRecordsDeleted(transactionId, deleted);
-        deleted.forEach(_ -> deletedIds.add(transactionId));
       }
     }
-    return deletedIds;
   }
 
   @Override

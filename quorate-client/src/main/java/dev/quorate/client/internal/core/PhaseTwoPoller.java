@@ -78,7 +78,8 @@ final class PhaseTwoPoller {
 
   private void applyOrders(OrderBatch orders) {
     long connectionEpoch = session.getConnectionEpoch();
-    session.addUnreportedBatches(1); long startNanos = dispatcher.getEnvironment().getTimeNanos();
+    session.addUnreportedBatches(1);
+    long startNanos = dispatcher.getEnvironment().getTimeNanos();
     // Composing turns anything that the handler throws into a failed stage.
     CompletionStage<PhaseTwoReport> result =
         CompletableFuture.completedFuture(WireConversions.convertOrders(orders))
@@ -88,7 +89,8 @@ final class PhaseTwoPoller {
           OrderReport.Builder wireReport =
               WireConversions.convertReport(report != null ? report : describeFailure(failure))
                   .setResourceId(resource.id())
-                  .setBatchId(orders.getBatchId()).setApplyTimeUs(measureElapsedUs(startNanos));
+                  .setBatchId(orders.getBatchId())
+                  .setApplyTimeUs(measureElapsedUs(startNanos));
           dispatcher.submit(new PollCall(wireReport.build(), connectionEpoch));
         });
   }

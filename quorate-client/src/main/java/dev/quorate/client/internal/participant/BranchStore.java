@@ -71,12 +71,14 @@ public interface BranchStore<R> {
     return foundIds;
   }
 
-  /** Deletes records and no barrier. Returns the transaction id of each deleted record. */
-  List<Long> deleteRecords(List<Long> transactionIds);
+  /** Deletes records and no barrier. */
+  void deleteRecords(List<Long> transactionIds);
 
   /** Deletes the records of a rolled-back transaction without an undo, and returns their number. */
   default int discardRecords(long transactionId) {
-    return deleteRecords(List.of(transactionId)).size();
+    int recordCount = listRecords(List.of(transactionId)).size();
+    deleteRecords(List.of(transactionId));
+    return recordCount;
   }
 
   /** Deletes barriers and no record. */

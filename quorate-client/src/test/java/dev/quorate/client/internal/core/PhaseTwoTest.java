@@ -61,7 +61,10 @@ class PhaseTwoTest extends ClientFixture {
         .containsExactly(
             OrderReport.newBuilder()
                 .setResourceId(RESOURCE_NAME.computeId())
-                .setBatchId(9).setApplyTimeUs(1).build()); }
+                .setBatchId(9)
+                .setApplyTimeUs(1)
+                .build());
+  }
 
   @ParameterizedTest
   @MethodSource("createFailingHandlers")
@@ -106,7 +109,9 @@ class PhaseTwoTest extends ClientFixture {
     report.complete(PhaseTwoReport.ALL_APPLIED);
     cluster.runFor(100);
 
-    assertThat(cluster.listRequests(RequestBatch::getOrderReportsList)).singleElement().satisfies(sent -> assertThat(sent.getApplyTimeUs()).isBetween(40_000_000, 40_100_000));
+    assertThat(cluster.listRequests(RequestBatch::getOrderReportsList))
+        .singleElement()
+        .satisfies(sent -> assertThat(sent.getApplyTimeUs()).isBetween(40_000_000, 40_100_000));
   }
 
   @Test

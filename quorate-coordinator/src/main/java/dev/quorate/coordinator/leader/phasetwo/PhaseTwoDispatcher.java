@@ -1,6 +1,5 @@
 package dev.quorate.coordinator.leader.phasetwo;
 
-import java.util.concurrent.TimeUnit;
 import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
 import dev.quorate.coordinator.format.Conflict;
@@ -20,6 +19,7 @@ import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.Reply;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -322,7 +322,10 @@ public final class PhaseTwoDispatcher {
     PhaseTwoBacklog.Completion completion = backlog.completeClaim(reported, report);
     PhaseTwoDone result = completion.command();
     // A client of release 0.3 reports no time.
-    long applyTimeUs = report.getApplyTimeUs() == 0 ? TimeUnit.MILLISECONDS.toMicros(latencyMs) : Integer.toUnsignedLong(report.getApplyTimeUs());
+    long applyTimeUs =
+        report.getApplyTimeUs() == 0
+            ? TimeUnit.MILLISECONDS.toMicros(latencyMs)
+            : Integer.toUnsignedLong(report.getApplyTimeUs());
     window.recordReport(reported.isFull(), completion.appliedCost(), applyTimeUs, context.nowMs);
     // Another instance must be able to take these orders at the rate at which they arrive.
     recordArrivals(completion.returnedCost());

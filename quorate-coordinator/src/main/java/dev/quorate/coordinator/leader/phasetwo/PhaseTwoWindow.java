@@ -1,12 +1,14 @@
 package dev.quorate.coordinator.leader.phasetwo;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import dev.quorate.protocol.Timeouts;
 
 /**
  * Limits the size of one database's batches. A batch covers what arrived since the last one, so
  * phase two keeps up with a slow database, plus a window of the backlog. The window grows while it
- * adds little to the time for which a batch occupies the database. See journal/decisions/coordinator/phase-two-pacing.md.
+ * adds little to the time for which a batch occupies the database. See
+ * journal/decisions/coordinator/phase-two-pacing.md.
  */
 final class PhaseTwoWindow {
   /** Batch sizes are in units of one deletion. An undo or a confirm costs this many. */
@@ -54,14 +56,17 @@ final class PhaseTwoWindow {
    * Adjusts the window after a batch.
    *
    * @param wasFull true if the limit, and not the amount of work, ended the batch
-   * @param applyTimeUs the instance's own measurement. The batch's latency also has the waits of its four messages, which vary by more than the target under load.
+   * @param applyTimeUs the instance's own measurement. The batch's latency also has the waits of
+   *     its four messages, which vary by more than the target under load.
    */
-  void recordReport(boolean wasFull, int appliedCost, long applyTimeUs, long nowMs) { baseTimeUs = wasFull && size > MIN_SIZE ? Math.min(baseTimeUs, applyTimeUs) : applyTimeUs;
+  void recordReport(boolean wasFull, int appliedCost, long applyTimeUs, long nowMs) {
+    baseTimeUs = wasFull && size > MIN_SIZE ? Math.min(baseTimeUs, applyTimeUs) : applyTimeUs;
     if (wasFull) {
       int change = applyTimeUs - baseTimeUs <= TARGET_TIME_US ? size / 4 : -size / 4;
       size = Math.clamp(Math.min(size, appliedCost) + change, MIN_SIZE, MAX_SIZE);
       // A backlog leaves the database a third of its time for new branches.
-      long pauseMs = MICROSECONDS.toMillis(Math.min(applyTimeUs / 2, TARGET_TIME_US)); resumeMs = nowMs + Math.max(slowStartPauseMs, pauseMs);
+      long pauseMs = MICROSECONDS.toMillis(Math.min(applyTimeUs / 2, TARGET_TIME_US));
+      resumeMs = nowMs + Math.max(slowStartPauseMs, pauseMs);
       slowStartPauseMs = slowStartPauseMs * 31 / 32;
     }
   }

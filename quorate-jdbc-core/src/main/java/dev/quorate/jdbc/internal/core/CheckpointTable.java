@@ -1,7 +1,6 @@
 package dev.quorate.jdbc.internal.core;
 
 import dev.quorate.jdbc.internal.product.CoreDialect;
-import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.protocol.Digests;
 import java.sql.Connection;
@@ -64,7 +63,7 @@ public final class CheckpointTable {
    */
   public void incrementCheckpoint(Connection connection) throws SQLException {
     String sql = "UPDATE " + sqlName + " SET log_index = log_index + 1" + KEY_PREDICATE;
-    writeRow(connection, sql, resourceName, clusterId);
+    writeRow(() -> connection, sql, resourceName, clusterId);
   }
 
   /** Returns 0 if the resource has no row. */
@@ -82,17 +81,17 @@ public final class CheckpointTable {
   }
 
   /** Of two concurrent calls, one fails. */
-  void insertCheckpoint(Connection connection, long checkpoint) throws SQLException {
-    insertRow(connection, checkpoint, resourceName, clusterId);
+  void insertCheckpoint(CoreSession session, long checkpoint) throws SQLException {
+    insertRow(session, checkpoint, resourceName, clusterId);
   }
 
   /** Returns the latest signed position, or an empty string. */
   String readPosition(Connection connection) throws SQLException {
-    return findPositionRow(connection).map(PositionRow::signedPosition).orElse("");
+    return findPositionRow(() -> connection).map(PositionRow::signedPosition).orElse("");
   }
 
   /** Stores {@code signedPosition}, unless the stored one has {@code checkpoint} or a later one. */
-  void storePosition(Connection connection, String signedPosition, long checkpoint)
+  void storePosition(CoreSession session, String signedPosition, long checkpoint)
       throws SQLException {
     if (signedPosition.isEmpty()) {
       return;
@@ -100,10 +99,10 @@ public final class CheckpointTable {
     String expectedPosition = cachedPosition;
     for (int attemptCount = 0; attemptCount < MAX_STORE_ATTEMPT_COUNT; attemptCount++) {
       if (expectedPosition.isEmpty()
-          || !replacePosition(connection, expectedPosition, signedPosition, checkpoint)) {
-        PositionRow stored = findPositionRow(connection).orElse(null);
+          || !replacePosition(session, expectedPosition, signedPosition, checkpoint)) {
+        PositionRow stored = findPositionRow(session).orElse(null);
         if (stored == null) {
-          insertRow(connection, checkpoint, positionRowName, signedPosition);
+          insertRow(session, checkpoint, positionRowName, signedPosition);
         } else if (stored.checkpoint < checkpoint) {
           expectedPosition = stored.signedPosition;
           continue;
@@ -118,7 +117,7 @@ public final class CheckpointTable {
 
   /** Names the whole primary key: MySQL's gap locks for a prefix could deadlock two resources. */
   private boolean replacePosition(
-      Connection connection, String expectedPosition, String signedPosition, long checkpoint)
+      CoreSession session, String expectedPosition, String signedPosition, long checkpoint)
       throws SQLException {
     String sql =
         "UPDATE "
@@ -127,25 +126,25 @@ public final class CheckpointTable {
             + KEY_PREDICATE
             + " AND log_index < ?";
     return writeRow(
-        connection, sql, signedPosition, checkpoint, positionRowName, expectedPosition, checkpoint);
+        session, sql, signedPosition, checkpoint, positionRowName, expectedPosition, checkpoint);
   }
 
   /** Concurrent first calls of {@link #storePosition} can insert a row each. */
-  private Optional<PositionRow> findPositionRow(Connection connection) throws SQLException {
+  private Optional<PositionRow> findPositionRow(CoreSession session) throws SQLException {
     String sql =
         "SELECT cluster_id, log_index FROM "
             + sqlName
             + " WHERE resource_name = ? ORDER BY log_index DESC";
-    return Queries.queryRows(
-            connection,
-            sql,
-            row -> new PositionRow(row.getString(1), row.getLong(2)),
-            positionRowName)
-        .stream()
-        .findFirst();
+    return session.queryRows(
+        sql,
+        rows ->
+            rows.next()
+                ? Optional.of(new PositionRow(rows.getString(1), rows.getLong(2)))
+                : Optional.empty(),
+        positionRowName);
   }
 
-  private void insertRow(Connection connection, long checkpoint, String rowName, String rowKey)
+  private void insertRow(CoreSession session, long checkpoint, String rowName, String rowKey)
       throws SQLException {
     String sql =
         "INSERT INTO "
@@ -153,13 +152,13 @@ public final class CheckpointTable {
             + " (log_index, resource_name, cluster_id) VALUES ("
             + checkpointPlaceholder
             + ", ?, ?)";
-    writeRow(connection, sql, checkpoint, rowName, rowKey);
+    writeRow(session, sql, checkpoint, rowName, rowKey);
   }
 
   /**
    * Returns false unless the stored value was in [{@code minCheckpoint}, {@code newCheckpoint}).
    */
-  boolean raiseCheckpoint(Connection connection, long minCheckpoint, long newCheckpoint)
+  boolean raiseCheckpoint(CoreSession session, long minCheckpoint, long newCheckpoint)
       throws SQLException {
     String sql =
         "UPDATE "
@@ -169,12 +168,11 @@ public final class CheckpointTable {
             + KEY_PREDICATE
             + " AND log_index >= ? AND log_index < ?";
     return writeRow(
-        connection, sql, newCheckpoint, resourceName, clusterId, minCheckpoint, newCheckpoint);
+        session, sql, newCheckpoint, resourceName, clusterId, minCheckpoint, newCheckpoint);
   }
 
-  private static boolean writeRow(Connection connection, String sql, Object... parameters)
+  private static boolean writeRow(CoreSession session, String sql, Object... parameters)
       throws SQLException {
-    CoreSession session = () -> connection;
     return session.updateRows(sql, parameters) == 1;
   }
 }

@@ -193,7 +193,8 @@ public final class DatabaseGuard {
   /** Like {@link #verifyConnection}, in a transaction that has written, before its commit. */
   public void verifyTransaction(CoreSession session) throws SQLException {
     Connection connection = session.getConnectionForSettings();
-    if (!isAccepted(connection) || mayChangeServer(connection)) {
+    Route route = findRoute(connection);
+    if (route == null || !isAccepted(route) || !route.keepsServer) {
       verifyConnection(session.getConnection());
     }
   }
@@ -295,19 +296,27 @@ public final class DatabaseGuard {
   /** Verifies the database against a batch, and stores its checkpoint, in autocommit mode. */
   public void applyBinding(Connection connection, PhaseTwoBatch.Binding binding)
       throws SQLException {
+    applyBinding(() -> connection, binding);
+  }
+
+  /**
+   * Like {@link #applyBinding(Connection, PhaseTwoBatch.Binding)}, with the statement cache of
+   * SQLite.
+   */
+  public void applyBinding(CoreSession session, PhaseTwoBatch.Binding binding) throws SQLException {
+    Connection connection = session.getConnection();
     if (isIdentified(binding)
         && isAccepted(connection)
         && !mayChangeServer(connection)
         && binding.newCheckpoint() > 0) {
-      checkpoints.storePosition(connection, binding.signedPosition(), binding.newCheckpoint());
-      if (checkpoints.raiseCheckpoint(
-          connection, binding.minCheckpoint(), binding.newCheckpoint())) {
+      checkpoints.storePosition(session, binding.signedPosition(), binding.newCheckpoint());
+      if (checkpoints.raiseCheckpoint(session, binding.minCheckpoint(), binding.newCheckpoint())) {
         verifiedCheckpoint = binding.newCheckpoint();
         return;
       }
     }
     long serverId = DatabaseIdentity.computeId(readRoute(connection).server);
-    long checkpoint = checkpoints.readCheckpoint(connection);
+    long checkpoint = checkpoints.readCheckpoint(session);
     if (serverId != binding.serverId()
         || !isExpected(checkpoint, binding.minCheckpoint())
         || !isAccepted(connection)) {
@@ -318,12 +327,12 @@ public final class DatabaseGuard {
           "The batch is for the previous server of the database", "55000");
     }
     if (binding.newCheckpoint() > checkpoint) {
-      checkpoints.storePosition(connection, binding.signedPosition(), binding.newCheckpoint());
+      checkpoints.storePosition(session, binding.signedPosition(), binding.newCheckpoint());
     }
     if (checkpoint == 0 && binding.newCheckpoint() > 0) {
-      checkpoints.insertCheckpoint(connection, binding.newCheckpoint());
+      checkpoints.insertCheckpoint(session, binding.newCheckpoint());
     } else if (binding.newCheckpoint() > checkpoint) {
-      checkpoints.raiseCheckpoint(connection, checkpoint, binding.newCheckpoint());
+      checkpoints.raiseCheckpoint(session, checkpoint, binding.newCheckpoint());
     }
     verifiedCheckpoint = Math.max(checkpoint, binding.newCheckpoint());
     nextIdentificationNanos = System.nanoTime() + IDENTIFICATION_INTERVAL_NANOS;

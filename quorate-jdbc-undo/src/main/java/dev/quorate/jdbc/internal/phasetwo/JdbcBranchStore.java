@@ -192,8 +192,8 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   }
 
   @Override
-  public List<Long> deleteRecords(List<Long> transactionIds) {
-    return runCall(() -> undoTable.deleteAndListRecords(session, transactionIds));
+  public void deleteRecords(List<Long> transactionIds) {
+    runAction(() -> undoTable.deleteRecords(session, transactionIds));
   }
 
   @Override
@@ -205,7 +205,8 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
       }
     }
     runAction(() -> EventRows.discardEvents(session, transactionId, payloads));
-    return deleteRecords(List.of(transactionId)).size();
+    deleteRecords(List.of(transactionId));
+    return payloads.size();
   }
 
   @Override

@@ -94,7 +94,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
     if (session.getDialect().getSingleWriter().isPresent()) {
       session.beginWrite(JdbcBranchStore.WRITER_TIMEOUT);
     }
-    guard.applyBinding(session.getConnection(), binding);
+    guard.applyBinding(session, binding);
     session.commit();
   }
 }

@@ -10,7 +10,6 @@ import dev.quorate.jdbc.internal.dialect.CommitSql.BoundSql;
 import dev.quorate.jdbc.internal.dialect.CommitSql.EncodedRecord;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
@@ -301,24 +300,6 @@ public final class UndoTable {
     List<Long> foundIds = new ArrayList<>();
     for (List<Long> chunk : splitIds(transactionIds)) {
       SqlBuilder query = createListStatement("SELECT transaction_id FROM " + sqlName, chunk);
-      foundIds.addAll(session.executeQuery(query, UndoTable::readIds));
-    }
-    return foundIds;
-  }
-
-  /** Like {@link #deleteRecords}, and returns the transaction id of each record. */
-  public List<Long> deleteAndListRecords(Session session, List<Long> transactionIds)
-      throws SQLException {
-    if (!dialect.supportsReturning(WriteKind.DELETE)) {
-      List<Long> listedIds = listRecords(session, transactionIds);
-      deleteRecords(session, transactionIds);
-      return listedIds;
-    }
-    List<Long> foundIds = new ArrayList<>();
-    for (List<Long> chunk : splitIds(transactionIds)) {
-      SqlBuilder query =
-          createListStatement("DELETE FROM " + sqlName, chunk)
-              .appendText(" RETURNING transaction_id");
       foundIds.addAll(session.executeQuery(query, UndoTable::readIds));
     }
     return foundIds;

@@ -173,7 +173,7 @@ final class SqlInstance implements AutoCloseable {
             .setPhaseTwoDataSource(phaseTwoConnections);
     if (database.isNonBlocking()) {
       // decorateHandler has already moved the batch to a thread of its own.
- options.borrowPhaseTwoConnectionPerBatch().setPhaseTwoExecutor(Runnable::run);
+      options.borrowPhaseTwoConnectionPerBatch().setPhaseTwoExecutor(Runnable::run);
     }
     for (Table table : environment.catalog().listTables(instance.database())) {
       if (isAudited) {

@@ -45,7 +45,7 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
       List.of(
           "PRAGMA main.schema_version",
           "PRAGMA foreign_keys",
-          "SELECT sql FROM temp.sqlite_schema");
+          "SELECT group_concat(sql) FROM temp.sqlite_schema");
 
   private static final int MAX_PARAMETER_COUNT = 250_000;
 
