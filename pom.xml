@@ -46,6 +46,7 @@
     <protobuf.version>4.37.1</protobuf.version>
     <!-- BadInstanceof rejects the type pattern that binds a nullable result: find(id) instanceof Row row. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:BadInstanceof:OFF -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
+    <kafka.version>4.4.0</kafka.version>
   </properties>
 
   <dependencyManagement>

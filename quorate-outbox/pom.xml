@@ -21,5 +21,11 @@
       <groupId>dev.quorate</groupId>
       <artifactId>quorate-jdbc-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <version>${kafka.version}</version>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package dev.quorate.spring;
 
+import dev.quorate.jdbc.outbox.EventPublisher;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.tcc.BranchAction;
@@ -134,6 +135,15 @@ public final class QuorateAutoConfiguration {
       ConfigurableListableBeanFactory beanFactory,
       Observations observations) {
     return new DurableEvents(client, beanFactory, observations);
+  }
+
+  /** It is never lazy, because events of an earlier process may be stored. */
+  @Bean
+  @Lazy(false)
+  @ConditionalOnBean(EventPublisher.class)
+  EventOutbox quorateEventOutbox(DurableEvents events, EventPublisher publisher) {
+    events.setPublisher(publisher);
+    return events::publishOnCommit;
   }
 
   @Bean

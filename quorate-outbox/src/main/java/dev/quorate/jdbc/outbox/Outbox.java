@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox implements AutoCloseable {
   public static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
+  /** The destination of {@link #publishOnCommit}. */
+  public static final String BROKER_DESTINATION = "quorate.broker";
+
   private static final int MAX_KEY_LENGTH = 4_096;
   private static final Pattern VALID_NAME = Pattern.compile("[!-~]{1,255}");
 
@@ -85,6 +88,17 @@ public final class Outbox implements AutoCloseable {
       relay.recordPublication();
     }
     return id;
+  }
+
+  /** Like {@link #publishEvent}, for the broker of {@link #startPublisher} in any instance. */
+  public UUID publishOnCommit(Connection connection, String topic, @Nullable String key, byte[] payload)
+      throws SQLException {
+    return publishEvent(connection, BROKER_DESTINATION, topic, key, payload);
+  }
+
+  /** Starts to send the events of {@link #publishOnCommit}, including those of earlier processes. */
+  public void startPublisher(EventPublisher publisher) {
+    addBatchListener(BROKER_DESTINATION, new PublisherListener(publisher));
   }
 
   /** Starts to deliver the events of {@code destination}, including those of earlier processes. */

@@ -1,5 +1,7 @@
 package dev.quorate.spring.internal.events;
 
+import org.springframework.transaction.IllegalTransactionStateException;
+import dev.quorate.jdbc.outbox.EventPublisher;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.outbox.Outbox;
@@ -33,7 +35,7 @@ import org.springframework.scheduling.config.TaskManagementConfigUtils;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
- * The outboxes of a service's wrapped databases. A service without a durable listener opens none.
+ * The outboxes of a service's wrapped databases. A service without a durable listener or a publisher opens none.
  */
 public final class DurableEvents implements SmartLifecycle {
   private static final Logger LOGGER = LoggerFactory.getLogger(DurableEvents.class);
@@ -47,6 +49,7 @@ public final class DurableEvents implements SmartLifecycle {
   /** The first is that of the primary data source. */
   private volatile @Nullable Map<DataSource, Outbox> outboxes;
 
+  private volatile @Nullable EventPublisher publisher;
   private volatile boolean isRunning;
 
   public DurableEvents(
@@ -62,6 +65,25 @@ public final class DurableEvents implements SmartLifecycle {
       throw new IllegalStateException(
           "Two @TransactionalEventListener methods have the id %s; give each its own id"
               .formatted(listener.getDestination()));
+    }
+  }
+
+  /** Precedes {@link #start}. */
+  public void setPublisher(EventPublisher publisher) {
+    this.publisher = publisher;
+  }
+
+  /** See {@link dev.quorate.spring.EventOutbox}. */
+  public void publishOnCommit(String topic, @Nullable String key, byte[] payload) {
+    TransactionContext context = TransactionContext.getCurrent();
+    try {
+      checkDatabase();
+      storeEvent(Outbox.BROKER_DESTINATION, topic, key, context, payload.clone());
+    } catch (RuntimeException | Error failure) {
+      if (context != null) {
+        context.markRollbackOnly("an event could not be stored");
+      }
+      throw failure;
     }
   }
 
@@ -84,12 +106,14 @@ public final class DurableEvents implements SmartLifecycle {
     return beanFactory.containsBean(TaskManagementConfigUtils.ASYNC_EXECUTION_ASPECT_BEAN_NAME);
   }
 
-  /**
-   * Adds an event to the thread's local transaction, or else stores it as a branch of its own. Its
-   * key makes a listener get the events of one transaction in order.
-   */
+  /** The event's key makes a listener get the events of one transaction in order. */
   void storeEvent(String destination, String topic, TransactionContext context, byte[] payload) {
-    String key = Long.toHexString(context.getTransactionId());
+    storeEvent(destination, topic, Long.toHexString(context.getTransactionId()), context, payload);
+  }
+
+  /** Adds an event to the thread's local transaction, or else stores it in one of its own. */
+  private void storeEvent(
+      String destination, String topic, @Nullable String key, @Nullable TransactionContext context, byte[] payload) {
     boolean hasTransaction = TransactionSynchronizationManager.isActualTransactionActive();
     if (hasTransaction
         && !TransactionSynchronizationManager.isCurrentTransactionReadOnly()
@@ -97,9 +121,7 @@ public final class DurableEvents implements SmartLifecycle {
       return;
     }
     Map.Entry<DataSource, Outbox> primary = obtainOutboxes().entrySet().iterator().next();
-    SeparateEvent event =
-        new SeparateEvent(
-            context,
+    Runnable insertion =
             () -> {
               try (Connection connection = primary.getKey().getConnection()) {
                 connection.setAutoCommit(true);
@@ -108,15 +130,24 @@ public final class DurableEvents implements SmartLifecycle {
                 throw new UncategorizedSQLException(
                     "Storing an event for " + destination, null, failure);
               }
-            });
-    if (!hasTransaction || !event.tryDeferEvent()) {
-      event.storeEvent();
+            };
+    if (context != null) {
+      SeparateEvent event = new SeparateEvent(context, insertion);
+      if (!hasTransaction || !event.tryDeferEvent()) {
+        event.storeEvent();
+      }
+    } else if (hasTransaction) {
+      throw new IllegalTransactionStateException(
+          "The local transaction cannot store an event of topic %s, because it is read-only or has no wrapped database"
+              .formatted(topic));
+    } else {
+      insertion.run();
     }
   }
 
   @Override
   public synchronized void start() {
-    if (!listeners.isEmpty()) {
+    if (!listeners.isEmpty() || publisher != null) {
       // A stopped outbox accepts no listener.
       outboxes = openOutboxes();
       obtainOutboxes().values().forEach(this::startRelays);
@@ -172,7 +203,7 @@ public final class DurableEvents implements SmartLifecycle {
         && !holder.getConnection().isReadOnly();
   }
 
-  private boolean tryJoinTransaction(String destination, String topic, String key, byte[] payload) {
+  private boolean tryJoinTransaction(String destination, String topic, @Nullable String key, byte[] payload) {
     try {
       for (Outbox outbox : obtainOutboxes().values()) {
         for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
@@ -191,6 +222,10 @@ public final class DurableEvents implements SmartLifecycle {
   }
 
   private void startRelays(Outbox outbox) {
+    EventPublisher broker = publisher;
+    if (broker != null) {
+      outbox.startPublisher(broker);
+    }
     listeners.forEach(
         (destination, listener) ->
             outbox.addListener(
@@ -201,7 +236,8 @@ public final class DurableEvents implements SmartLifecycle {
                         .<Exception>observeChecked(() -> listener.deliverEvent(event))));
     try {
       for (OutboxBacklog backlog : outbox.listBacklogs()) {
-        if (!listeners.containsKey(backlog.destination())) {
+        if (!listeners.containsKey(backlog.destination())
+&& !backlog.destination().equals(Outbox.BROKER_DESTINATION)) {
           LOGGER.warn(
               "{} stored events are for {}, which is no listener method of this instance. If that was renamed, set its id to this name",
               backlog.eventCount(),
