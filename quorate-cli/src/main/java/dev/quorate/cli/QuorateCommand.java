@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       StatusCommand.class,
       TransactionsCommand.class,
+      ActionsCommand.class,
       ResourcesCommand.class,
       NodeCommand.class,
       RepairCommand.class,

@@ -1,5 +1,9 @@
 package dev.quorate.cli;
 
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.tcc.JdbcTccStore;
+import dev.quorate.client.tcc.CallbackFailure;
+import dev.quorate.client.tcc.BranchRecord;
 import static dev.quorate.cli.InProcessCommands.runCommand;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,6 +146,29 @@ class OperatorCommandsTest {
       assertThat(runOnCluster(0, "transactions", "show", "0000000000000001"))
           .contains("NOT_ISSUED");
     }
+  }
+
+  @Test
+  void failingCallbackIsListedRetriedAndSkipped(@TempDir Path storeDirectory) throws Exception {
+    String url = "jdbc:sqlite:" + storeDirectory.resolve("store.db");
+    JdbcTccStore store =
+        JdbcTccStore.open(
+            "payments",
+            new DatabaseAccount().createDataSource(url),
+            DataSourceOptions.builder().skipDurabilityCheck().build());
+    store.registerCluster("cluster");
+    var state = BranchRecord.TryState.SUCCEEDED;
+    store.saveFailure(
+        new BranchRecord(0x2a, 7, 0, 1, "capture", "{}", state, null, new BranchRecord.Progress(true, 0, 0, 0)),
+        new CallbackFailure(state, CallbackFailure.Callback.CONFIRM, CallbackFailure.State.PERMANENT, 3, 0, "Expired"));
+    String id = "000000000000002a";
+
+    assertThat(runCommand(0, "actions", "list", "payments", url)).contains(id, "capture", "PERMANENT", "Expired");
+    assertThat(runCommand(1, "actions", "list", "payment", url)).contains("[payments]");
+    runCommand(0, "actions", "retry", "payments", url, "all");
+    assertThat(runCommand(0, "actions", "list", "payments", url, "--json")).contains(id, "RETRYING");
+    runCommand(0, "actions", "skip", "payments", url, id);
+    assertThat(runCommand(1, "actions", "retry", "payments", url, id)).contains("no such callback");
   }
 
   @Test

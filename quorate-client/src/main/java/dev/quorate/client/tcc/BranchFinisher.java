@@ -1,5 +1,7 @@
 package dev.quorate.client.tcc;
 
+import org.jspecify.annotations.Nullable;
+import dev.quorate.client.tcc.CallbackFailure.Callback;
 import dev.quorate.client.tcc.BranchRecord.TryState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,7 +80,7 @@ final class BranchFinisher {
 
   /** Returns whether the callback has succeeded. The record is then a barrier. */
   boolean confirmBranch(BranchRecord record, long term) {
-    Optional<BranchRecord> claim = runCallback(record, term, RegisteredAction::confirm);
+    Optional<BranchRecord> claim = runCallback(record, term, Callback.CONFIRM);
     claim.ifPresent(
         claimed -> RecordUpdates.updateRecord(store, claimed, current -> endRecord(current, term)));
     return claim.isPresent();
@@ -86,7 +88,7 @@ final class BranchFinisher {
 
   /** Returns whether the callback has succeeded, and the try has not ended meanwhile. */
   boolean cancelBranch(BranchRecord record, long term) {
-    BranchRecord claimed = runCallback(record, term, RegisteredAction::cancel).orElse(null);
+    BranchRecord claimed = runCallback(record, term, Callback.CANCEL).orElse(null);
     return claimed != null
         && RecordUpdates.updateRecord(
                 store, claimed, current -> completeCancel(claimed, current, term))
@@ -118,7 +120,7 @@ final class BranchFinisher {
     return term == TccStore.UNFENCED ? Optional.empty() : Optional.of(record.toBarrier());
   }
 
-  /** Returns the claimed version of {@code record} if the callback ran and returned normally. */
+  /** Returns the claimed version of {@code record} if the callback has succeeded or is skipped. */
   private Optional<BranchRecord> runCallback(BranchRecord record, long term, Callback callback) {
     BranchRecord claimed =
         record.withLease(store.readTimeMs() + options.callbackLease().toMillis());
@@ -126,17 +128,58 @@ final class BranchFinisher {
     if (leases.isLeased(record)) {
       leases.saveMeasurement(store, record, term);
       return Optional.empty();
+    }
+    CallbackFailure stored = record.progress().isClaimed() ? store.findFailure(record) : null;
+    CallbackFailure previous = stored != null && stored.tryState() == record.tryState() ? stored : null;
+    if (previous != null && previous.isDelayed(store.readTimeMs())) {
+      if (term == TccStore.UNFENCED) {
+        // It would otherwise stay ahead of the other due records.
+        store.replaceRecord(record.withRepeatTime(claimed.progress().leaseExpiryMs()), term);
+      }
+      return Optional.empty();
     } else if (!store.replaceRecord(claimed, term)) {
       return Optional.empty();
+    } else if (previous != null && previous.state() == CallbackFailure.State.SKIPPED) {
+      return Optional.of(claimed);
     }
+    Exception failure = invokeAction(record, callback);
+    if (failure == null) {
+      if (stored != null) {
+        store.deleteFailure(record);
+      }
+      return Optional.of(claimed);
+    }
+    try {
+      // An instance that lacks the action must not delay those that have it.
+      if (actions.hasAction(record.actionName())) {
+        store.saveFailure(
+            record, CallbackFailure.createNext(previous, record, callback, failure, store.readTimeMs()));
+      }
+    } finally {
+      releaseLease(claimed, term, startNanos);
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the callback's exception, or null. */
+  private @Nullable Exception invokeAction(BranchRecord record, Callback callback) {
     String idempotencyKey = ActionRegistry.formatIdempotencyKey(record);
     try {
-      callback.invokeAction(actions.getAction(record.actionName()), idempotencyKey, record);
-      return Optional.of(claimed);
+      RegisteredAction action = actions.getAction(record.actionName());
+      if (callback == Callback.CONFIRM) {
+        action.confirm(idempotencyKey, record);
+      } else {
+        action.cancel(idempotencyKey, record);
+      }
+      return null;
+    } catch (PermanentFailureException failure) {
+      LOGGER.error(
+          "{} of {} branch {} has failed permanently. See `quorate actions list {}`",
+          callback, record.actionName(), idempotencyKey, store.getResourceName(), failure);
+      return failure;
     } catch (Exception failure) {
       logFailure("Phase two of " + record.actionName() + " branch " + idempotencyKey, failure);
-      releaseLease(claimed, term, startNanos);
-      return Optional.empty();
+      return failure;
     }
   }
 
@@ -160,11 +203,5 @@ final class BranchFinisher {
         return;
       }
     }
-  }
-
-  @FunctionalInterface
-  private interface Callback {
-    void invokeAction(RegisteredAction action, String idempotencyKey, BranchRecord record)
-        throws Exception;
   }
 }

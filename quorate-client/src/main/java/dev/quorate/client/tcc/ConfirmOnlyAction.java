@@ -7,6 +7,6 @@ package dev.quorate.client.tcc;
  * @param <Q> the request
  */
 public non-sealed interface ConfirmOnlyAction<Q> extends BranchAction {
-  /** Performs the step. It is retried until it returns normally. */
+  /** Performs the step. It is retried unless it throws {@link PermanentFailureException}. */
   void confirm(String idempotencyKey, Q request) throws Exception;
 }

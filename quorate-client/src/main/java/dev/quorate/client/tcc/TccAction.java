@@ -18,11 +18,11 @@ public non-sealed interface TccAction<Q, R> extends BranchAction {
    */
   R executeTry(String idempotencyKey, Q request);
 
-  /** Makes the reservation final. It is retried until it returns normally. */
+  /** Makes the reservation final. It is retried unless it throws {@link PermanentFailureException}. */
   void confirm(String idempotencyKey, Q request, R result) throws Exception;
 
   /**
-   * Releases the reservation. It is retried until it returns normally.
+   * Releases the reservation. It is retried unless it throws {@link PermanentFailureException}.
    *
    * @param result null if the try has not returned. Find the reservation by {@code idempotencyKey}
    *     then, and return normally if there is none; the cancel is repeated later.

@@ -1,5 +1,6 @@
 package dev.quorate.client.tcc;
 
+import org.jspecify.annotations.Nullable;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.protocol.ResourceName;
@@ -79,4 +80,17 @@ public interface TccStore {
           .forEach(this::deleteRecord);
     }
   }
+
+  /** Returns what {@link #saveFailure} has stored for the branch of {@code record}, or null. */
+  default @Nullable CallbackFailure findFailure(BranchRecord record) {
+    return null;
+  }
+
+  /**
+   * Replaces the failure of the branch of {@code record}, unless an operator has skipped it in the
+   * same try state. In a store without failures, a callback is retried without a growing delay.
+   */
+  default void saveFailure(BranchRecord record, CallbackFailure failure) {}
+
+  default void deleteFailure(BranchRecord record) {}
 }

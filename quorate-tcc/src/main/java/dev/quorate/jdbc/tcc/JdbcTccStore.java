@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.tcc;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.quorate.client.tcc.CallbackFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.client.PhaseTwoBatch;
@@ -42,6 +45,10 @@ public final class JdbcTccStore implements TccStore {
   /** Ends the wait on a half-open connection. Every statement touches a few short rows. */
   private static final int NETWORK_TIMEOUT_MS = 5_000;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(JdbcTccStore.class);
+  private static final String MISSING_FAILURE_TABLE_MESSAGE =
+      "Without the table quorate_tcc_failure, a failing callback is retried every second and cannot be listed."
+          + " Create it from `quorate schema`, and restart the instances";
   private static final long MAX_CLOCK_SAMPLE_AGE_MS = 1_000;
   private static final int MAX_EXECUTION_COUNT = 32;
 
@@ -78,6 +85,7 @@ public final class JdbcTccStore implements TccStore {
   private final Map<String, String> tableSqlByName;
   private final boolean checksDurability;
   private final String timeSql;
+  private final @Nullable FailureTable failures;
   private volatile @Nullable DatabaseGuard guard;
   private volatile @Nullable ClockSample clockSample;
 
@@ -95,6 +103,7 @@ public final class JdbcTccStore implements TccStore {
     this.pool = pool;
     this.dialect = dialect;
     this.tableSqlByName = tableSqlByName;
+    failures = tableSqlByName.containsKey(TccTables.FAILURE_TABLE_NAME) ? new FailureTable(this, name) : null;
   }
 
   /** Opens the store with the default options. */
@@ -157,6 +166,9 @@ public final class JdbcTccStore implements TccStore {
 
   @Override
   public void claimDatabase(QuorateClient client) {
+    if (failures == null) {
+      LOGGER.warn(MISSING_FAILURE_TABLE_MESSAGE);
+    }
     guard =
         useConnection(
             connection -> {
@@ -284,6 +296,33 @@ public final class JdbcTccStore implements TccStore {
         List.of(name, record.transactionId(), record.branchId(), record.version()));
   }
 
+  @Override
+  public @Nullable CallbackFailure findFailure(BranchRecord record) {
+    return failures == null ? null : failures.findFailure(record);
+  }
+
+  @Override
+  public void saveFailure(BranchRecord record, CallbackFailure failure) {
+    if (failures != null) {
+      failures.saveFailure(record, failure);
+    }
+  }
+
+  @Override
+  public void deleteFailure(BranchRecord record) {
+    if (failures != null) {
+      failures.deleteFailure(record);
+    }
+  }
+
+  /** Returns the operator's view of the failing callbacks. It fails if their table is missing. */
+  public FailureTable getFailures() {
+    if (failures == null) {
+      throw new TccStoreException(MISSING_FAILURE_TABLE_MESSAGE, null);
+    }
+    return failures;
+  }
+
   private static CoreDialect prepareDatabase(
       Connection connection, ResourceName name, DataSourceOptions options) throws SQLException {
     if (connection.isWrapperFor(QuorateConnection.class)) {
@@ -308,7 +347,7 @@ public final class JdbcTccStore implements TccStore {
         .orElseThrow(() -> new TccStoreException("quorate_tcc_resource lacks " + name, null));
   }
 
-  private boolean insertRow(String sql, List<? extends @Nullable Object> parameters) {
+  boolean insertRow(String sql, List<? extends @Nullable Object> parameters) {
     try {
       return updateRow(sql, parameters);
     } catch (TccStoreException failure) {
@@ -321,10 +360,14 @@ public final class JdbcTccStore implements TccStore {
   }
 
   private boolean updateRow(String sql, List<? extends @Nullable Object> parameters) {
-    return runStatement(sql, parameters, statement -> statement.executeUpdate() == 1);
+    return updateRows(sql, parameters) == 1;
   }
 
-  private <T> List<T> queryRows(
+  int updateRows(String sql, List<? extends @Nullable Object> parameters) {
+    return runStatement(sql, parameters, PreparedStatement::executeUpdate);
+  }
+
+  <T> List<T> queryRows(
       String sql, List<? extends @Nullable Object> parameters, RowMapper<T> mapper) {
     return runStatement(
         sql,

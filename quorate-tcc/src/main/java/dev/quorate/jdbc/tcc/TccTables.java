@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.tcc;
 
+import dev.quorate.client.tcc.CallbackFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.client.tcc.BranchRecord;
@@ -34,8 +35,11 @@ final class TccTables {
           "cancel_count",
           "repeat_time_ms");
 
+  /** A store works without it, so that a service of release 0.3 can upgrade without DDL. */
+  static final String FAILURE_TABLE_NAME = "quorate_tcc_failure";
+
   private static final List<String> NAMES =
-      List.of("quorate_tcc_resource", "quorate_tcc_branch", CheckpointTable.NAME);
+      List.of("quorate_tcc_resource", "quorate_tcc_branch", CheckpointTable.NAME, FAILURE_TABLE_NAME);
 
   private TccTables() {}
 
@@ -54,7 +58,7 @@ final class TccTables {
         // On PostgreSQL, IF NOT EXISTS fails if another instance creates the table at once.
         creationFailure = failure;
       }
-      if (dialect.resolveTable(connection, null, name).isEmpty()) {
+      if (!name.text().equals(FAILURE_TABLE_NAME) && dialect.resolveTable(connection, null, name).isEmpty()) {
         throw new SQLNonTransientException(
             "Schema %s lacks %s; `quorate schema %s` prints its definition"
                     .formatted(dialect.getHomeSchema(), name.text(), dialectName)
@@ -67,17 +71,15 @@ final class TccTables {
   }
 
   /**
-   * Returns the qualified SQL name of each table, which can be in any schema of the search path.
+   * Returns the qualified SQL name of each existing table, which can be in any schema of the search path.
    */
   static Map<String, String> resolveTables(Connection connection, CoreDialect dialect)
       throws SQLException {
     Map<String, String> tableSqlByName = new HashMap<>();
     for (String name : NAMES) {
-      TableName table =
-          dialect
-              .resolveTable(connection, null, new Identifier(name, true))
-              .orElse(new TableName(dialect.getHomeSchema(), name));
-      tableSqlByName.put(name, dialect.quoteTable(table));
+      dialect
+          .resolveTable(connection, null, new Identifier(name, true))
+          .ifPresent(table -> tableSqlByName.put(name, dialect.quoteTable(table)));
     }
     return Map.copyOf(tableSqlByName);
   }
@@ -118,7 +120,24 @@ final class TccTables {
         )%2$s\
         """
             .formatted(binaryType, tableOptions);
-    return List.of(resourceTable, branchTable, CheckpointTable.getSchemaStatement(dialectName));
+    String failureTable =
+        """
+        CREATE TABLE IF NOT EXISTS quorate_tcc_failure (
+          resource_name VARCHAR(128) NOT NULL,
+          transaction_id BIGINT NOT NULL,
+          branch_id BIGINT NOT NULL,
+          action_name VARCHAR(128) NOT NULL,
+          try_state VARCHAR(16) NOT NULL,
+          callback VARCHAR(16) NOT NULL,
+          state VARCHAR(16) NOT NULL,
+          failure_count INTEGER NOT NULL,
+          retry_time_ms BIGINT NOT NULL,
+          last_failure VARCHAR(500) NOT NULL,
+          PRIMARY KEY (resource_name, transaction_id, branch_id)
+        )%s\
+        """
+            .formatted(tableOptions);
+    return List.of(resourceTable, branchTable, CheckpointTable.getSchemaStatement(dialectName), failureTable);
   }
 
   static List<@Nullable Object> listMutableValues(BranchRecord record) {
@@ -150,5 +169,15 @@ final class TccTables {
             row.getLong("lease_expiry_ms"),
             row.getInt("cancel_count"),
             row.getLong("repeat_time_ms")));
+  }
+
+  static CallbackFailure readFailure(ResultSet row) throws SQLException {
+    return new CallbackFailure(
+        BranchRecord.TryState.valueOf(row.getString("try_state")),
+        CallbackFailure.Callback.valueOf(row.getString("callback")),
+        CallbackFailure.State.valueOf(row.getString("state")),
+        row.getInt("failure_count"),
+        row.getLong("retry_time_ms"),
+        row.getString("last_failure"));
   }
 }
