@@ -1,5 +1,6 @@
 package dev.quorate.spring;
 
+import org.springframework.boot.json.JsonParserFactory;
 import static dev.quorate.spring.Applications.insertEntry;
 import static java.net.http.HttpResponse.BodyHandlers.ofString;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -243,19 +244,25 @@ class DiagnosisTest {
   }
 
   @Test
-  void healthIsDownWithoutCoordinators() throws Exception {
+  void onlyTheIndicatorIsDegradedWithoutCoordinators() throws Exception {
     try (DevelopmentCluster cluster = DevelopmentCluster.startCluster(1);
         ConfigurableApplicationContext withResource = startService(cluster.seed());
         ConfigurableApplicationContext withoutResource =
             startService(cluster.seed(), "quorate.data-source.enabled=false")) {
       for (ConfigurableApplicationContext application : List.of(withResource, withoutResource)) {
-        assertThat(sendRequest(application, "/actuator/health")).contains("\"status\":\"UP\"");
+        Applications.waitUntilAsserted(
+            () -> assertThat(sendRequest(application, "/actuator/health/quorate")).contains("\"status\":\"UP\"", "true"));
       }
 
       cluster.close();
 
       for (ConfigurableApplicationContext application : List.of(withResource, withoutResource)) {
-        assertThat(sendRequest(application, "/actuator/health")).contains("\"status\":\"DOWN\"");
+        Applications.waitUntilAsserted(
+            () -> assertThat(sendRequest(application, "/actuator/health/quorate")).contains("\"status\":\"DEGRADED\""));
+        for (String path : List.of("", "/liveness", "/readiness")) {
+          assertThat(JsonParserFactory.getJsonParser().parseMap(sendRequest(application, "/actuator/health" + path)))
+              .containsEntry("status", "UP");
+        }
       }
     }
   }
@@ -264,6 +271,9 @@ class DiagnosisTest {
     String[] defaults = {
       "quorate.seeds=" + seed,
       "quorate.participant-hosts=127.0.0.1",
+      "management.endpoint.health.show-details=always",
+      "management.endpoint.health.probes.enabled=true",
+      "management.health.diskspace.enabled=false",
       "spring.main.web-application-type=servlet"
     };
     return Applications.startWithEntryTable(

@@ -38,9 +38,14 @@ public final class TccParticipant implements AutoCloseable {
     this.suspender = suspender;
     this.store = store;
     this.actions = actions;
+    String storedClusterId = client.allowsDeferredStart() ? store.findClusterId() : null;
+    if (storedClusterId != null) {
+      client.expectClusterId(storedClusterId);
+    }
     store.registerCluster(client.getClusterId());
-    store.claimDatabase(client);
+    // After a claim that the coordinator has not answered, the store refuses every statement.
     long storedTerm = store.raiseTerm(0);
+    store.claimDatabase(client);
     workers = new PhaseTwoWorkers(store, new BranchFinisher(store, actions, options), options);
     resource = client.openResource(store.getResourceName(), workers);
     resource.witnessTerm(storedTerm);

@@ -93,4 +93,9 @@ public interface TccStore {
   default void saveFailure(BranchRecord record, CallbackFailure failure) {}
 
   default void deleteFailure(BranchRecord record) {}
+
+  /** Returns the id that {@link #registerCluster} has stored, for a start without the cluster. */
+  default @Nullable String findClusterId() {
+    return null;
+  }
 }

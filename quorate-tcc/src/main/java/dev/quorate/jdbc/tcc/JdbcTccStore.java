@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.tcc;
 
+import java.sql.SQLTransientException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import dev.quorate.client.tcc.CallbackFailure;
@@ -165,6 +166,15 @@ public final class JdbcTccStore implements TccStore {
   }
 
   @Override
+  public @Nullable String findClusterId() {
+    return queryRows(
+            "SELECT cluster_id FROM quorate_tcc_resource WHERE resource_name = ?", List.of(name), row -> row.getString(1))
+        .stream()
+        .findAny()
+        .orElse(null);
+  }
+
+  @Override
   public void claimDatabase(QuorateClient client) {
     if (failures == null) {
       LOGGER.warn(MISSING_FAILURE_TABLE_MESSAGE);
@@ -180,7 +190,11 @@ public final class JdbcTccStore implements TccStore {
                       dialect,
                       connection.getMetaData(),
                       unused -> {});
-              created.verifyConnection(connection);
+              try {
+                created.verifyConnection(connection);
+              } catch (SQLTransientException failure) {
+                created.deferClaim(connection, failure);
+              }
               if (checksDurability) {
                 created.monitorDurability(pool, dialect);
               }

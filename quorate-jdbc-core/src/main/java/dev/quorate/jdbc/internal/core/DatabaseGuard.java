@@ -156,11 +156,17 @@ public final class DatabaseGuard {
     try {
       verifySession(session);
     } catch (SQLTransientException failure) {
+      deferClaim(session.getConnection(), failure);
+    }
+  }
+
+  /** Throws the {@code failure} of a first claim, unless {@link #verifyAtStartup} would continue. */
+  public void deferClaim(Connection connection, SQLTransientException failure) throws SQLException {
       if (!client.allowsDeferredStart()
           || !(failure.getCause() instanceof QuorateException refusal)
           || refusal.getCode() != ErrorCode.UNAVAILABLE
-          || checkpoints.readCheckpoint(session.getConnection()) == 0
-          || inspector.readRole(session.getConnection()) != Role.PRIMARY) {
+          || checkpoints.readCheckpoint(connection) == 0
+          || inspector.readRole(connection) != Role.PRIMARY) {
         throw failure;
       }
       LOGGER.warn(
@@ -168,7 +174,6 @@ public final class DatabaseGuard {
           resourceName,
           failure.getMessage());
     }
-  }
 
   /** Returns whether the coordinator has accepted a server's claim, and not refused it since. */
   public boolean hasAcceptedServer() {

@@ -1,5 +1,7 @@
 package dev.quorate.spring.internal.observation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.client.ErrorCode;
@@ -18,13 +20,35 @@ final class ClusterProbe {
   /** Longer than a leader election. */
   private static final long TIMEOUT_SECONDS = 3;
 
-  private ClusterProbe() {}
+  /** Below the default timeout of a Kubernetes probe, which is 1 s. */
+  private static final long MAX_WAIT_MS = 500;
+
+  private final ObservedClient client;
+  private @Nullable CompletableFuture<Map<String, Boolean>> probe;
+  private volatile Map<String, Boolean> lastResults = Map.of();
+
+  ClusterProbe(ObservedClient client) {
+    this.client = client;
+  }
 
   /**
    * Returns whether the group of each resource answered, by resource name. A service without
-   * resources asks the first group.
+   * resources asks the first group. While a probe is slow, the result is that of the previous one.
    */
-  static Map<String, Boolean> probeGroups(ObservedClient client) {
+  Map<String, Boolean> probeGroups() {
+    Map<String, Boolean> results =
+        FutureWaits.joinResult(obtainProbe().copy().completeOnTimeout(Map.of(), MAX_WAIT_MS, MILLISECONDS));
+    return results.isEmpty() ? lastResults : results;
+  }
+
+  private synchronized CompletableFuture<Map<String, Boolean>> obtainProbe() {
+    if (probe == null || probe.isDone()) {
+      probe = startProbe();
+    }
+    return probe;
+  }
+
+  private CompletableFuture<Map<String, Boolean>> startProbe() {
     Map<String, CompletableFuture<Boolean>> replies = new TreeMap<>();
     for (Resource resource : client.getResources()) {
       replies.put(
@@ -34,9 +58,14 @@ final class ClusterProbe {
     if (replies.isEmpty()) {
       replies.put("cluster", convertReply(client.getProxy().queryOutcomeAsync(1)));
     }
-    Map<String, Boolean> results = new TreeMap<>();
-    replies.forEach((name, reply) -> results.put(name, FutureWaits.joinResult(reply)));
-    return results;
+    return CompletableFuture.allOf(replies.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            ignored -> {
+              Map<String, Boolean> results = new TreeMap<>();
+              replies.forEach((name, reply) -> results.put(name, reply.getNow(false)));
+              lastResults = results;
+              return results;
+            });
   }
 
   private static CompletableFuture<Boolean> convertReply(CompletableFuture<?> reply) {

@@ -19,8 +19,12 @@ public final class HealthAutoConfiguration {
 
   private HealthAutoConfiguration() {}
 
+  /**
+   * Spring Boot leaves a status of its own out of the service's health. DOWN would make probes stop
+   * or restart every instance, although they can still serve queries.
+   */
   private static String computeStatus(Map<String, Boolean> results) {
-    return results.containsValue(false) ? "DOWN" : "UP";
+    return results.containsValue(false) ? "DEGRADED" : "UP";
   }
 
   @Configuration(proxyBeanMethods = false)
@@ -29,8 +33,9 @@ public final class HealthAutoConfiguration {
     @Bean
     org.springframework.boot.actuate.health.HealthIndicator quorateHealthIndicator(
         ObservedClient client) {
+      ClusterProbe probe = new ClusterProbe(client);
       return () -> {
-        Map<String, Boolean> results = ClusterProbe.probeGroups(client);
+        Map<String, Boolean> results = probe.probeGroups();
         return org.springframework.boot.actuate.health.Health.status(computeStatus(results))
             .withDetail(DETAIL_KEY, results)
             .build();
@@ -43,8 +48,9 @@ public final class HealthAutoConfiguration {
   static class Boot4Health {
     @Bean
     HealthIndicator quorateHealthIndicator(ObservedClient client) {
+      ClusterProbe probe = new ClusterProbe(client);
       return () -> {
-        Map<String, Boolean> results = ClusterProbe.probeGroups(client);
+        Map<String, Boolean> results = probe.probeGroups();
         return Health.status(computeStatus(results)).withDetail(DETAIL_KEY, results).build();
       };
     }
