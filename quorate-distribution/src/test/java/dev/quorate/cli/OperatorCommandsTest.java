@@ -1,9 +1,5 @@
 package dev.quorate.cli;
 
-import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.tcc.JdbcTccStore;
-import dev.quorate.client.tcc.CallbackFailure;
-import dev.quorate.client.tcc.BranchRecord;
 import static dev.quorate.cli.InProcessCommands.runCommand;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +17,10 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
+import dev.quorate.client.tcc.BranchRecord;
+import dev.quorate.client.tcc.CallbackFailure;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
@@ -159,14 +159,23 @@ class OperatorCommandsTest {
     store.registerCluster("cluster");
     var state = BranchRecord.TryState.SUCCEEDED;
     store.saveFailure(
-        new BranchRecord(0x2a, 7, 0, 1, "capture", "{}", state, null, new BranchRecord.Progress(true, 0, 0, 0)),
-        new CallbackFailure(state, CallbackFailure.Callback.CONFIRM, CallbackFailure.State.PERMANENT, 3, 0, "Expired"));
+        new BranchRecord(
+            0x2a, 7, 0, 1, "capture", "{}", state, null, new BranchRecord.Progress(true, 0, 0, 0)),
+        new CallbackFailure(
+            state,
+            CallbackFailure.Callback.CONFIRM,
+            CallbackFailure.State.PERMANENT,
+            3,
+            0,
+            "Expired"));
     String id = "000000000000002a";
 
-    assertThat(runCommand(0, "actions", "list", "payments", url)).contains(id, "capture", "PERMANENT", "Expired");
+    assertThat(runCommand(0, "actions", "list", "payments", url))
+        .contains(id, "capture", "PERMANENT", "Expired");
     assertThat(runCommand(1, "actions", "list", "payment", url)).contains("[payments]");
     runCommand(0, "actions", "retry", "payments", url, "all");
-    assertThat(runCommand(0, "actions", "list", "payments", url, "--json")).contains(id, "RETRYING");
+    assertThat(runCommand(0, "actions", "list", "payments", url, "--json"))
+        .contains(id, "RETRYING");
     runCommand(0, "actions", "skip", "payments", url, id);
     assertThat(runCommand(1, "actions", "retry", "payments", url, id)).contains("no such callback");
   }

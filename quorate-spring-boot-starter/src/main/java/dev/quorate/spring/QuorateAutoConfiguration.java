@@ -1,11 +1,11 @@
 package dev.quorate.spring;
 
-import dev.quorate.jdbc.outbox.EventPublisher;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.tcc.BranchAction;
 import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.client.tcc.TccStore;
+import dev.quorate.jdbc.outbox.EventPublisher;
 import dev.quorate.spring.executor.ExecutorPostProcessor;
 import dev.quorate.spring.internal.context.DeferredPhaseTwo;
 import dev.quorate.spring.internal.events.CallbackPolicy;

@@ -1,6 +1,5 @@
 package dev.quorate.spring;
 
-import org.springframework.boot.json.JsonParserFactory;
 import static dev.quorate.spring.Applications.insertEntry;
 import static java.net.http.HttpResponse.BodyHandlers.ofString;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.MDC;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.json.JsonParserFactory;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
@@ -251,16 +251,22 @@ class DiagnosisTest {
             startService(cluster.seed(), "quorate.data-source.enabled=false")) {
       for (ConfigurableApplicationContext application : List.of(withResource, withoutResource)) {
         Applications.waitUntilAsserted(
-            () -> assertThat(sendRequest(application, "/actuator/health/quorate")).contains("\"status\":\"UP\"", "true"));
+            () ->
+                assertThat(sendRequest(application, "/actuator/health/quorate"))
+                    .contains("\"status\":\"UP\"", "true"));
       }
 
       cluster.close();
 
       for (ConfigurableApplicationContext application : List.of(withResource, withoutResource)) {
         Applications.waitUntilAsserted(
-            () -> assertThat(sendRequest(application, "/actuator/health/quorate")).contains("\"status\":\"DEGRADED\""));
+            () ->
+                assertThat(sendRequest(application, "/actuator/health/quorate"))
+                    .contains("\"status\":\"DEGRADED\""));
         for (String path : List.of("", "/liveness", "/readiness")) {
-          assertThat(JsonParserFactory.getJsonParser().parseMap(sendRequest(application, "/actuator/health" + path)))
+          assertThat(
+                  JsonParserFactory.getJsonParser()
+                      .parseMap(sendRequest(application, "/actuator/health" + path)))
               .containsEntry("status", "UP");
         }
       }

@@ -1,22 +1,24 @@
 package dev.quorate.spring;
 
-import org.springframework.transaction.support.TransactionTemplate;
-import org.springframework.transaction.PlatformTransactionManager;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.jdbc.outbox.EventPublisher;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
-import dev.quorate.jdbc.outbox.EventPublisher;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import org.springframework.transaction.PlatformTransactionManager;
+import org.springframework.transaction.support.TransactionTemplate;
+
 class EventOutboxTest {
   private static final List<String> PAYLOADS = new CopyOnWriteArrayList<>();
 
@@ -47,7 +49,9 @@ class EventOutboxTest {
       var local = new TransactionTemplate(service.getBean(PlatformTransactionManager.class));
       Consumer<String> publication =
           payload ->
-              service.getBean(EventOutbox.class).publishOnCommit("orders", "key", payload.getBytes(UTF_8));
+              service
+                  .getBean(EventOutbox.class)
+                  .publishOnCommit("orders", "key", payload.getBytes(UTF_8));
 
       assertThatThrownBy(() -> transactions.runAndFail(() -> publication.accept("rolled back")))
           .isInstanceOf(Transactions.IntendedFailure.class);
@@ -65,7 +69,9 @@ class EventOutboxTest {
       publication.accept("autocommit");
 
       Applications.waitUntilAsserted(
-          () -> assertThat(PAYLOADS).containsExactly("joined", "next", "separate", "local", "autocommit"));
+          () ->
+              assertThat(PAYLOADS)
+                  .containsExactly("joined", "next", "separate", "local", "autocommit"));
     }
   }
 }

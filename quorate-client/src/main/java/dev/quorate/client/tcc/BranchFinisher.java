@@ -1,13 +1,13 @@
 package dev.quorate.client.tcc;
 
-import org.jspecify.annotations.Nullable;
-import dev.quorate.client.tcc.CallbackFailure.Callback;
 import dev.quorate.client.tcc.BranchRecord.TryState;
+import dev.quorate.client.tcc.CallbackFailure.Callback;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,7 +130,8 @@ final class BranchFinisher {
       return Optional.empty();
     }
     CallbackFailure stored = record.progress().isClaimed() ? store.findFailure(record) : null;
-    CallbackFailure previous = stored != null && stored.tryState() == record.tryState() ? stored : null;
+    CallbackFailure previous =
+        stored != null && stored.tryState() == record.tryState() ? stored : null;
     if (previous != null && previous.isDelayed(store.readTimeMs())) {
       if (term == TccStore.UNFENCED) {
         // It would otherwise stay ahead of the other due records.
@@ -153,7 +154,8 @@ final class BranchFinisher {
       // An instance that lacks the action must not delay those that have it.
       if (actions.hasAction(record.actionName())) {
         store.saveFailure(
-            record, CallbackFailure.createNext(previous, record, callback, failure, store.readTimeMs()));
+            record,
+            CallbackFailure.createNext(previous, record, callback, failure, store.readTimeMs()));
       }
     } finally {
       releaseLease(claimed, term, startNanos);
@@ -175,7 +177,11 @@ final class BranchFinisher {
     } catch (PermanentFailureException failure) {
       LOGGER.error(
           "{} of {} branch {} has failed permanently. See `quorate actions list {}`",
-          callback, record.actionName(), idempotencyKey, store.getResourceName(), failure);
+          callback,
+          record.actionName(),
+          idempotencyKey,
+          store.getResourceName(),
+          failure);
       return failure;
     } catch (Exception failure) {
       logFailure("Phase two of " + record.actionName() + " branch " + idempotencyKey, failure);

@@ -1,6 +1,7 @@
 package dev.quorate.client.tcc;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * The failures of one branch's confirm or cancel since its last success.
  *
@@ -36,7 +37,11 @@ public record CallbackFailure(
   }
 
   static CallbackFailure createNext(
-      @Nullable CallbackFailure previous, BranchRecord record, Callback callback, Exception exception, long nowMs) {
+      @Nullable CallbackFailure previous,
+      BranchRecord record,
+      Callback callback,
+      Exception exception,
+      long nowMs) {
     int earlierCount = previous == null ? 0 : previous.failureCount;
     return new CallbackFailure(
         record.tryState(),
@@ -50,6 +55,8 @@ public record CallbackFailure(
   /** A retry time beyond the longest delay shows that the clock was set back. */
   boolean isDelayed(long nowMs) {
     return state == State.PERMANENT
-        || (state == State.RETRYING && nowMs < retryTimeMs && retryTimeMs - nowMs <= 2 * MAX_RETRY_DELAY_MS);
+        || (state == State.RETRYING
+            && nowMs < retryTimeMs
+            && retryTimeMs - nowMs <= 2 * MAX_RETRY_DELAY_MS);
   }
 }

@@ -18,7 +18,9 @@ public non-sealed interface TccAction<Q, R> extends BranchAction {
    */
   R executeTry(String idempotencyKey, Q request);
 
-  /** Makes the reservation final. It is retried unless it throws {@link PermanentFailureException}. */
+  /**
+   * Makes the reservation final. It is retried unless it throws {@link PermanentFailureException}.
+   */
   void confirm(String idempotencyKey, Q request, R result) throws Exception;
 
   /**

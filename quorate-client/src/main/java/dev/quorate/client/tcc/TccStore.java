@@ -1,10 +1,10 @@
 package dev.quorate.client.tcc;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.protocol.ResourceName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The branches and the fencing term of one resource, shared by all its instances.

@@ -1,31 +1,34 @@
 package dev.quorate.jdbc.tcc;
 
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
-import dev.quorate.jdbc.tcc.ExternalSystem.Operation;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.quorate.client.tcc.PermanentFailureException;
-import dev.quorate.jdbc.DataSourceOptions;
-import org.junit.jupiter.api.Test;
-import dev.quorate.client.tcc.TccOptions;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AfterAll;
-import dev.quorate.jdbc.servers.ScratchDatabase;
-import java.util.function.Consumer;
-import java.time.Duration;
-import dev.quorate.client.tcc.CallbackFailure;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.tcc.CallbackFailure;
+import dev.quorate.client.tcc.PermanentFailureException;
+import dev.quorate.client.tcc.TccOptions;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.ScratchDatabase;
+import dev.quorate.jdbc.tcc.ExternalSystem.Operation;
 import dev.quorate.server.EmbeddedCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Callbacks that keep failing, and what an operator can do about them. */
 class FailingCallbackTest {
-  private static final TccOptions OPTIONS = new TccOptions(4, Duration.ofSeconds(1), Duration.ofMillis(20));
+  private static final TccOptions OPTIONS =
+      new TccOptions(4, Duration.ofSeconds(1), Duration.ofMillis(20));
 
   @TempDir static Path directory;
   private static EmbeddedCluster cluster;
@@ -63,7 +66,8 @@ class FailingCallbackTest {
     assertThat(entry.actionName()).isEqualTo("payment");
     assertThat(entry.failure().callback()).isEqualTo(CallbackFailure.Callback.CONFIRM);
     assertThat(entry.failure().state()).isEqualTo(CallbackFailure.State.PERMANENT);
-    assertThat(entry.failure().exception()).endsWith("PermanentFailureException: authorization expired ?");
+    assertThat(entry.failure().exception())
+        .endsWith("PermanentFailureException: authorization expired ?");
     waitForDeliveries();
     assertThat(external.getOperations(id)).containsExactly(Operation.TRY, Operation.CONFIRM);
 
@@ -125,7 +129,9 @@ class FailingCallbackTest {
     database.execute("DROP TABLE quorate_tcc_failure");
     store =
         JdbcTccStore.open(
-            database.getName(), database.createDataSource(""), DataSourceOptions.builder().skipTableCreation().build());
+            database.getName(),
+            database.createDataSource(""),
+            DataSourceOptions.builder().skipTableCreation().build());
     instance = new TccInstance(cluster.getSeeds(), store, external, OPTIONS);
     failCallback(Operation.CONFIRM, new PermanentFailureException("refused"));
     long id = runCheckout(GlobalTransaction::commit);
@@ -136,7 +142,11 @@ class FailingCallbackTest {
 
   private void startInstance(Engine engine) throws Exception {
     database = new ScratchDatabase(engine);
-    store = JdbcTccStore.open(database.getName(), database.createDataSource(""), DataSourceOptions.builder().skipDurabilityCheck().build());
+    store =
+        JdbcTccStore.open(
+            database.getName(),
+            database.createDataSource(""),
+            DataSourceOptions.builder().skipDurabilityCheck().build());
     instance = new TccInstance(cluster.getSeeds(), store, external, OPTIONS);
   }
 
@@ -161,7 +171,8 @@ class FailingCallbackTest {
     return createWait()
         .until(
             () -> store.getFailures().listEntries(10),
-            entries -> entries.size() == 1 && entries.get(0).failure().failureCount() >= failureCount)
+            entries ->
+                entries.size() == 1 && entries.get(0).failure().failureCount() >= failureCount)
         .get(0);
   }
 

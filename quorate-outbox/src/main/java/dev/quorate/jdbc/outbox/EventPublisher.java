@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.outbox;
 
 import java.util.concurrent.Future;
+
 /** Sends the events of {@link Outbox#publishOnCommit} to a broker. It must be thread-safe. */
 @FunctionalInterface
 public interface EventPublisher {

@@ -91,12 +91,15 @@ public final class Outbox implements AutoCloseable {
   }
 
   /** Like {@link #publishEvent}, for the broker of {@link #startPublisher} in any instance. */
-  public UUID publishOnCommit(Connection connection, String topic, @Nullable String key, byte[] payload)
+  public UUID publishOnCommit(
+      Connection connection, String topic, @Nullable String key, byte[] payload)
       throws SQLException {
     return publishEvent(connection, BROKER_DESTINATION, topic, key, payload);
   }
 
-  /** Starts to send the events of {@link #publishOnCommit}, including those of earlier processes. */
+  /**
+   * Starts to send the events of {@link #publishOnCommit}, including those of earlier processes.
+   */
   public void startPublisher(EventPublisher publisher) {
     addBatchListener(BROKER_DESTINATION, new PublisherListener(publisher));
   }

@@ -1,11 +1,12 @@
 package dev.quorate.jdbc.outbox;
 
-import java.util.Map;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.Future;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+
 /**
  * Passes a batch to a publisher in rounds, each with the next event of every key. A broker can
  * refuse one event and accept the next, so two of one key are never in flight together.

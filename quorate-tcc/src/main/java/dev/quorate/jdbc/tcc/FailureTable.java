@@ -1,10 +1,11 @@
 package dev.quorate.jdbc.tcc;
 
 import dev.quorate.client.tcc.BranchRecord;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.quorate.client.tcc.CallbackFailure;
 import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The callbacks of one resource that are failing, or that an operator has skipped. Thread-safe. */
 public final class FailureTable {
   private static final int MAX_EXCEPTION_LENGTH = 500;
@@ -12,7 +13,8 @@ public final class FailureTable {
       " WHERE resource_name = ? AND transaction_id = ? AND branch_id = ?";
 
   /** One row of the table. */
-  public record Entry(long transactionId, long branchId, String actionName, CallbackFailure failure) {}
+  public record Entry(
+      long transactionId, long branchId, String actionName, CallbackFailure failure) {}
 
   private final JdbcTccStore store;
   private final String resourceName;
@@ -37,8 +39,8 @@ public final class FailureTable {
   }
 
   /**
-   * Makes the failing callbacks of a transaction due now, or those of all if {@code transactionId} is
-   * 0. Returns their number.
+   * Makes the failing callbacks of a transaction due now, or those of all if {@code transactionId}
+   * is 0. Returns their number.
    */
   public int retryCallbacks(long transactionId) {
     return store.updateRows(
@@ -60,7 +62,10 @@ public final class FailureTable {
 
   @Nullable CallbackFailure findFailure(BranchRecord record) {
     return store
-        .queryRows("SELECT * FROM quorate_tcc_failure" + BRANCH_PREDICATE, listKeyValues(record), TccTables::readFailure)
+        .queryRows(
+            "SELECT * FROM quorate_tcc_failure" + BRANCH_PREDICATE,
+            listKeyValues(record),
+            TccTables::readFailure)
         .stream()
         .findAny()
         .orElse(null);

@@ -1,14 +1,11 @@
 package dev.quorate.jdbc.tcc;
 
-import java.sql.SQLTransientException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.quorate.client.tcc.CallbackFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.tcc.BranchRecord;
+import dev.quorate.client.tcc.CallbackFailure;
 import dev.quorate.client.tcc.TccStore;
 import dev.quorate.client.tcc.TccStoreException;
 import dev.quorate.jdbc.DataSourceOptions;
@@ -27,6 +24,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +35,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps branches in {@code quorate_tcc_branch} and the term in {@code quorate_tcc_resource}. Every
@@ -104,7 +104,10 @@ public final class JdbcTccStore implements TccStore {
     this.pool = pool;
     this.dialect = dialect;
     this.tableSqlByName = tableSqlByName;
-    failures = tableSqlByName.containsKey(TccTables.FAILURE_TABLE_NAME) ? new FailureTable(this, name) : null;
+    failures =
+        tableSqlByName.containsKey(TccTables.FAILURE_TABLE_NAME)
+            ? new FailureTable(this, name)
+            : null;
   }
 
   /** Opens the store with the default options. */
@@ -168,7 +171,9 @@ public final class JdbcTccStore implements TccStore {
   @Override
   public @Nullable String findClusterId() {
     return queryRows(
-            "SELECT cluster_id FROM quorate_tcc_resource WHERE resource_name = ?", List.of(name), row -> row.getString(1))
+            "SELECT cluster_id FROM quorate_tcc_resource WHERE resource_name = ?",
+            List.of(name),
+            row -> row.getString(1))
         .stream()
         .findAny()
         .orElse(null);

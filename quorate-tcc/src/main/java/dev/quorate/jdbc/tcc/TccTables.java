@@ -1,15 +1,14 @@
 package dev.quorate.jdbc.tcc;
 
-import dev.quorate.client.tcc.CallbackFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.BranchRecord.Progress;
+import dev.quorate.client.tcc.CallbackFailure;
 import dev.quorate.jdbc.internal.core.CheckpointTable;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.Queries;
-import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -39,7 +38,8 @@ final class TccTables {
   static final String FAILURE_TABLE_NAME = "quorate_tcc_failure";
 
   private static final List<String> NAMES =
-      List.of("quorate_tcc_resource", "quorate_tcc_branch", CheckpointTable.NAME, FAILURE_TABLE_NAME);
+      List.of(
+          "quorate_tcc_resource", "quorate_tcc_branch", CheckpointTable.NAME, FAILURE_TABLE_NAME);
 
   private TccTables() {}
 
@@ -58,7 +58,8 @@ final class TccTables {
         // On PostgreSQL, IF NOT EXISTS fails if another instance creates the table at once.
         creationFailure = failure;
       }
-      if (!name.text().equals(FAILURE_TABLE_NAME) && dialect.resolveTable(connection, null, name).isEmpty()) {
+      if (!name.text().equals(FAILURE_TABLE_NAME)
+          && dialect.resolveTable(connection, null, name).isEmpty()) {
         throw new SQLNonTransientException(
             "Schema %s lacks %s; `quorate schema %s` prints its definition"
                     .formatted(dialect.getHomeSchema(), name.text(), dialectName)
@@ -71,7 +72,8 @@ final class TccTables {
   }
 
   /**
-   * Returns the qualified SQL name of each existing table, which can be in any schema of the search path.
+   * Returns the qualified SQL name of each existing table, which can be in any schema of the search
+   * path.
    */
   static Map<String, String> resolveTables(Connection connection, CoreDialect dialect)
       throws SQLException {
@@ -137,7 +139,8 @@ final class TccTables {
         )%s\
         """
             .formatted(tableOptions);
-    return List.of(resourceTable, branchTable, CheckpointTable.getSchemaStatement(dialectName), failureTable);
+    return List.of(
+        resourceTable, branchTable, CheckpointTable.getSchemaStatement(dialectName), failureTable);
   }
 
   static List<@Nullable Object> listMutableValues(BranchRecord record) {

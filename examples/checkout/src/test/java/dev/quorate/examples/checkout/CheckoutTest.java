@@ -71,6 +71,7 @@ class CheckoutTest {
               seed,
               "order",
               ordersJdbcUrl,
+              "--spring.profiles.active=marketplace",
               "--checkout.stock-url=" + stockUrl,
               "--checkout.wallet-url=" + walletUrl);
       String ordersUrl = waitForUrl(order) + "/orders";
@@ -97,6 +98,9 @@ class CheckoutTest {
                 assertThat(fetchBody(ordersUrl))
                     .isEqualTo("[{\"id\":%s,\"status\":\"PAID\"}]", committed.body());
               });
+
+      checkMarketplaceEndpoint(order);
+      assertThat(fetchBody(walletUrl + "/wallets/1")).isEqualTo("10");
 
       assertFailuresOfBlockedCheckout(ordersUrl, ordersJdbcUrl, walletJdbcUrl);
     }
@@ -142,6 +146,22 @@ class CheckoutTest {
     try (ResultSet waiters = statement.executeQuery("SELECT 1 FROM pg_locks WHERE NOT granted")) {
       return waiters.next();
     }
+  }
+
+  /** The first attempt exceeds the wallet, so its key stays free. */
+  private void checkMarketplaceEndpoint(Child order) throws Exception {
+    String url = waitForUrl(order) + "/checkouts";
+    HttpResponse<String> unpaid = sendPost(url, CART.formatted(3));
+    HttpResponse<String> first = sendPost(url, CART.formatted(1));
+    HttpResponse<String> repeated = sendPost(url, CART.formatted(1));
+
+    assertThat(unpaid.body()).startsWith("Rolled back: 402");
+    assertThat(first.statusCode()).as(first.body()).isEqualTo(200);
+    assertThat(repeated.body()).isEqualTo(first.body());
+    assertThat(order.waitForLog("Cancelled courier (\\S+)"))
+        .isEqualTo(order.waitForLog("Booked courier (\\S+)"));
+    assertThat(order.waitForLog("Published order-placed \\{\"orderId\": (\\d+)}"))
+        .isEqualTo(first.body());
   }
 
   private static String startCluster(ChildProcesses processes) throws Exception {
@@ -191,6 +211,7 @@ class CheckoutTest {
     return http.send(
         HttpRequest.newBuilder(URI.create(url))
             .header("Content-Type", "application/json")
+            .header("Idempotency-Key", "request-1")
             .POST(HttpRequest.BodyPublishers.ofString(json))
             .build(),
         HttpResponse.BodyHandlers.ofString());

@@ -160,20 +160,22 @@ public final class DatabaseGuard {
     }
   }
 
-  /** Throws the {@code failure} of a first claim, unless {@link #verifyAtStartup} would continue. */
+  /**
+   * Throws the {@code failure} of a first claim, unless {@link #verifyAtStartup} would continue.
+   */
   public void deferClaim(Connection connection, SQLTransientException failure) throws SQLException {
-      if (!client.allowsDeferredStart()
-          || !(failure.getCause() instanceof QuorateException refusal)
-          || refusal.getCode() != ErrorCode.UNAVAILABLE
-          || checkpoints.readCheckpoint(connection) == 0
-          || inspector.readRole(connection) != Role.PRIMARY) {
-        throw failure;
-      }
-      LOGGER.warn(
-          "Resource {} serves only queries until the coordinator confirms its database: {}",
-          resourceName,
-          failure.getMessage());
+    if (!client.allowsDeferredStart()
+        || !(failure.getCause() instanceof QuorateException refusal)
+        || refusal.getCode() != ErrorCode.UNAVAILABLE
+        || checkpoints.readCheckpoint(connection) == 0
+        || inspector.readRole(connection) != Role.PRIMARY) {
+      throw failure;
     }
+    LOGGER.warn(
+        "Resource {} serves only queries until the coordinator confirms its database: {}",
+        resourceName,
+        failure.getMessage());
+  }
 
   /** Returns whether the coordinator has accepted a server's claim, and not refused it since. */
   public boolean hasAcceptedServer() {

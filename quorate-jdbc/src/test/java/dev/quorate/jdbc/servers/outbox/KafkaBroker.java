@@ -1,14 +1,16 @@
 package dev.quorate.jdbc.servers.outbox;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.List;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
 /** A Kafka broker in a child process, on loopback ports. Its topics have four partitions. */
 final class KafkaBroker implements AutoCloseable {
   private final Path directory;
@@ -34,7 +36,13 @@ final class KafkaBroker implements AutoCloseable {
         broker.session.timeout.ms=3000
         """
             .formatted(port, reservePort(), directory));
-    startJava("kafka.tools.StorageTool", "format", "-t", "c2hvcC1jbHVzdGVyLTAwMQ", "-c", settingsFile.toString());
+    startJava(
+        "kafka.tools.StorageTool",
+        "format",
+        "-t",
+        "c2hvcC1jbHVzdGVyLTAwMQ",
+        "-c",
+        settingsFile.toString());
     assertThat(process.waitFor()).as(Files.readString(directory.resolve("kafka.log"))).isZero();
     startBroker();
   }
@@ -71,7 +79,8 @@ final class KafkaBroker implements AutoCloseable {
     process =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("kafka.log").toFile()))
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve("kafka.log").toFile()))
             .start();
   }
 

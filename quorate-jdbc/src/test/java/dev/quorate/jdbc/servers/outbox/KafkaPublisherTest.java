@@ -1,41 +1,43 @@
 package dev.quorate.jdbc.servers.outbox;
 
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import static org.awaitility.Awaitility.await;
-import java.util.concurrent.locks.LockSupport;
-import java.sql.Connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.Set;
-import java.util.concurrent.Executors;
-import java.util.List;
-import java.util.HashMap;
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import java.util.HashSet;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.outbox.kafka.KafkaPublisher;
-import dev.quorate.client.GlobalTransaction;
-import java.util.concurrent.ExecutorService;
-import java.util.stream.IntStream;
-import java.nio.file.Path;
-import java.sql.PreparedStatement;
-import dev.quorate.jdbc.servers.WrappedDatabase;
-import java.time.Duration;
 import dev.quorate.jdbc.servers.Engine;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import dev.quorate.jdbc.servers.WrappedDatabase;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /**
  * Open-loop checkouts publish to a real broker, which is killed and restarted. {@code
  * scripts/check-kafka} sets the properties for a long outage or a high rate.
@@ -60,7 +62,8 @@ class KafkaPublisherTest {
     }
 
     static Event decodeRecord(ConsumerRecord<String, String> record) {
-      long[] fields = Arrays.stream(record.value().trim().split(" ")).mapToLong(Long::parseLong).toArray();
+      long[] fields =
+          Arrays.stream(record.value().trim().split(" ")).mapToLong(Long::parseLong).toArray();
       return new Event(record.key(), fields[0], fields[1], fields[2]);
     }
   }
@@ -74,7 +77,8 @@ class KafkaPublisherTest {
   void brokerGetsExactlyTheCommittedEventsInOrder(@TempDir Path directory) throws Exception {
     ExecutorService threads = Executors.newFixedThreadPool(65);
     try (KafkaBroker broker = new KafkaBroker(directory);
-        KafkaPublisher publisher = new KafkaPublisher(Map.of("bootstrap.servers", broker.getAddress()));
+        KafkaPublisher publisher =
+            new KafkaPublisher(Map.of("bootstrap.servers", broker.getAddress()));
         WrappedDatabase database = createDatabase();
         Outbox outbox = Outbox.open(database.getInstance().getDataSource())) {
       outbox.startPublisher(publisher);
@@ -116,19 +120,25 @@ class KafkaPublisherTest {
 
   @Test
   void settingThatCanLoseEventsIsRefused() {
-    assertThatThrownBy(() -> new KafkaPublisher(Map.of("bootstrap.servers", "127.0.0.1:1", "acks", 1)))
+    assertThatThrownBy(
+            () -> new KafkaPublisher(Map.of("bootstrap.servers", "127.0.0.1:1", "acks", 1)))
         .hasMessage("acks must be all, but is 1");
   }
 
   private static WrappedDatabase createDatabase() throws Exception {
     WrappedDatabase database = new WrappedDatabase(Engine.POSTGRESQL);
-    database.getDatabase().execute("CREATE TABLE product (id INT PRIMARY KEY, sold BIGINT NOT NULL)");
-    database.getDatabase().execute("INSERT INTO product SELECT generate_series(0, " + PRODUCT_COUNT + "), 0");
+    database
+        .getDatabase()
+        .execute("CREATE TABLE product (id INT PRIMARY KEY, sold BIGINT NOT NULL)");
+    database
+        .getDatabase()
+        .execute("INSERT INTO product SELECT generate_series(0, " + PRODUCT_COUNT + "), 0");
     database.getInstance().getPool().setMaximumPoolSize(32);
     return database;
   }
 
-  private void runLoad(ExecutorService threads, WrappedDatabase database, Outbox outbox, int durationS)
+  private void runLoad(
+      ExecutorService threads, WrappedDatabase database, Outbox outbox, int durationS)
       throws Exception {
     List<Future<?>> checkouts = new ArrayList<>();
     long startNanos = System.nanoTime();
@@ -144,20 +154,24 @@ class KafkaPublisherTest {
   }
 
   /** The first event is ordered by a product's row, and the others within their transaction. */
-  private void runCheckout(WrappedDatabase database, Outbox outbox, long arrivalNanos, boolean isDeclined) {
+  private void runCheckout(
+      WrappedDatabase database, Outbox outbox, long arrivalNanos, boolean isDeclined) {
     int productId = (int) (PRODUCT_COUNT * Math.pow(ThreadLocalRandom.current().nextDouble(), 2));
     List<Event> events = new ArrayList<>();
     try (GlobalTransaction transaction = database.getInstance().getClient().begin(TIMEOUT)) {
       try (Connection connection = database.getInstance().getDataSource().getConnection();
-          PreparedStatement update = connection.prepareStatement("UPDATE product SET sold = sold + 1 WHERE id = ?");
-          PreparedStatement query = connection.prepareStatement("SELECT sold FROM product WHERE id = ?")) {
+          PreparedStatement update =
+              connection.prepareStatement("UPDATE product SET sold = sold + 1 WHERE id = ?");
+          PreparedStatement query =
+              connection.prepareStatement("SELECT sold FROM product WHERE id = ?")) {
         connection.setAutoCommit(false);
         update.setInt(1, productId);
         update.executeUpdate();
         query.setInt(1, productId);
         try (ResultSet row = query.executeQuery()) {
           row.next();
-          events.add(new Event("product-" + productId, row.getLong(1), transaction.getId(), arrivalNanos));
+          events.add(
+              new Event("product-" + productId, row.getLong(1), transaction.getId(), arrivalNanos));
         }
         for (int number = 1; number < EVENTS_PER_CHECKOUT; number++) {
           events.add(new Event("order-" + transaction, number, transaction.getId(), arrivalNanos));
@@ -187,13 +201,16 @@ class KafkaPublisherTest {
             Map.of("bootstrap.servers", address, "auto.offset.reset", "earliest"),
             new StringDeserializer(),
             new StringDeserializer())) {
-      consumer.assign(IntStream.range(0, 4).mapToObj(index -> new TopicPartition(TOPIC, index)).toList());
+      consumer.assign(
+          IntStream.range(0, 4).mapToObj(index -> new TopicPartition(TOPIC, index)).toList());
       while (isConsuming) {
         for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(100))) {
           byte[] id = record.headers().lastHeader(KafkaPublisher.EVENT_ID_HEADER).value();
           if (eventIds.add(new String(id, UTF_8))) {
             Event event = Event.decodeRecord(record);
-            assertThat(event.number()).as("%s", event).isEqualTo(numbersByKey.merge(event.key(), 1L, Long::sum));
+            assertThat(event.number())
+                .as("%s", event)
+                .isEqualTo(numbersByKey.merge(event.key(), 1L, Long::sum));
             latencyNanosByEvent.put(event, System.nanoTime() - event.arrivalNanos());
           } else {
             duplicateCount++;
@@ -205,7 +222,9 @@ class KafkaPublisherTest {
   }
 
   private void waitForCommittedEvents(Future<?> consumer) throws Exception {
-    await().atMost(TIMEOUT).until(() -> consumer.isDone() || latencyNanosByEvent.size() >= committedEvents.size());
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> consumer.isDone() || latencyNanosByEvent.size() >= committedEvents.size());
     if (consumer.isDone()) {
       consumer.get();
     }

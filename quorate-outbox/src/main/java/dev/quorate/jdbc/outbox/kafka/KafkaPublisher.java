@@ -1,19 +1,21 @@
 package dev.quorate.jdbc.outbox.kafka;
 
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.Producer;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
-import java.util.HashMap;
+
+import dev.quorate.jdbc.outbox.EventPublisher;
 import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.outbox.OutboxEvent;
 import java.time.Duration;
-import dev.quorate.jdbc.outbox.EventPublisher;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
 /**
  * Sends events to Kafka, with their topic, key and payload, and their id in the header {@link
  * #EVENT_ID_HEADER}. The application provides {@code org.apache.kafka:kafka-clients}.
@@ -33,7 +35,8 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
     requireSetting(values, ProducerConfig.ACKS_CONFIG, "all", "-1");
     requireSetting(values, "partitioner.ignore.keys", "false");
     if (values.containsKey(ProducerConfig.TRANSACTIONAL_ID_CONFIG)) {
-      throw new IllegalArgumentException("Remove transactional.id: every event has committed already");
+      throw new IllegalArgumentException(
+          "Remove transactional.id: every event has committed already");
     }
     // The relay forms the batches, and a delay would limit the rate of a busy key.
     values.putIfAbsent(ProducerConfig.LINGER_MS_CONFIG, 0);
@@ -47,7 +50,8 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
   public Future<?> sendEvent(OutboxEvent event) {
     String key = event.key();
     ProducerRecord<byte[], byte[]> record =
-        new ProducerRecord<>(event.topic(), key == null ? null : key.getBytes(UTF_8), event.payload());
+        new ProducerRecord<>(
+            event.topic(), key == null ? null : key.getBytes(UTF_8), event.payload());
     record.headers().add(EVENT_ID_HEADER, event.id().toString().getBytes(UTF_8));
     return producer.send(record);
   }
@@ -61,7 +65,8 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
   private static void requireSetting(Map<String, Object> values, String name, String... allowed) {
     Object value = values.computeIfAbsent(name, absent -> allowed[0]);
     if (!List.of(allowed).contains(value.toString())) {
-      throw new IllegalArgumentException("%s must be %s, but is %s".formatted(name, allowed[0], value));
+      throw new IllegalArgumentException(
+          "%s must be %s, but is %s".formatted(name, allowed[0], value));
     }
   }
 }

@@ -1,9 +1,8 @@
 package dev.quorate.spring.internal.events;
 
-import org.springframework.transaction.IllegalTransactionStateException;
-import dev.quorate.jdbc.outbox.EventPublisher;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.outbox.EventPublisher;
 import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.outbox.OutboxBacklog;
 import dev.quorate.protocol.FormatVersions;
@@ -32,10 +31,12 @@ import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.jdbc.datasource.SimpleConnectionHandle;
 import org.springframework.scheduling.concurrent.ExecutorConfigurationSupport;
 import org.springframework.scheduling.config.TaskManagementConfigUtils;
+import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
- * The outboxes of a service's wrapped databases. A service without a durable listener or a publisher opens none.
+ * The outboxes of a service's wrapped databases. A service without a durable listener or a
+ * publisher opens none.
  */
 public final class DurableEvents implements SmartLifecycle {
   private static final Logger LOGGER = LoggerFactory.getLogger(DurableEvents.class);
@@ -113,7 +114,11 @@ public final class DurableEvents implements SmartLifecycle {
 
   /** Adds an event to the thread's local transaction, or else stores it in one of its own. */
   private void storeEvent(
-      String destination, String topic, @Nullable String key, @Nullable TransactionContext context, byte[] payload) {
+      String destination,
+      String topic,
+      @Nullable String key,
+      @Nullable TransactionContext context,
+      byte[] payload) {
     boolean hasTransaction = TransactionSynchronizationManager.isActualTransactionActive();
     if (hasTransaction
         && !TransactionSynchronizationManager.isCurrentTransactionReadOnly()
@@ -122,15 +127,15 @@ public final class DurableEvents implements SmartLifecycle {
     }
     Map.Entry<DataSource, Outbox> primary = obtainOutboxes().entrySet().iterator().next();
     Runnable insertion =
-            () -> {
-              try (Connection connection = primary.getKey().getConnection()) {
-                connection.setAutoCommit(true);
-                primary.getValue().publishEvent(connection, destination, topic, key, payload);
-              } catch (SQLException failure) {
-                throw new UncategorizedSQLException(
-                    "Storing an event for " + destination, null, failure);
-              }
-            };
+        () -> {
+          try (Connection connection = primary.getKey().getConnection()) {
+            connection.setAutoCommit(true);
+            primary.getValue().publishEvent(connection, destination, topic, key, payload);
+          } catch (SQLException failure) {
+            throw new UncategorizedSQLException(
+                "Storing an event for " + destination, null, failure);
+          }
+        };
     if (context != null) {
       SeparateEvent event = new SeparateEvent(context, insertion);
       if (!hasTransaction || !event.tryDeferEvent()) {
@@ -203,7 +208,8 @@ public final class DurableEvents implements SmartLifecycle {
         && !holder.getConnection().isReadOnly();
   }
 
-  private boolean tryJoinTransaction(String destination, String topic, @Nullable String key, byte[] payload) {
+  private boolean tryJoinTransaction(
+      String destination, String topic, @Nullable String key, byte[] payload) {
     try {
       for (Outbox outbox : obtainOutboxes().values()) {
         for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
@@ -237,7 +243,7 @@ public final class DurableEvents implements SmartLifecycle {
     try {
       for (OutboxBacklog backlog : outbox.listBacklogs()) {
         if (!listeners.containsKey(backlog.destination())
-&& !backlog.destination().equals(Outbox.BROKER_DESTINATION)) {
+            && !backlog.destination().equals(Outbox.BROKER_DESTINATION)) {
           LOGGER.warn(
               "{} stored events are for {}, which is no listener method of this instance. If that was renamed, set its id to this name",
               backlog.eventCount(),

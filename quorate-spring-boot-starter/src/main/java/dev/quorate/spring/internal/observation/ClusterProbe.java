@@ -1,7 +1,6 @@
 package dev.quorate.spring.internal.observation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.client.ErrorCode;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.springframework.core.NestedExceptionUtils;
 
 /** Asks the leaders that this service needs for a linearizable read, which needs a majority. */
@@ -37,7 +37,8 @@ final class ClusterProbe {
    */
   Map<String, Boolean> probeGroups() {
     Map<String, Boolean> results =
-        FutureWaits.joinResult(obtainProbe().copy().completeOnTimeout(Map.of(), MAX_WAIT_MS, MILLISECONDS));
+        FutureWaits.joinResult(
+            obtainProbe().copy().completeOnTimeout(Map.of(), MAX_WAIT_MS, MILLISECONDS));
     return results.isEmpty() ? lastResults : results;
   }
 

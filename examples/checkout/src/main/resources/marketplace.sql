@@ -1,0 +1,1 @@
+CREATE TABLE IF NOT EXISTS receipt (business_key VARCHAR(1024) PRIMARY KEY, order_id BIGINT NOT NULL);
