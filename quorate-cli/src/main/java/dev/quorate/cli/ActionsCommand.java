@@ -2,7 +2,6 @@ package dev.quorate.cli;
 
 import dev.quorate.client.tcc.TccStoreException;
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.tcc.ActionRepair;
 import dev.quorate.jdbc.tcc.FailureTable;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
