@@ -1,7 +1,6 @@
 package dev.quorate.client.tcc;
 
 import dev.quorate.client.tcc.BranchRecord.TryState;
-import dev.quorate.client.tcc.CallbackFailure.Callback;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -80,7 +79,7 @@ final class BranchFinisher {
 
   /** Returns whether the callback has succeeded. The record is then a barrier. */
   boolean confirmBranch(BranchRecord record, long term) {
-    Optional<BranchRecord> claim = runCallback(record, term, Callback.CONFIRM);
+    Optional<BranchRecord> claim = runCallback(record, term, CallbackFailure.Callback.CONFIRM);
     claim.ifPresent(
         claimed -> RecordUpdates.updateRecord(store, claimed, current -> endRecord(current, term)));
     return claim.isPresent();
@@ -88,7 +87,7 @@ final class BranchFinisher {
 
   /** Returns whether the callback has succeeded, and the try has not ended meanwhile. */
   boolean cancelBranch(BranchRecord record, long term) {
-    BranchRecord claimed = runCallback(record, term, Callback.CANCEL).orElse(null);
+    BranchRecord claimed = runCallback(record, term, CallbackFailure.Callback.CANCEL).orElse(null);
     return claimed != null
         && RecordUpdates.updateRecord(
                 store, claimed, current -> completeCancel(claimed, current, term))
@@ -121,7 +120,8 @@ final class BranchFinisher {
   }
 
   /** Returns the claimed version of {@code record} if the callback has succeeded or is skipped. */
-  private Optional<BranchRecord> runCallback(BranchRecord record, long term, Callback callback) {
+  private Optional<BranchRecord> runCallback(
+      BranchRecord record, long term, CallbackFailure.Callback callback) {
     BranchRecord claimed =
         record.withLease(store.readTimeMs() + options.callbackLease().toMillis());
     long startNanos = System.nanoTime();
@@ -164,11 +164,11 @@ final class BranchFinisher {
   }
 
   /** Returns the callback's exception, or null. */
-  private @Nullable Exception invokeAction(BranchRecord record, Callback callback) {
+  private @Nullable Exception invokeAction(BranchRecord record, CallbackFailure.Callback callback) {
     String idempotencyKey = ActionRegistry.formatIdempotencyKey(record);
     try {
       RegisteredAction action = actions.getAction(record.actionName());
-      if (callback == Callback.CONFIRM) {
+      if (callback == CallbackFailure.Callback.CONFIRM) {
         action.confirm(idempotencyKey, record);
       } else {
         action.cancel(idempotencyKey, record);
