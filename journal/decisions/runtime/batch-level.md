@@ -1,6 +1,6 @@
 # One batch level for every wait
 
-Status: current.
+Status: superseded by [Spending latency only where packets are scarce](latency-budget.md).
 
 It supersedes the fixed limits of [wake-ups.md](wake-ups.md) and [frame-pacing.md](frame-pacing.md), which now apply at full load, and removes the [fastest quorum](../consensus/fastest-quorum.md).
 

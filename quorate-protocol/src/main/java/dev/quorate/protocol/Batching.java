@@ -3,9 +3,10 @@ package dev.quorate.protocol;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 /**
- * The one rule for the waits that form batches on a caller's path: each has a limit at full load,
- * which the leader's <em>batch level</em> scales. The level follows the node's request rate, from
- * 0, at which nothing waits, to {@link #FULL_LEVEL}. See journal/decisions/runtime/batch-level.md.
+ * The one rule for the waits that form batches on a caller's path: a node spends latency on them in
+ * proportion to its <em>load level</em>, which follows its request rate, and to the round trip to
+ * its peers, which rises when the network or the threads queue. Levels range from 0, at which
+ * nothing waits, to {@link #FULL_LEVEL}. See journal/decisions/runtime/latency-budget.md.
  */
 public final class Batching {
   public static final int FULL_LEVEL = 100;
@@ -16,6 +17,13 @@ public final class Batching {
   /** The longest time that a reply, and by default a request, waits to share a frame. */
   public static final int MAX_FRAME_DELAY_MS = 20;
 
+  /** Up to this round trip, a frame costs its sender less than a wait for others would. */
+  public static final int FAST_ROUND_TRIP_US = 500;
+
+  private static final int SLOW_ROUND_TRIP_US = 2_000;
+  private static final int MIN_TURN_INTERVAL_US = 250;
+  private static final int MAX_TURN_INTERVAL_US = 500;
+  private static final int TURNS_PER_ROUND_TRIP = 4;
   private static final int ROUND_TRIPS_PER_DEFERRAL = 32;
 
   private Batching() {}
@@ -23,6 +31,20 @@ public final class Batching {
   /** Returns the part of {@code fullLimit}, in any unit of time, that applies at {@code level}. */
   public static long scaleLimit(long fullLimit, int level) {
     return fullLimit * Math.max(0, Math.min(level, FULL_LEVEL)) / FULL_LEVEL;
+  }
+
+  /** Returns the <em>batch level</em>, which scales the waits of requests and replies. */
+  public static int computeBatchLevel(int loadLevel, int roundTripUs) {
+    int excessUs = Math.max(0, Math.min(roundTripUs, SLOW_ROUND_TRIP_US) - FAST_ROUND_TRIP_US);
+    return loadLevel * excessUs / (SLOW_ROUND_TRIP_US - FAST_ROUND_TRIP_US);
+  }
+
+  /** Returns the shortest mean time between the starts of two turns of a node's thread. */
+  public static long computeTurnIntervalNanos(int loadLevel, int roundTripUs) {
+    return MICROSECONDS.toNanos(
+        Math.min(
+            scaleLimit(MAX_TURN_INTERVAL_US, loadLevel),
+            Math.max(MIN_TURN_INTERVAL_US, roundTripUs / TURNS_PER_ROUND_TRIP)));
   }
 
   /** Returns how long after an entry the commands that nobody awaits get an entry of their own. */

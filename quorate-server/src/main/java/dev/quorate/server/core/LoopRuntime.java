@@ -24,10 +24,10 @@ public interface LoopRuntime extends Executor {
   /** Writes the messages given to {@link #sendToNode} now, instead of at the end of the turn. */
   void flushPeerMessages();
 
-  /** Counts requests whose callers wait, from which a node derives its batch level. */
+  /** Counts requests whose callers wait, from which a node derives its load level. */
   default void recordAwaitedRequests(int requestCount) {}
 
-  /** Returns the node's {@link Batching batch level}. */
+  /** Returns the thread's {@link Batching#computeBatchLevel batch level}. */
   default int getBatchLevel() {
     return 0;
   }

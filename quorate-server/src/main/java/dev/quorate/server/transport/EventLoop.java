@@ -50,9 +50,10 @@ final class EventLoop implements Executor {
   private final byte[] scratch = new byte[SCRATCH_BYTES];
 
   private final AtomicLong busyNanos = new AtomicLong();
+  private final AtomicLong turnCount = new AtomicLong();
   private BooleanSupplier turnFinisher = () -> false;
   private BooleanSupplier workAfterOutput = () -> false;
-  private int batchLevel;
+  private long turnIntervalNanos;
   private boolean isInTurn;
   private long turnStartNanos;
   private long previousWaitNanos;
@@ -118,6 +119,11 @@ final class EventLoop implements Executor {
     return busyNanos.get();
   }
 
+  /** Returns the number of finished turns. Any thread may call it. */
+  long getTurnCount() {
+    return turnCount.get();
+  }
+
   void scheduleRepeatedly(Runnable task, long intervalMs) {
     var _ = nettyLoop.scheduleWithFixedDelay(() -> runGuarded(task), 0, intervalMs, MILLISECONDS);
   }
@@ -158,9 +164,9 @@ final class EventLoop implements Executor {
     return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
   }
 
-  /** Sets the level of the {@link TurnLimiter}. */
-  void setBatchLevel(int level) {
-    batchLevel = level;
+  /** Sets the interval of the {@link TurnLimiter}; 0 disables it. */
+  void setTurnIntervalNanos(long intervalNanos) {
+    turnIntervalNanos = intervalNanos;
   }
 
   /** Sets whether the loop polls for {@link #POLL_NANOS} before it sleeps, while input is dense. */
@@ -201,11 +207,12 @@ final class EventLoop implements Executor {
       hasWork |= workAfterOutput.getAsBoolean();
       isInTurn = false;
       long endNanos = System.nanoTime();
+      turnCount.incrementAndGet();
       busyNanos.addAndGet(endNanos - turnStartNanos);
-      if (batchLevel > 0) {
+      if (turnIntervalNanos > 0) {
         // A parked loop watches no socket, so senders do not pay for waking it.
         LockSupport.parkNanos(
-            turnLimiter.computeNextStartNanos(turnStartNanos, batchLevel) - endNanos);
+            turnLimiter.computeNextStartNanos(turnStartNanos, turnIntervalNanos) - endNanos);
       }
     }
   }

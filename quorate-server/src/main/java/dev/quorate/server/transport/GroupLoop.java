@@ -141,12 +141,12 @@ final class GroupLoop implements LoopRuntime {
 
   @Override
   public void recordAwaitedRequests(int requestCount) {
-    context.batchLevel().recordRequests(requestCount);
+    context.loadLevel().recordRequests(requestCount);
   }
 
   @Override
   public int getBatchLevel() {
-    return context.batchLevel().getLevel();
+    return thread.getBatchLevel();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.quorate.server.transport;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
+import dev.quorate.protocol.Batching;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.DataDirectory;
 import dev.quorate.server.core.HostedGroup;
@@ -19,7 +18,7 @@ import java.util.function.Supplier;
  * each peer per turn.
  */
 final class LoopThread implements PeerLinks.Listener {
-  /** From this batch level, the pause between turns is longer than a poll. */
+  /** From this load level, the pause between turns is longer than a poll. */
   private static final int MAX_POLLING_LEVEL = 20;
 
   private final NodeContext context;
@@ -32,6 +31,7 @@ final class LoopThread implements PeerLinks.Listener {
   private Supplier<List<String>> revocationSource = List::of;
   private Consumer<List<String>> revocationHandler = _ -> {};
   private int roundTripUs;
+  private int batchLevel;
   private boolean isTickScheduled;
 
   LoopThread(NodeContext context, int threadIndex, EventLoop eventLoop, List<GroupLoop> allLoops) {
@@ -61,6 +61,10 @@ final class LoopThread implements PeerLinks.Listener {
 
   int getRoundTripUs() {
     return roundTripUs;
+  }
+
+  int getBatchLevel() {
+    return batchLevel;
   }
 
   void addLoop(GroupLoop loop) {
@@ -149,14 +153,15 @@ final class LoopThread implements PeerLinks.Listener {
     roundTripUs = peers.findShortestRoundTripUs();
     // On a slower network a wake-up is a small part of a wait, and the added packets would cost a
     // lock's holder more than the pauses do.
-    boolean isNetworkFast = MICROSECONDS.toNanos(roundTripUs) < TurnLimiter.INTERVAL_NANOS;
-    int batchLevel = context.batchLevel().getLevel();
+    boolean isNetworkFast = roundTripUs < Batching.FAST_ROUND_TRIP_US;
+    int loadLevel = context.loadLevel().getLevel();
     if (isNetworkFast && isAnyLockContended()) {
-      batchLevel = 0;
+      loadLevel = 0;
       roundTripUs = 0;
     }
-    eventLoop.setBatchLevel(batchLevel);
-    eventLoop.setPolling(mayPoll && isNetworkFast && batchLevel < MAX_POLLING_LEVEL);
+    batchLevel = Batching.computeBatchLevel(loadLevel, roundTripUs);
+    eventLoop.setTurnIntervalNanos(Batching.computeTurnIntervalNanos(loadLevel, roundTripUs));
+    eventLoop.setPolling(mayPoll && isNetworkFast && loadLevel < MAX_POLLING_LEVEL);
     loops.forEach(loop -> loop.getCore().tick());
     isTickScheduled = false;
     scheduleTick();

@@ -12,8 +12,9 @@ final class LoopThreads {
   private final List<GroupLoop> loops = new ArrayList<>();
   private final List<LoopThread> threads = new ArrayList<>();
   private final ThreadCountPolicy policy;
-  private final BatchLevelMeter batchLevel;
+  private final LoadLevelMeter loadLevel;
   private final long[] sampledBusyNanos;
+  private final long[] sampledTurnCounts;
   private long sampleNanos = System.nanoTime();
 
   LoopThreads(NodeContext context, IntFunction<EventLoop> eventLoopFactory) {
@@ -22,9 +23,10 @@ final class LoopThreads {
       threads.add(new LoopThread(context, index, eventLoopFactory.apply(index), loops));
       loops.add(new GroupLoop(context, index, threads.getLast(), loops));
     }
-    batchLevel = context.batchLevel();
+    loadLevel = context.loadLevel();
     policy = new ThreadCountPolicy(loopCount);
     sampledBusyNanos = new long[loopCount];
+    sampledTurnCounts = new long[loopCount];
   }
 
   List<GroupLoop> getLoops() {
@@ -69,10 +71,16 @@ final class LoopThreads {
   private void adjustToLoad() {
     long intervalNanos = System.nanoTime() - sampleNanos;
     sampleNanos += intervalNanos;
-    batchLevel.updateLevel(intervalNanos);
+    loadLevel.updateLevel(intervalNanos);
     double[] utilizations = new double[threads.size()];
+    double[] turnsPerS = new double[threads.size()];
     for (int index = 0; index < utilizations.length; index++) {
-      long busyNanos = threads.get(index).getEventLoop().getBusyNanos();
+      EventLoop eventLoop = threads.get(index).getEventLoop();
+      long turnCount = eventLoop.getTurnCount();
+      turnsPerS[index] =
+          1e9 * (double) (turnCount - sampledTurnCounts[index]) / (double) intervalNanos;
+      sampledTurnCounts[index] = turnCount;
+      long busyNanos = eventLoop.getBusyNanos();
       utilizations[index] = (double) (busyNanos - sampledBusyNanos[index]) / intervalNanos;
       sampledBusyNanos[index] = busyNanos;
     }
@@ -80,7 +88,7 @@ final class LoopThreads {
     if (threads.getFirst().getPeers().isAnyLinkFailing()) {
       policy.useAllThreads();
     }
-    setThreadCount(policy.updateThreadCount(utilizations));
+    setThreadCount(policy.updateThreadCount(utilizations, turnsPerS));
   }
 
   /** The first thread always runs a loop, so it knows the peers that the others will need. */

@@ -16,5 +16,5 @@ record NodeContext(
     LoopLayout layout,
     SocketProvider sockets,
     SchedulingDelayMeter schedulingDelay,
-    BatchLevelMeter batchLevel,
+    LoadLevelMeter loadLevel,
     Executor backgroundExecutor) {}

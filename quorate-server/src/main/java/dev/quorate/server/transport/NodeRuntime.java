@@ -74,7 +74,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
             new LoopLayout(groupCount, loopCount),
             sockets,
             new SchedulingDelayMeter(),
-            new BatchLevelMeter(),
+            new LoadLevelMeter(),
             background);
 
     for (int index = 0; index < acceptorCount; index++) {

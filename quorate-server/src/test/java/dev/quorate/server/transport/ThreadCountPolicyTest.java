@@ -2,6 +2,7 @@ package dev.quorate.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class ThreadCountPolicyTest {
@@ -16,6 +17,20 @@ class ThreadCountPolicyTest {
     assertThat(runFor(8_000, 0.1, 0.1, 0.1, 0.1)).isEqualTo(1);
     assertThat(runFor(500, 0.35, 0.35, 0.35, 0.35)).isEqualTo(4);
     assertThat(runFor(60_000, 0.35, 0.35, 0.35, 0.35)).isEqualTo(2);
+  }
+
+  @Test
+  void busyThreadWithShortTurnsKeepsItsLoops() {
+    runFor(10_000, 0.1, 0.1, 0.1, 0.1);
+
+    assertThat(runFor(2_000, 0.24, 0.24, 0.24, 0.24)).isEqualTo(1);
+  }
+
+  @Test
+  void threadWithLongTurnsIsSplitInTwo() {
+    runFor(10_000, 0.1, 0.1, 0.1, 0.1);
+
+    assertThat(runFor(2_000, 0.28, 0.28, 0.28, 0.28)).isEqualTo(2);
   }
 
   @Test
@@ -51,12 +66,17 @@ class ThreadCountPolicyTest {
 
   private int runFor(int durationMs, double... loopDemands) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += ThreadCountPolicy.INTERVAL_MS) {
-      double[] utilizations = new double[LOOP_COUNT];
+      double[] demands = new double[LOOP_COUNT];
       for (int index = 0; index < LOOP_COUNT; index++) {
-        int threadIndex = ThreadCountPolicy.computeThreadIndex(index, LOOP_COUNT, threadCount);
-        utilizations[threadIndex] = Math.min(1, utilizations[threadIndex] + loopDemands[index]);
+        demands[ThreadCountPolicy.computeThreadIndex(index, LOOP_COUNT, threadCount)] +=
+            loopDemands[index];
       }
-      threadCount = policy.updateThreadCount(utilizations);
+      double[] utilizations = Arrays.stream(demands).map(demand -> Math.min(1, demand)).toArray();
+      double[] turnsPerS =
+          Arrays.stream(demands)
+              .map(demand -> demand < 1 ? 3_000 : demand < 1.2 ? 1_000 : 300)
+              .toArray();
+      threadCount = policy.updateThreadCount(utilizations, turnsPerS);
     }
     return threadCount;
   }

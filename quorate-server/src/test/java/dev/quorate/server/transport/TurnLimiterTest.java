@@ -2,7 +2,6 @@ package dev.quorate.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.protocol.Batching;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,17 +14,19 @@ class TurnLimiterTest {
   @Test
   void burstAfterAnIdlePeriodDoesNotWait() {
     for (int count = 0; count < TurnLimiter.BURST_TURN_COUNT; count++) {
-      assertThat(limiter.computeNextStartNanos(SECOND_NANOS, Batching.FULL_LEVEL))
+      assertThat(limiter.computeNextStartNanos(SECOND_NANOS, 500_000))
           .isLessThanOrEqualTo(SECOND_NANOS);
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"100, 2000", "50, 4000", "0, 10000"})
-  void continuousInputGetsTheTurnRateOfItsLevelDespiteLateWakeUps(int level, int expectedCount) {
+  @CsvSource({"500000, 2000", "250000, 4000", "0, 10000"})
+  void continuousInputGetsTheTurnRateOfItsIntervalDespiteLateWakeUps(
+      long intervalNanos, int expectedCount) {
     int turnCount = 0;
     for (long nowNanos = SECOND_NANOS; nowNanos < 2 * SECOND_NANOS; turnCount++) {
-      nowNanos = Math.max(nowNanos, limiter.computeNextStartNanos(nowNanos, level)) + 100_000;
+      nowNanos =
+          Math.max(nowNanos, limiter.computeNextStartNanos(nowNanos, intervalNanos)) + 100_000;
     }
 
     assertThat(turnCount)

@@ -4,10 +4,10 @@ import dev.quorate.protocol.Batching;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Derives a node's {@link Batching batch level} from the rate of the requests that callers wait
- * for. Unlike a response time, that rate does not rise with the waits that it causes.
+ * Derives a node's {@link Batching load level} from the rate of the requests that callers wait for.
+ * Unlike a response time, that rate does not rise with the waits that it causes.
  */
-final class BatchLevelMeter {
+final class LoadLevelMeter {
   /** Up to this rate, a wait would gather too few requests to pay for its latency. */
   static final int MIN_REQUESTS_PER_S = 2_000;
 

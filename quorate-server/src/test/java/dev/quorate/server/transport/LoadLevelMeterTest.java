@@ -6,8 +6,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class BatchLevelMeterTest {
-  private final BatchLevelMeter meter = new BatchLevelMeter();
+class LoadLevelMeterTest {
+  private final LoadLevelMeter meter = new LoadLevelMeter();
 
   @ParameterizedTest
   @CsvSource({"0, 0", "2000, 0", "6000, 50", "10000, 100", "1000000, 100"})

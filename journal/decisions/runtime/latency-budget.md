@@ -1,0 +1,61 @@
+# Spending latency only where packets are scarce
+
+Status: current.
+
+It supersedes [one batch level for every wait](batch-level.md), and the signal of [shared threads](shared-threads.md).
+
+Figures are for `checkout.toml` on a 32-core virtual machine, over loopback with fsync, unless stated. Variants are single phases of 2 or 3 s within one warm run, so rows of one table compare and
+tables do not. The p99 of so short a phase depends on whether it met a collection. CPU is in µs per checkout: the loops of three nodes, and the services with the load.
+
+## Problem
+
+`--saturate` stopped at 9,300 checkouts/s with a p50 near 30 ms and half of the cores idle. From 5,000/s every wait had the length that was tuned on a network limited by packets.
+
+**Roofline.** A checkout is seven consensus rounds in series. The floor of a round was 0.62 ms, and under load an entry also waits for half of the sync in progress. That makes about 6 ms.
+
+## What each wait costs
+
+| `memory`, no steal; p50, p99 (ms); nodes' loops; segments | 10,000/s | 20,000/s | 40,000/s |
+|---|---|---|---|
+| Before: held frames and replies, turns 0.5 ms apart, 4 threads | 18.1, 33; 510; 23 | 26.1, 45; 336; 16 | 29.9, 48; 200; 11 |
+| Nothing held, turns 0.25 ms apart, 4 threads | 11.5, 19; 698; 31 | 13.5, 30; 456; 25 | 23.6, 52; 257; 19 |
+| The same with 2 threads | 12.4, 19; 487; 26 | 17.6, 39; 287; 22 | 44.1, 86; 150; 15 |
+| The same with 1 thread | 19.0, 32; 298; 23 | 57.4, 157; 153; 16 | |
+| 2 threads, no pause | | 14.6, 28; 297; 23 | |
+| 2 threads, turns 0.5 ms apart | | 21.1, 42; 258; 21 | |
+| 2 threads, turns 0.25 ms apart, held frames and replies | | | 38.7, 75; 147; 8 |
+
+| SQLite, no steal; p50, p99 (ms); nodes' loops; services and load | 10,000/s | 18,000/s |
+|---|---|---|
+| Before, with 2 and 4 threads | 30.6, 49; 469; 1,449 | 57.8, 173; 326; 958 |
+| Nothing held, turns 0.25 ms apart, 4 threads | 22.2, 46; 702; 1,400 | 60.9, 262; 446; 985 |
+| **The same with 2 threads** | **18.6, 32**; 563; 1,399 | **33.2, 70**; 320; 1,036 |
+| The same with 1 thread | 48.5, 82; 302; 1,298 | 117.6, 188; 169; 983 |
+| 2 threads, held frames and replies | | 42.7, 76; 246; 1,047 |
+
+- **Holding saves the services no CPU.** An instance's connection has about one request in flight, so there is little to merge. It pays only once a node's threads are saturated.
+- **Four threads were slower than two beside busy services.** They sleep between turns, and wake behind a running service loop: the run queues held 8 threads on average, against 2.4.
+- **A shorter cap on the holds is the worst of both.** With 3 cores of steal at 40,000/s, caps of 1 ms for frames and 2 ms for replies gave 33 ms and 17 segments, against 31 ms and 18.5 without holds.
+
+## The rule
+
+| Option | Verdict |
+|---|---|
+| Higher thresholds for the request rate | Rejected: a network limited by packets needs the holds from 5,000/s, and loopback not at 40,000/s |
+| A fixed budget per wait, as a cap on each hold | Rejected, see above |
+| A controller that raises the level while the round trip exceeds its long-term minimum | Not built. It needs a minimum that survives route changes, and it would oscillate |
+| **The request rate, times a ramp over the round trip from 0.5 to 2 ms** | Chosen |
+
+The round trip between loops was 0.11 to 0.44 ms on loopback while the threads kept up, and 0.8 to 1.8 ms when one was saturated. So one signal covers distance, a queue in the network and a shortage of
+processors, and its feedback is negative. Separate machines with a round trip of 2 ms or more keep the waits that were tuned on them.
+
+## The thread count
+
+Without held frames a thread is 90% busy long before it is slow, so utilization alone would select four threads from 10,000/s. The length of a turn now tells the cases apart.
+
+| Mean turn (ms) | 0.19 | 0.22 | 0.34 | 0.35 | 0.41 | 1.0 | 1.1 | 2.1 |
+|---|---|---|---|---|---|---|---|---|
+| Utilization (%) | 76 | 88 | 90 | 93 | 94 | 95 | 96 | 96 |
+| p50 over that with twice the threads | 1.1 | 0.8 | 1.3 | 1.5 | 0.5 | 1.9 | 2.6 | 3.3 |
+
+A node doubles its threads at 0.7 ms. Halving them from a utilization of 46 to 66% gave turns of at most 0.41 ms, and from 77% of 1 ms, so it shrinks below 68%.
