@@ -48,3 +48,4 @@ Such a typed predicate cannot raise a warning. So the update of one row no longe
 | Returning the row's key through `LAST_INSERT_ID(id)`, and reading all images once | The former `ON UPDATE` time would be lost |
 
 **Tests.** `ServerPreparedWriteTest`. The other server tests put a proxy around the pool, and so send text. Eighteen of their classes ran once with that condition removed and a threshold of 1.
+That found one failure: Connector/J cannot read a `VECTOR` in the binary protocol, so such a table keeps the text.

@@ -49,6 +49,8 @@ final class TypedOperands {
         || !selector.selectsKeyedTableOnly()
         || !assignments.areImagesComputable()
         || HINT_OR_PERIOD.matcher(statement.head().text()).find()
+        // Connector/J cannot read that type from a prepared query.
+        || table.getMetadata().typeNames().containsValue("vector")
         || !selection.prefix().isEmpty()
         || !selection.orderClause().isEmpty()
         || !selection.limitClause().isEmpty()

@@ -142,6 +142,18 @@ final class ServerPreparedWriteTest {
   }
 
   @Test
+  void tableWithAVectorIsWrittenWithText() throws Exception {
+    database.execute(
+        "ALTER TABLE stock ADD COLUMN embedding VECTOR(2)",
+        "UPDATE stock SET embedding = STRING_TO_VECTOR('[1, 2]')");
+    wrapPool("");
+
+    commitDebits(WARMUP_COUNT);
+
+    assertThat(readCupQuantity()).isEqualTo(100 - WARMUP_COUNT);
+  }
+
+  @Test
   void equalStatementInAnotherDatabaseWritesThatDatabase() throws Exception {
     wrapPool("");
     commitDebits(WARMUP_COUNT);
