@@ -9,7 +9,7 @@ export const REQUEST_PATH_HEADER = "Quorate-Request-Path";
 export const FAILURE_RECEIPT = "failed";
 
 const HEADER_SYNTAX = /^([\da-f]{16})-([\da-f]{16})-(\d{1,9})-([\da-f]{16})-3$/i;
-const RECEIPT_SYNTAX = /^([\da-f]{16})-(\d{1,6})(?::([\da-f]{16}))?$/i;
+const RECEIPT_SYNTAX = /^([\da-f]{16})-(\d{1,6})(?::([\da-f]{16}))?((?:;[\w.-]+)*)$/i;
 
 /** One service's part in a global transaction. */
 export interface Transaction {
@@ -37,6 +37,8 @@ export class TransactionContext implements Transaction {
   #rollbackReason: string | undefined;
   #branchCount = 0;
   #branchIdSum = 0n;
+  /** Each name follows a semicolon. The commit waits until these resources have applied it. */
+  #preparedResources = "";
   #isClosed = false;
 
   /** `requestRollback` gets the failures that follow `close`. */
@@ -85,11 +87,13 @@ export class TransactionContext implements Transaction {
     this.calls.push(call);
     try {
       const { receipt, value } = await send(call.header);
-      const [, receiptCallId, count, idSum = "0"] = RECEIPT_SYNTAX.exec(receipt ?? "") ?? [];
+      const [, receiptCallId, count, idSum = "0", resources = ""] =
+        RECEIPT_SYNTAX.exec(receipt ?? "") ?? [];
       if (receiptCallId === callId) {
         call.receipt = receipt;
         this.#branchCount += Number(count);
         this.#branchIdSum += BigInt(`0x${idSum}`);
+        this.#preparedResources += resources;
       } else {
         this.markRollbackOnly(
           `a participant failed or did not join: it returned no valid ${RECEIPT_HEADER}`,
@@ -118,7 +122,7 @@ export class TransactionContext implements Transaction {
   /** Returns what the gateway's /v1/receipt would, after a `close` without a failure. */
   formatReceipt(): string {
     const idSum = BigInt.asUintN(64, this.#branchIdSum);
-    return `${this.#callId}-${String(this.#branchCount)}${idSum === 0n ? "" : `:${formatNumber(idSum)}`}`;
+    return `${this.#callId}-${String(this.#branchCount)}${idSum === 0n ? "" : `:${formatNumber(idSum)}`}${this.#preparedResources}`;
   }
 }
 

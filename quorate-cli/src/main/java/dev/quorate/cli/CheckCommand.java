@@ -3,6 +3,7 @@ package dev.quorate.cli;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.QuorateSchema.Problem;
+import dev.quorate.jdbc.prepared.PreparedDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,6 +27,12 @@ final class CheckCommand extends ReportingSubcommand {
   private String jdbcUrl = "";
 
   @Mixin private final DatabaseAccount account = new DatabaseAccount();
+
+  @Option(
+      names = "--prepared",
+      description =
+          "Check the server's settings for prepared mode, which refuses no table or routine.")
+  private boolean isPrepared;
 
   @Option(
       names = "--excluded-tables",
@@ -77,7 +84,12 @@ final class CheckCommand extends ReportingSubcommand {
       options.addModificationTime(name.substring(0, dotIndex), name.substring(dotIndex + 1));
     }
     try (Connection database = account.openConnection(jdbcUrl)) {
-      List<Problem> problems = QuorateSchema.findProblems(database, options.build());
+      List<Problem> problems =
+          isPrepared
+              ? PreparedDataSource.listProblems(database).stream()
+                  .map(reason -> new Problem("server", reason))
+                  .toList()
+              : QuorateSchema.findProblems(database, options.build());
       printResult(Map.of("problems", problems), () -> printProblems(problems));
       return problems.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

@@ -2,6 +2,7 @@ package dev.quorate.cli;
 
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.outbox.Outbox;
+import dev.quorate.jdbc.prepared.PreparedDataSource;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import java.io.PrintWriter;
 import java.util.Iterator;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -27,12 +29,21 @@ final class SchemaCommand implements Runnable {
       completionCandidates = DialectNames.class)
   private String dialectName = "";
 
+  @Option(names = "--prepared", description = "For prepared mode, on postgresql or mysql.")
+  private boolean isPrepared;
+
   @Override
   public void run() {
     PrintWriter output = spec.commandLine().getOut();
-    Set<String> statements = new LinkedHashSet<>(QuorateSchema.getStatements(dialectName));
+    Set<String> statements =
+        new LinkedHashSet<>(
+            isPrepared
+                ? PreparedDataSource.getSchemaStatements(dialectName)
+                : QuorateSchema.getStatements(dialectName));
     statements.addAll(JdbcTccStore.getSchemaStatements(dialectName));
-    statements.addAll(Outbox.getSchemaStatements(dialectName));
+    if (!isPrepared) {
+      statements.addAll(Outbox.getSchemaStatements(dialectName));
+    }
     for (String statement : statements) {
       // The mysql client splits its input at every semicolon, also inside a procedure.
       boolean needsDelimiter = dialectName.equals("mysql") && statement.contains(";");

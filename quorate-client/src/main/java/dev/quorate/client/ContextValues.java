@@ -43,7 +43,7 @@ final class ContextValues<K, V> {
     return value;
   }
 
-  private @Nullable V findValue(K key) {
+  @Nullable V findValue(K key) {
     for (Node<K, V> node = head; node != null; node = node.next) {
       if (Objects.equals(key, node.key)) {
         return node.value;

@@ -21,10 +21,18 @@ public interface GlobalTransaction extends AutoCloseable {
   void commit();
 
   /**
-   * Like {@link #commit}. Pending reads are validated on a new thread. Cancelling the future does
-   * not cancel the commit, and leaves the outcome unknown.
+   * Like {@link #commit}. Pending reads are validated, and open branches prepared, on a new thread.
+   * Cancelling the future does not cancel the commit, and leaves the outcome unknown.
    */
   CompletableFuture<Void> commitAsync();
+
+  /**
+   * A commit waits up to the request timeout until each database in prepared mode has applied it.
+   * Returns true after a commit whose wait has expired: reads there can still return the old rows.
+   */
+  default boolean hasInvisibleWrites() {
+    return false;
+  }
 
   /**
    * Asks for rollback and returns only if the transaction rolled back. Rows are restored later, and

@@ -2,6 +2,7 @@ package dev.quorate.client;
 
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.DeferredId;
+import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
@@ -233,6 +234,7 @@ public final class TransactionContext {
   /** Like {@link #markRollbackOnly}, once the calling thread has requested or seen the rollback. */
   public void markRolledBack() {
     markRollbackOnly();
+    OpenBranches.abortBranches(this);
     readValidators
         .listValues()
         .forEach(validator -> validator.recordRollback(Thread.currentThread()));
@@ -365,8 +367,12 @@ public final class TransactionContext {
     return new OutgoingCall(this);
   }
 
-  /** Returns the value of {@link #RECEIPT_HEADER}, once all work of the request has ended. */
+  /**
+   * Returns the value of {@link #RECEIPT_HEADER}, once all work of the request has ended. It blocks
+   * only to prepare this context's work in a database of prepared mode.
+   */
   public String createReceipt() {
+    OpenBranches.prepareForReceipt(this);
     // Read in this order: a failed call sets the flag before it ends.
     String receipt = CallReceipts.forContext(this).formatReceipt();
     return isRollbackOnly ? CallReceipts.FAILURE_RECEIPT : receipt;
@@ -530,6 +536,11 @@ public final class TransactionContext {
   /** For framework integrations: returns this context's value of {@code type}, created once. */
   public <T> T getAttachment(Class<T> type, Supplier<T> factory) {
     return type.cast(attachments.getOrCreateValue(type, factory));
+  }
+
+  /** Like {@link #getAttachment}, but creates nothing. */
+  public <T> @Nullable T findAttachment(Class<T> type) {
+    return type.cast(attachments.findValue(type));
   }
 
   /** Returns the id as the console shows it, or "(not begun)" unless {@link #hasId}. */

@@ -14,6 +14,26 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CheckCommandTest {
   @Test
+  void reportsWhatRulesOutPreparedMode(@TempDir Path directory) {
+    StringWriter output = new StringWriter();
+    String url = "jdbc:sqlite:" + directory.resolve("shop.db");
+
+    assertThat(
+            QuorateCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .execute("check", url, "--prepared"))
+        .isEqualTo(1);
+    assertThat(
+            QuorateCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .execute("schema", "mysql", "--prepared"))
+        .isZero();
+    assertThat(output.toString())
+        .contains("no two-phase commit", "quorate_prepared")
+        .doesNotContain("quorate_undo");
+  }
+
+  @Test
   void failsUntilEveryProblemIsDeclared(@TempDir Path directory) throws SQLException {
     String url = "jdbc:sqlite:" + directory.resolve("shop.db") + "?journal_mode=WAL";
     try (Connection connection = DriverManager.getConnection(url);

@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.core.DatabaseGuard;
 import dev.quorate.jdbc.internal.core.DurabilityCheck;
 import dev.quorate.jdbc.internal.core.ResourceTable;
+import dev.quorate.jdbc.internal.core.SharedConnectionCheck;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;

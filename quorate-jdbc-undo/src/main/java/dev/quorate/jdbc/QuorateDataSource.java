@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.capture.Planner;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.DeclarationSource;
 import dev.quorate.jdbc.internal.catalog.Declarations;
+import dev.quorate.jdbc.internal.core.PoolWrapper;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.phasetwo.FormerRecordCheck;
 import dev.quorate.jdbc.internal.phasetwo.OutsideCatalogReader;

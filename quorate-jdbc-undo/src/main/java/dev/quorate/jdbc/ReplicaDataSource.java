@@ -2,6 +2,7 @@ package dev.quorate.jdbc;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.core.ConnectionLease;
+import dev.quorate.jdbc.internal.core.PoolWrapper;
 import dev.quorate.jdbc.internal.core.ResourceTable;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;

@@ -31,6 +31,7 @@ record PostgresqlCommands(Path binaryDirectory) implements ServerCommands {
         "--port=" + port,
         "--unix_socket_directories=",
         "--max_connections=1000",
+        "--max_prepared_transactions=1000",
         "--shared_buffers=256MB",
         // Files in the data directory are deleted with it; POSIX segments survive SIGKILL.
         "--dynamic_shared_memory_type=mmap");

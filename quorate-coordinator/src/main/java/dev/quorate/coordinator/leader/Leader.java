@@ -119,6 +119,7 @@ public final class Leader {
             + handleEach(session, batch.getPollsList(), resource::handlePoll)
             + handleEach(session, batch.getDeclaresList(), resource::handleDeclare)
             + handleEach(session, batch.getLeaderChecksList(), resource::handleLeaderCheck)
+            + handleEach(session, batch.getPhaseTwoWaitsList(), signed.phaseTwoWaitHandler)
             + handleEach(session, batch.getSignatureChecksList(), signed.signatureCheckHandler);
     for (int index = 0; index < batch.getAcknowledgedTransactionIdsCount(); index++) {
       home.handleAcknowledgement(batch.getAcknowledgedTransactionIds(index));

@@ -12,6 +12,7 @@ import dev.quorate.coordinator.leader.lock.LockService;
 import dev.quorate.coordinator.leader.lock.PriorityQueries;
 import dev.quorate.coordinator.leader.lock.WaitMonitor;
 import dev.quorate.coordinator.leader.member.OrphanSweep;
+import dev.quorate.coordinator.leader.member.PhaseTwoWaits;
 import dev.quorate.coordinator.leader.member.ScanResponder;
 import dev.quorate.coordinator.leader.member.VoteRelay;
 import dev.quorate.coordinator.leader.session.ClientSession;
@@ -33,6 +34,7 @@ final class ResourceLeader implements ResourceObserver {
   final LockService locks;
   final CheckService checks;
   final VoteRelay votes;
+  final PhaseTwoWaits phaseTwoWaits;
   final EarlierCommands earlierCommands;
 
   private final LeaderContext context;
@@ -51,6 +53,7 @@ final class ResourceLeader implements ResourceObserver {
     this.locks = new LockService(context, resources, waitMonitor, priorityQueries);
     this.checks = new CheckService(context, resources);
     this.votes = new VoteRelay(context, resources);
+    this.phaseTwoWaits = new PhaseTwoWaits(context, resources);
     this.earlierCommands = new EarlierCommands(context.state);
     this.orphanSweep = new OrphanSweep(context);
     this.scanResponder = new ScanResponder(context);
@@ -108,7 +111,7 @@ final class ResourceLeader implements ResourceObserver {
         return true;
       }
     }
-    return false;
+    return phaseTwoWaits.hasWaits();
   }
 
   void flush() {
@@ -121,6 +124,7 @@ final class ResourceLeader implements ResourceObserver {
     deadlockDetector.flush();
     checks.flush();
     votes.flush();
+    phaseTwoWaits.flush();
     context.enlistedBranches.chargeMemory(context.memory);
     orphanSweep.flush();
     for (AttachedResource resource : resources.getAll()) {
@@ -153,6 +157,7 @@ final class ResourceLeader implements ResourceObserver {
   @Override
   public void onKeysReleased(Resource state, Participation holder, boolean isUndone) {
     context.diagnostics.recordRelease(state.getId(), holder, isUndone, context.nowMs);
+    phaseTwoWaits.onReleased(state.getId(), holder.transactionId());
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       resource.dependencies.onKeysReleased(holder, isUndone);
     }
@@ -167,6 +172,7 @@ final class ResourceLeader implements ResourceObserver {
 
   @Override
   public void onPhaseTwoDone(Resource state, PhaseTwoDone result) {
+    phaseTwoWaits.onPhaseTwoDone(result);
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       resource.dispatcher.onApplied(result);
     }

@@ -5,6 +5,7 @@ import dev.quorate.coordinator.leader.home.HomeLeader;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.AwaitPhaseTwoRequest;
 import dev.quorate.protocol.wire.CheckLocksRequest;
 import dev.quorate.protocol.wire.DecideRequest;
 import dev.quorate.protocol.wire.Status;
@@ -19,6 +20,7 @@ final class SignedRequestHandlers {
   final BiConsumer<ClientSession, DecideRequest> decideHandler;
   final BiConsumer<ClientSession, CheckLocksRequest> lockCheckHandler;
   final BiConsumer<ClientSession, VerifySignatureRequest> signatureCheckHandler;
+  final BiConsumer<ClientSession, AwaitPhaseTwoRequest> phaseTwoWaitHandler;
 
   SignedRequestHandlers(TransactionAuthority authority, HomeLeader home, ResourceLeader resource) {
     acquireHandler =
@@ -54,6 +56,13 @@ final class SignedRequestHandlers {
         (session, check) ->
             (check.getTransactionId() == 0 ? localCheckHandler : branchCheckHandler)
                 .accept(session, check);
+    phaseTwoWaitHandler =
+        authority.requireSignature(
+            new SignedFields<>(
+                AwaitPhaseTwoRequest::getRequestId,
+                AwaitPhaseTwoRequest::getTransactionId,
+                AwaitPhaseTwoRequest::getTransactionSignature),
+            resource.phaseTwoWaits::handleRequest);
     signatureCheckHandler =
         authority.requireSignature(
             new SignedFields<>(

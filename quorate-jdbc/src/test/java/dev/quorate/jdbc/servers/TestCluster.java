@@ -24,12 +24,16 @@ public final class TestCluster {
   private TestCluster() {}
 
   public static QuorateClient connectClient() {
+    return connectClient(TIMEOUT);
+  }
+
+  public static QuorateClient connectClient(Duration requestTimeout) {
     return QuorateClient.connect(
         ClientConfig.builder()
             .setSeeds(CLUSTER.getSeeds())
             .setConnectTimeout(TIMEOUT)
             .setBeginTimeout(TIMEOUT)
-            .setRequestTimeout(TIMEOUT)
+            .setRequestTimeout(requestTimeout)
             .build());
   }
 

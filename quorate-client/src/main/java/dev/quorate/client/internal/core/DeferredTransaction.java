@@ -41,6 +41,11 @@ final class DeferredTransaction implements GlobalTransaction {
   }
 
   @Override
+  public boolean hasInvisibleWrites() {
+    return transaction.hasInvisibleWrites();
+  }
+
+  @Override
   public void rollback() {
     if (isCommitRequested || hasId()) {
       begin.awaitHeader();

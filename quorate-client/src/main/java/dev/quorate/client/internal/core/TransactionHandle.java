@@ -9,16 +9,23 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.OpenBranches;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The implementation of {@link GlobalTransaction}. */
 final class TransactionHandle implements GlobalTransaction {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionHandle.class);
+
   private final Dispatcher dispatcher;
   private final TransactionContext context;
   private final CoveredBranches coveredBranches;
@@ -32,6 +39,7 @@ final class TransactionHandle implements GlobalTransaction {
 
   private volatile TransactionContext.@Nullable Scope scope;
   private volatile boolean isDecisionRequested;
+  private volatile boolean hasInvisibleWrites;
 
   /** The token of a {@link KeyedBegin} or of another client, or 0. It precedes the first use. */
   private long commitToken;
@@ -73,20 +81,22 @@ final class TransactionHandle implements GlobalTransaction {
   }
 
   private void validateAndAwaitCommit() {
-    QuorateException readFailure = null;
+    Exception cause = null;
     try {
       context.validateReads();
     } catch (QuorateException failure) {
-      readFailure = failure;
+      cause = failure;
     }
+    Exception prepareFailure = OpenBranches.prepareBranches(context);
+    cause = cause == null ? prepareFailure : cause;
     try {
       DecideCall.awaitDecision(dispatcher, getId(), () -> context.trackCommit(requestCommit()));
     } catch (TransactionRolledBackException rollback) {
       context.markRolledBack();
-      throw readFailure == null
+      throw cause == null
           ? rollback
           : new TransactionRolledBackException(
-              getId(), rollback.getReason(), context.getRollbackReason(), readFailure);
+              getId(), rollback.getReason(), context.getRollbackReason(), cause);
     }
   }
 
@@ -104,7 +114,7 @@ final class TransactionHandle implements GlobalTransaction {
   }
 
   private CompletableFuture<Void> validateAndRequestCommit() {
-    if (!context.hasPendingReads()) {
+    if (!context.hasPendingReads() && !OpenBranches.hasBranches(context)) {
       return requestCommit();
     }
     endPhaseOne();
@@ -155,7 +165,47 @@ final class TransactionHandle implements GlobalTransaction {
     if (context.isRollbackOnly()) {
       return decide(RollbackCause.BRANCH_FAILED, Status.COMMITTED);
     }
-    return decide(isExpired() ? RollbackCause.TIMED_OUT : null, Status.COMMITTED);
+    CompletableFuture<Void> decision =
+        decide(isExpired() ? RollbackCause.TIMED_OUT : null, Status.COMMITTED);
+    List<ResourceName> preparedResources = receipts.listPreparedResources();
+    return preparedResources.isEmpty() ? decision : awaitVisibility(decision, preparedResources);
+  }
+
+  /** Passes a failure of {@code decision} on unwrapped. */
+  private CompletableFuture<Void> awaitVisibility(
+      CompletableFuture<Void> decision, List<ResourceName> resources) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    var unused =
+        decision.whenComplete(
+            (ignored, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+                return;
+              }
+              var unusedWait =
+                  AwaitPhaseTwoCall.awaitResources(dispatcher, context, resources)
+                      .thenAccept(
+                          isApplied -> {
+                            recordVisibility(isApplied, resources);
+                            result.complete(null);
+                          });
+            });
+    return result;
+  }
+
+  private void recordVisibility(boolean isApplied, List<ResourceName> resources) {
+    hasInvisibleWrites = !isApplied;
+    if (!isApplied) {
+      LOGGER.warn(
+          "Transaction {} has committed, but not all of the resources {} have applied it within the request timeout. Its writes there become visible later",
+          context,
+          resources);
+    }
+  }
+
+  @Override
+  public boolean hasInvisibleWrites() {
+    return hasInvisibleWrites;
   }
 
   private CompletableFuture<Void> decide(@Nullable RollbackCause cause, Status expectedOutcome) {

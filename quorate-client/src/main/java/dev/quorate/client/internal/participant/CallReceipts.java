@@ -2,10 +2,14 @@ package dev.quorate.client.internal.participant;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.BranchIds;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionHeader;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +24,8 @@ public final class CallReceipts {
   /** A callee of release 0.3 appends the third group if it has made calls without a receipt. */
   private static final Pattern SYNTAX =
       Pattern.compile(
-          "(\\p{XDigit}{16})-(\\d{1,6})((?:-\\p{XDigit}{1,11}+)*+)(?::(\\p{XDigit}{16}))?");
+          "(\\p{XDigit}{16})-(\\d{1,6})((?:-\\p{XDigit}{1,11}+)*+)(?::(\\p{XDigit}{16}))?"
+              + "((?:;[A-Za-z0-9][A-Za-z0-9._-]{0,127}+)*+)");
 
   private final long incomingCallId;
   private volatile boolean isInitiator;
@@ -29,6 +34,10 @@ public final class CallReceipts {
   private int openCallCount;
   private long impliedIdSum;
   private boolean isCommitRequested;
+  private boolean hasReceipt;
+
+  /** Those of this context and its callees whose writes are invisible until phase two (P6). */
+  private List<ResourceName> preparedResources = List.of();
 
   private CallReceipts(long incomingCallId) {
     this.incomingCallId = incomingCallId;
@@ -72,6 +81,22 @@ public final class CallReceipts {
     return impliedIdSum;
   }
 
+  /** Makes the initiator's commit wait for the phase two of {@code name}. */
+  public synchronized void recordPreparedResource(ResourceName name) {
+    if (!preparedResources.contains(name)) {
+      preparedResources = Stream.concat(preparedResources.stream(), Stream.of(name)).toList();
+    }
+  }
+
+  public synchronized List<ResourceName> listPreparedResources() {
+    return preparedResources;
+  }
+
+  /** Returns whether the receipt has been created, or the decision requested. */
+  public synchronized boolean isClosed() {
+    return hasReceipt || isCommitRequested;
+  }
+
   public boolean hasPreparedBranches() {
     return countPreparedBranches() > 0;
   }
@@ -113,15 +138,28 @@ public final class CallReceipts {
     }
     calleeBranchCount += Integer.parseInt(parts.group(2));
     impliedIdSum += parts.group(4) == null ? 0 : HexFormat.fromHexDigitsToLong(parts.group(4));
+    if (parts.start(5) < parts.end(5)) {
+      for (String name : parts.group(5).substring(1).split(";", -1)) {
+        recordPreparedResource(new ResourceName(name));
+      }
+    }
     return null;
   }
 
   public synchronized String formatReceipt() {
+    hasReceipt = true;
     if (hasOpenCalls()) {
       return FAILURE_RECEIPT;
     }
     // The sum is 0 at format version 3, at which the caller may be of release 0.3.
     String receipt = HexFormat.of().toHexDigits(incomingCallId) + '-' + countPreparedBranches();
-    return impliedIdSum == 0 ? receipt : receipt + ':' + HexFormat.of().toHexDigits(impliedIdSum);
+    if (impliedIdSum != 0) {
+      receipt += ':' + HexFormat.of().toHexDigits(impliedIdSum);
+    }
+    return preparedResources.isEmpty()
+        ? receipt
+        : preparedResources.stream()
+            .map(ResourceName::value)
+            .collect(Collectors.joining(";", receipt + ';', ""));
   }
 }

@@ -1,10 +1,16 @@
 package dev.quorate.jdbc.internal.product;
 
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 
 /** The classes of SQLSTATE that the SQL standard defines. */
 public final class SqlStates {
   private SqlStates() {}
+
+  /** Refuses {@code construct} with SQLSTATE 0A000. */
+  public static SQLFeatureNotSupportedException createRefusal(String construct) {
+    return new SQLFeatureNotSupportedException("Quorate refuses " + construct, "0A000");
+  }
 
   /** Classifies by the first two characters. A pool reports a closed connection with no state. */
   public static FailureKind classifyFailure(SQLException failure) {

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.sql;
 
+import dev.quorate.jdbc.internal.product.SqlStates;
 import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -12,7 +13,7 @@ public final class SqlErrors {
 
   /** Refuses a {@code construct} whose effects cannot be locked or undone, with SQLSTATE 0A000. */
   public static SQLFeatureNotSupportedException createRefusal(String construct) {
-    return new SQLFeatureNotSupportedException("Quorate refuses " + construct, "0A000");
+    return SqlStates.createRefusal(construct);
   }
 
   /** Reports a rollback after which a retry may succeed, with SQLSTATE 40001. */

@@ -5,6 +5,7 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.ReplicaDataSource;
+import dev.quorate.jdbc.prepared.PreparedDataSource;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.QuorateProperties;
 import dev.quorate.spring.internal.observation.ObservedClient;
@@ -91,11 +92,13 @@ public final class DataSourcePostProcessor
     for (Map.Entry<String, ManagedDataSource> entry : sourcesByBeanName.entrySet()) {
       ManagedDataSource source = entry.getValue();
       try {
-        source.obtainWrapper();
+        DataSource wrapper = source.obtainWrapper();
         TransactionAwareProxies.verifyConnection(
             Objects.requireNonNull(source.getTargetDataSource()), entry.getKey());
-        declareRemainingVersions(entry.getKey(), source);
-        source.obtainWrapper().awaitDeclarations();
+        if (wrapper instanceof QuorateDataSource undoWrapper) {
+          declareRemainingVersions(entry.getKey(), source);
+          undoWrapper.awaitDeclarations();
+        }
       } catch (SQLException failure) {
         throw new BeanInitializationException(
             "Could not open resource " + source.getResourceName(), failure);
@@ -217,6 +220,7 @@ public final class DataSourcePostProcessor
             pool,
             obtainClient(beanName),
             new ResourceName(resourceName),
+            settings.mode(),
             options.build(),
             () -> !pendingInitializerNames.isEmpty(),
             () -> pendingInitializerNames.stream().anyMatch(beanFactory::isCurrentlyInCreation));
@@ -251,6 +255,7 @@ public final class DataSourcePostProcessor
   static boolean isWrapped(@Nullable DataSource source) {
     if (source instanceof ManagedDataSource
         || source instanceof QuorateDataSource
+        || source instanceof PreparedDataSource
         || source instanceof ManagedReplica
         || source instanceof ReplicaDataSource) {
       return true;

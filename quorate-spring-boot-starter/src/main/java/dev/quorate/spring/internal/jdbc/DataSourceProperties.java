@@ -13,6 +13,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * The settings of one data source bean; {@link DataSourceOptions.Builder} describes most of them.
  *
  * @param enabled false leaves the bean unwrapped, so that its writes are never undone
+ * @param mode how a rollback reverses writes; see docs/concepts/modes.md
  * @param replicaOf for a read replica, the bean name of its primary, whose settings apply
  * @param provisionalResults see {@link DataSourceOptions.Builder#returnProvisionalResults}
  * @param strict whether a write needs a global transaction or a local scope
@@ -20,6 +21,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
 public record DataSourceProperties(
     @DefaultValue("true") boolean enabled,
     @Nullable String resourceName,
+    @DefaultValue("undo") Mode mode,
     @Nullable String replicaOf,
     @DefaultValue List<ReservableColumn> reservableColumns,
     @DefaultValue List<VersionColumn> versionColumns,
@@ -40,6 +42,14 @@ public record DataSourceProperties(
 
   static final DataSourceProperties DEFAULTS =
       new Binder().bindOrCreate("quorate.data-source", DataSourceProperties.class);
+
+  /** The kind of a database's branches. */
+  public enum Mode {
+    /** Each local transaction commits at once, with an undo record. */
+    UNDO,
+    /** A request's work is one prepared transaction of the database. */
+    PREPARED
+  }
 
   /** A counter that stays within its bounds. It has at most one of the upper bounds. */
   public record ReservableColumn(
@@ -96,17 +106,22 @@ public record DataSourceProperties(
     }
   }
 
-  /** The database account that undoes writes, so that the application's needs fewer privileges. */
-  public record PhaseTwoAccount(String username, @Nullable String password) {
+  /**
+   * The database account that undoes writes, so that the application's needs fewer privileges.
+   *
+   * @param url replaces the pool's, to bypass a pooler
+   */
+  public record PhaseTwoAccount(
+      @Nullable String username, @Nullable String password, @Nullable String url) {
     public PhaseTwoAccount {
-      if (username == null) {
+      if (username == null && password != null) {
         throw new IllegalArgumentException("phase-two.password needs phase-two.username");
       }
     }
 
     @Override
     public String toString() {
-      return username;
+      return username == null ? "the account of the pool" : username;
     }
   }
 

@@ -9,9 +9,11 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.internal.core.PoolWrapper;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import dev.quorate.jdbc.outbox.Outbox;
+import dev.quorate.jdbc.prepared.PreparedDataSource;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.internal.context.Invocation;
@@ -30,9 +32,9 @@ import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.util.StringUtils;
 
 /**
- * The bean that replaces a pool. It creates the {@link QuorateDataSource} after schema migration,
- * because Flyway refuses a new schema that has Quorate's tables, and because migrations may use any
- * SQL. Its target is the pool, where Spring Boot looks for metrics and connection details.
+ * The bean that replaces a pool. It creates the wrapper of its mode after schema migration, because
+ * Flyway refuses a new schema that has Quorate's tables, and because migrations may use any SQL.
+ * Its target is the pool, where Spring Boot looks for metrics and connection details.
  */
 public final class ManagedDataSource extends DelegatingDataSource {
   private static final ThreadLocal<Boolean> IS_UNWRAPPED = ThreadLocal.withInitial(() -> false);
@@ -49,23 +51,26 @@ public final class ManagedDataSource extends DelegatingDataSource {
 
   private final QuorateClient client;
   private final ResourceName resourceName;
+  private final DataSourceProperties.Mode mode;
   private final DataSourceOptions options;
   private final BooleanSupplier isMigrationPending;
   private final BooleanSupplier isMigrationRunning;
   private final Lock creationLock = new ReentrantLock();
   private final List<VersionColumn> mappedVersions = new ArrayList<>();
-  private volatile @Nullable QuorateDataSource wrapper;
+  private volatile @Nullable DataSource wrapper;
 
   ManagedDataSource(
       DataSource pool,
       QuorateClient client,
       ResourceName resourceName,
+      DataSourceProperties.Mode mode,
       DataSourceOptions options,
       BooleanSupplier isMigrationPending,
       BooleanSupplier isMigrationRunning) {
     super(pool);
     this.client = client;
     this.resourceName = resourceName;
+    this.mode = mode;
     this.options = options;
     this.isMigrationPending = isMigrationPending;
     this.isMigrationRunning = isMigrationRunning;
@@ -147,12 +152,25 @@ public final class ManagedDataSource extends DelegatingDataSource {
   }
 
   public Outbox openOutbox() throws SQLException {
+    if (mode == DataSourceProperties.Mode.PREPARED) {
+      throw new IllegalStateException(
+          "Resource %s has the mode prepared, which has no outbox for durable events. See \"Limits\" in docs/guides/prepared.md"
+              .formatted(resourceName));
+    }
     return options.createsTables()
         ? Outbox.open(obtainWrapper())
         : Outbox.openExisting(obtainWrapper());
   }
 
-  ResourceName getResourceName() {
+  /** Returns null unless the mode is prepared. It is zero until the wrapper exists. */
+  public @Nullable Duration findOldestPreparedAge() {
+    if (wrapper instanceof PreparedDataSource prepared) {
+      return prepared.getOldestPreparedAge();
+    }
+    return mode == DataSourceProperties.Mode.PREPARED ? Duration.ZERO : null;
+  }
+
+  public ResourceName getResourceName() {
     return resourceName;
   }
 
@@ -167,8 +185,8 @@ public final class ManagedDataSource extends DelegatingDataSource {
     creationLock.lock();
     try {
       mappedVersions.add(version);
-      if (wrapper != null) {
-        declareVersion(wrapper, version);
+      if (wrapper instanceof QuorateDataSource undoWrapper) {
+        declareVersion(undoWrapper, version);
       }
     } finally {
       creationLock.unlock();
@@ -202,14 +220,16 @@ public final class ManagedDataSource extends DelegatingDataSource {
   }
 
   /** Returns the wrapper. Its creation starts phase two. */
-  QuorateDataSource obtainWrapper() throws SQLException {
-    QuorateDataSource existing = wrapper;
+  DataSource obtainWrapper() throws SQLException {
+    DataSource existing = wrapper;
     if (existing != null) {
       return existing;
     }
     creationLock.lock();
     try {
-      if (wrapper == null) {
+      if (wrapper == null && mode == DataSourceProperties.Mode.PREPARED) {
+        wrapper = PreparedDataSource.wrap(client, resourceName.value(), getPool(), options);
+      } else if (wrapper == null) {
         QuorateDataSource created =
             QuorateDataSource.wrap(client, resourceName.value(), getPool(), options);
         mappedVersions.forEach(version -> declareVersion(created, version));
@@ -235,8 +255,10 @@ public final class ManagedDataSource extends DelegatingDataSource {
   }
 
   void closeWrapper() {
-    if (wrapper != null) {
-      wrapper.close();
+    if (wrapper instanceof QuorateDataSource undoWrapper) {
+      undoWrapper.close();
+    } else if (wrapper instanceof PreparedDataSource prepared) {
+      prepared.close();
     }
     if (options.phaseTwoDataSource() != null) {
       PhaseTwoPools.closePool(options.phaseTwoDataSource());
@@ -255,7 +277,7 @@ public final class ManagedDataSource extends DelegatingDataSource {
   private Connection openConnection(ConnectionFactory factory) throws SQLException {
     DataSource source = selectSource();
     Dialect dialect =
-        (source instanceof QuorateDataSource || (IS_UNWRAPPED.get() && !IS_SCHEMA_TOOL.get()))
+        (source instanceof PoolWrapper || (IS_UNWRAPPED.get() && !IS_SCHEMA_TOOL.get()))
             ? null
             : MigrationConnection.findResourceDialect(source);
     if (dialect == null) {
@@ -275,7 +297,7 @@ public final class ManagedDataSource extends DelegatingDataSource {
   private Connection openSourceConnection(ConnectionFactory factory, DataSource source)
       throws SQLException {
     Connection connection = factory.openConnection(source);
-    return !(source instanceof QuorateDataSource) && isMigrationPending.getAsBoolean()
+    return !(source instanceof PoolWrapper) && isMigrationPending.getAsBoolean()
         ? ConnectionEviction.wrapForEviction(connection, source)
         : connection;
   }

@@ -2,7 +2,9 @@ package dev.quorate.spring.internal.jdbc;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.prepared.PreparedDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.Supplier;
@@ -42,8 +44,11 @@ final class ManagedReplica extends DelegatingDataSource {
     if (primarySource instanceof ManagedDataSource managed) {
       primarySource = managed.selectSource();
     }
+    if (primarySource instanceof PreparedDataSource && TransactionContext.getCurrent() != null) {
+      return primarySource; // Only its branch has the transaction's own writes.
+    }
     if (!(primarySource instanceof QuorateDataSource primaryWrapper)) {
-      return pool; // The caller also uses the primary's pool, as during a migration.
+      return pool; // No write is undecided there, or the caller also uses the primary's pool.
     }
     DataSource current = wrapper;
     if (current == null) {

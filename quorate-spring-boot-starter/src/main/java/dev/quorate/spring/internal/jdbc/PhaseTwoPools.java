@@ -23,8 +23,13 @@ final class PhaseTwoPools {
     original.copyStateTo(copy);
     copy.setPoolName("quorate-phase-two-" + resourceName);
     copy.setMinimumIdle(0);
-    copy.setUsername(account.username());
-    copy.setPassword(account.password());
+    if (account.username() != null) {
+      copy.setUsername(account.username());
+      copy.setPassword(account.password());
+    }
+    if (account.url() != null) {
+      copy.setJdbcUrl(account.url());
+    }
     return copy;
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.internal.prepared.PreparedConnection;
 import dev.quorate.spring.internal.context.InterfaceProxies;
 import java.lang.reflect.Modifier;
 import java.sql.Connection;
@@ -96,7 +97,8 @@ final class RouterGuards {
               }
               Object result = call.proceed();
               return result instanceof Connection connection
-                      && !(result instanceof QuorateConnection)
+                      && !(result instanceof QuorateConnection
+                          || result instanceof PreparedConnection)
                       && !usesGuardedConnections(router)
                   ? guardConnection(connection, beanName)
                   : result;
@@ -116,7 +118,8 @@ final class RouterGuards {
         (MethodInterceptor)
             call -> {
               if (!Statement.class.isAssignableFrom(call.getMethod().getReturnType())
-                  || connection.isWrapperFor(QuorateConnection.class)) {
+                  || connection.isWrapperFor(QuorateConnection.class)
+                  || connection.isWrapperFor(PreparedConnection.class)) {
                 return call.proceed();
               }
               refuseGlobalTransaction(beanName);

@@ -4,6 +4,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.internal.proxy.MapperConnections;
+import dev.quorate.jdbc.prepared.PreparedDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -18,7 +19,7 @@ import org.springframework.util.StringUtils;
 
 /** The wrapped databases that one data source reaches, also through proxies and routers. */
 public final class WrappedDatabases {
-  /** Each is a {@link ManagedDataSource} or the application's own {@link QuorateDataSource}. */
+  /** Each is a {@link ManagedDataSource} or the application's own wrapper. */
   private final List<DataSource> targets;
 
   private WrappedDatabases(List<DataSource> targets) {
@@ -62,8 +63,8 @@ public final class WrappedDatabases {
     for (DataSource target : targets) {
       if (target instanceof ManagedDataSource managed) {
         managed.addVersionColumn(version);
-      } else {
-        ManagedDataSource.declareVersion((QuorateDataSource) target, version);
+      } else if (target instanceof QuorateDataSource undoWrapper) {
+        ManagedDataSource.declareVersion(undoWrapper, version);
       }
     }
   }
@@ -98,7 +99,7 @@ public final class WrappedDatabases {
     }
     try {
       for (Class<? extends DataSource> type :
-          List.of(ManagedDataSource.class, QuorateDataSource.class)) {
+          List.of(ManagedDataSource.class, QuorateDataSource.class, PreparedDataSource.class)) {
         if (source.isWrapperFor(type)) {
           return Stream.of(source.unwrap(type));
         }

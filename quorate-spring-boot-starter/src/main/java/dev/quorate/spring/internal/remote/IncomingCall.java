@@ -5,6 +5,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.HeaderVerification;
+import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.spring.internal.context.ParticipantFailures;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionOutcome;
@@ -102,8 +103,9 @@ public final class IncomingCall {
   }
 
   /**
-   * Precedes every part of the response. It validates the request's reads, and logs a failure in
-   * the cluster, so that a caller that ignores the response cannot commit.
+   * Precedes every part of the response. It validates the request's reads, prepares its open
+   * branches, and logs a failure in the cluster, so that a caller that ignores the response cannot
+   * commit.
    *
    * @return whether the response must have the rollback-only header
    */
@@ -115,6 +117,7 @@ public final class IncomingCall {
       context.markRollbackOnly("a request that did not join, with HTTP status " + httpStatus);
     }
     validateReads();
+    OpenBranches.prepareForReceipt(context);
     QuorateException refusal = HeaderVerification.findRefusal(context);
     if (refusal != null) {
       if (headerRefusal == null) {

@@ -1,6 +1,6 @@
-package dev.quorate.jdbc;
+package dev.quorate.jdbc.internal.core;
 
-import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.product.SqlStates;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -8,21 +8,21 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
 
-/** The methods that both kinds of wrapper leave to their pool. */
-abstract class PoolWrapper implements DataSource {
+/** The methods that every kind of wrapper leaves to its pool. */
+public abstract class PoolWrapper implements DataSource {
   private final DataSource pool;
 
-  PoolWrapper(DataSource pool) {
+  protected PoolWrapper(DataSource pool) {
     this.pool = pool;
   }
 
-  final DataSource getPool() {
+  protected final DataSource getPool() {
     return pool;
   }
 
   @Override
   public Connection getConnection(String username, String password) throws SQLException {
-    throw SqlErrors.createRefusal("a connection with other credentials than those of its pool");
+    throw SqlStates.createRefusal("a connection with other credentials than those of its pool");
   }
 
   @Override

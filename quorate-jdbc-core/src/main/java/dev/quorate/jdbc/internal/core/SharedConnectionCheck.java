@@ -1,27 +1,27 @@
-package dev.quorate.jdbc;
+package dev.quorate.jdbc.internal.core;
 
-import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.product.SqlStates;
 import java.sql.Connection;
 import java.sql.SQLException;
 import javax.sql.DataSource;
 
 /**
  * Refuses the data sources of Spring that share a connection, also with callers that bypass the
- * wrapper and so take no {@link dev.quorate.jdbc.internal.core.ConnectionLease}.
+ * wrapper and so take no {@link ConnectionLease}.
  */
-final class SharedConnectionCheck {
+public final class SharedConnectionCheck {
   private static final String SPRING_PACKAGE = "org.springframework.jdbc.datasource.";
 
   private SharedConnectionCheck() {}
 
   /** {@code connection} is one of {@code pool}, and reveals a proxy behind an opaque decorator. */
-  static void verifyDataSource(DataSource pool, Connection connection) throws SQLException {
+  public static void verifyDataSource(DataSource pool, Connection connection) throws SQLException {
     if (wrapsSpringClass(pool, "TransactionAwareDataSourceProxy")
         || String.valueOf(connection).contains("Transaction-aware proxy")) {
-      throw SqlErrors.createRefusal(
+      throw SqlStates.createRefusal(
           "to wrap a TransactionAwareDataSourceProxy, which would share a branch's connection; make that proxy the outermost wrapper");
     } else if (wrapsSpringClass(pool, "SingleConnectionDataSource")) {
-      throw SqlErrors.createRefusal(
+      throw SqlStates.createRefusal(
           "to wrap a SingleConnectionDataSource, which would share a branch's connection; wrap a connection pool");
     }
   }

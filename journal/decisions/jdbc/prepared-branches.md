@@ -1,0 +1,47 @@
+# Prepared branches
+
+Status: current.
+
+## The problem
+
+Undo records need an analysis of every statement, so a service that writes through procedures, writing triggers or updatable views could not take part, and neither
+could one in another language. Change data capture also forwarded writes that were undone later. A database's own two-phase commit has none of these limits.
+
+Probes on PostgreSQL 15 and 18, MySQL 8.0.29, 8.4.2 and 9.6, and MariaDB 10.11 had shown the traps. Each has a test in `servers/prepared`.
+
+| Trap | Answer |
+|---|---|
+| In an aborted transaction, or outside one, `PREPARE TRANSACTION` succeeds and prepares nothing | The script first closes a cursor of the branch's transaction, which fails in both cases |
+| A rollback before the prepare finds nothing, and the late prepare succeeds | A barrier (P4) |
+| A repeated commit and a lost branch both give "unknown identifier" | A witness row (P3) |
+| Two branches of one transaction block each other, and cannot see each other's writes | One branch per resource (P1) |
+| After a crash, InnoDB keeps only the locks of changed rows | Writers wait for the recovered branches (P8) |
+| MariaDB answers `XAER_NOTA` while the preparing connection lives, and revived a rolled-back transaction in 3 of 3 crashes | Refused |
+| Another PostgreSQL role cannot finish the transaction | The script sets the pool's role before it prepares |
+
+## Decisions
+
+**No new logged state.** A branch is an acquire without keys and the vote `PREPARED_DEFERRED`, so its commit is an existing confirm command. The first design logged the mode as
+a property of the resource. That is unnecessary: the database's identity row has it, as a prefix of the stored name, which instances of every release refuse. The
+bound server's description also names the table of branches, so the group refuses the other mode until the resource is retired.
+
+**Barriers instead of a scan.** The first design let a late prepare become an orphan, and had the leader log a rollback for each orphan that a scan found. That needs a new
+request, and leaves locks for up to a second. The witness row has the key of a barrier for free, and the existing commands already name the branches without a vote. It costs
+one rule: a branch prepares only after its grant, where the first design let the two overlap. The scan remains, for the alert.
+
+**The database refuses a second execution.** The first design listed prepared resources in the header. That misses a caller whose branch is still open, and parallel calls.
+On PostgreSQL, a transaction-level advisory lock survives the prepare and a crash, and shares the round trip of the begin. On MySQL, `XA START` refuses a duplicate identifier.
+So identifiers have no branch id. That is safe because nothing is accepted after the decision, so a delayed commit or rollback cannot meet a later branch.
+
+**A held cursor guards against `COMMIT`.** Without a parser, a script could commit an undecided branch. `DECLARE ... WITH HOLD` is evaluated at the commit, so a cursor with a failing
+cast aborts it. A deferred constraint would need a write, and so a transaction id for read-only branches. A check of the first keyword gives the common case a clear message.
+
+**The initiator waits for visibility, and not the home group.** Holding the commit's reply in the home group would need a logged flag per member, and a repeated request after a failover
+would find only the outcome. Receipts name the resources instead, and the client asks their groups. Waiting in readers would cost every query, and miss other programs.
+
+**MySQL's lost read locks.** Refusing branches with locking reads needs a parser. Delaying this resource's writers after a restart protects the same set of writers as global locks do.
+
+**Strict scopes without a parser.** A local transaction without a scope is read-only, so the database refuses its writes.
+
+**A wrong guess.** It seemed that every style of `TransferTest` would carry over. A lock of the application around a local transaction does not: it is freed while the write is
+invisible, as with any XA transaction manager. The guide states it first.

@@ -1,0 +1,63 @@
+package dev.quorate.client.internal.core;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.AwaitPhaseTwoRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Waits until a resource has applied a commit, so that its prepared writes are visible (P6). */
+final class AwaitPhaseTwoCall extends FutureCall<Boolean> {
+  private final TransactionContext context;
+  private final long resourceId;
+  private final int waitMs;
+
+  private AwaitPhaseTwoCall(Dispatcher dispatcher, TransactionContext context, ResourceName name) {
+    super(name.computeGroupId(dispatcher.getGroupCount()), dispatcher.getRequestTimeoutNanos());
+    this.context = context;
+    resourceId = name.computeId();
+    waitMs = (int) TimeUnit.NANOSECONDS.toMillis(dispatcher.getRequestTimeoutNanos());
+  }
+
+  /** Returns whether all of {@code names} have applied it in time. The future never fails. */
+  static CompletableFuture<Boolean> awaitResources(
+      Dispatcher dispatcher, TransactionContext context, List<ResourceName> names) {
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
+    for (ResourceName name : names) {
+      result =
+          result.thenCombine(
+              new AwaitPhaseTwoCall(dispatcher, context, name)
+                  .submitTo(dispatcher)
+                  .exceptionally(failure -> false),
+              Boolean::logicalAnd);
+    }
+    return result;
+  }
+
+  @Override
+  long getTransactionId() {
+    return context.getTransactionId();
+  }
+
+  @Override
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
+    frame.addRequest(
+        RequestBatch.PHASE_TWO_WAITS_FIELD_NUMBER,
+        AwaitPhaseTwoRequest.newBuilder()
+            .setRequestId(requestId)
+            .setResourceId(resourceId)
+            .setTransactionId(getTransactionId())
+            .setTransactionSignature(context.getSignature())
+            .setWaitMs(LockConversions.computeRemainingWaitMs(waitMs, nowNanos - getStartNanos()))
+            .build());
+  }
+
+  @Override
+  Boolean convertReply(Reply reply) {
+    return reply.getStatus() == Status.OK;
+  }
+}

@@ -1,0 +1,256 @@
+package dev.quorate.jdbc.internal.prepared;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.OpenBranches;
+import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.internal.product.SqlStates;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The application's connection. Inside a global transaction it uses the connection of that
+ * context's branch, and otherwise one of its own. One thread at a time uses it.
+ */
+public final class LogicalConnection implements InvocationHandler {
+  private static final Object[] NO_ARGUMENTS = {};
+
+  private final PreparedResource resource;
+  private final PreparedConnection proxy;
+  private final Map<String, DriverCall> settings = new LinkedHashMap<>();
+  private final Set<StatementHandler> statements = new HashSet<>();
+  private @Nullable LocalTarget localTarget;
+  private @Nullable LocalTransaction transaction;
+  private boolean isAutoCommit;
+  private boolean isReadOnly;
+  private int isolation;
+  private boolean isClosed;
+
+  private LogicalConnection(PreparedResource resource) {
+    this.resource = resource;
+    isAutoCommit = resource.database().isAutoCommitDefault;
+    isReadOnly = resource.database().isReadOnlyDefault;
+    isolation = resource.database().defaultIsolation;
+    proxy =
+        (PreparedConnection)
+            Proxy.newProxyInstance(
+                PreparedConnection.class.getClassLoader(),
+                new Class<?>[] {PreparedConnection.class},
+                this);
+  }
+
+  /** Returns a connection that borrows from the pool at its first use. */
+  public static Connection openConnection(PreparedResource resource) {
+    return new LogicalConnection(resource).proxy;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // It implements equals of the proxy.
+  public @Nullable Object invoke(
+      Object self, Method method, @Nullable Object @Nullable [] arguments) throws SQLException {
+    DriverCall call = new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments);
+    return switch (method.getName()) {
+      case "equals" -> self == call.arguments()[0];
+      case "hashCode" -> System.identityHashCode(self);
+      case "toString" -> "a connection to resource " + resource.handle().getName();
+      case "isClosed" -> isClosed;
+      case "close", "abort" -> {
+        closeConnection();
+        yield null;
+      }
+      case "isValid" -> !isClosed && Boolean.TRUE.equals(callTarget(call));
+      default -> invokeOpen(call);
+    };
+  }
+
+  Connection getProxy() {
+    return proxy;
+  }
+
+  void removeStatement(StatementHandler statement) {
+    statements.remove(statement);
+  }
+
+  /** Runs a statement that was created on {@code target}. */
+  @Nullable Object executeStatement(
+      Target target, @Nullable Statement statement, Target.Execution execution)
+      throws SQLException {
+    BranchTarget branch = findBranch();
+    LocalTransaction current = transaction;
+    if (!target.equals(branch != null ? branch : localTarget)
+        || (current != null && !current.target.equals(target))) {
+      String construct =
+          "a statement or a local transaction that spans the start or the end of a global transaction. Begin the local transaction, and create its statements, inside the global one";
+      throw branch != null ? branch.refuse(construct) : SqlStates.createRefusal(construct);
+    }
+    if (current == null) {
+      current = new LocalTransaction(target, isAutoCommit, isolation, isReadOnly);
+      transaction = isAutoCommit ? null : current;
+    }
+    return target.executeStatement(current, statement, execution);
+  }
+
+  private @Nullable Object invokeOpen(DriverCall call) throws SQLException {
+    if (isClosed) {
+      throw new SQLException("The connection is closed", "08003");
+    }
+    String name = call.method().getName();
+    return switch (name) {
+      case "getAutoCommit" -> isAutoCommit;
+      case "isReadOnly" -> isReadOnly;
+      case "getTransactionIsolation" -> isolation;
+      case "getWarnings", "clearWarnings" -> transaction == null ? null : callTarget(call);
+      case "beginRequest", "endRequest" -> null;
+      case "createStatement", "prepareStatement", "prepareCall" -> createStatement(call);
+      case "isWrapperFor" -> isWrapperFor(call);
+      case "unwrap" -> unwrapConnection(call);
+      case "setSavepoint", "releaseSavepoint" -> executeCall(call);
+      case "setAutoCommit", "setReadOnly", "setTransactionIsolation", "commit", "rollback" -> {
+        controlTransaction(call);
+        yield null;
+      }
+      case "setSchema", "setCatalog", "setNetworkTimeout", "setHoldability", "setTypeMap" -> {
+        settings.put(name, call);
+        yield null;
+      }
+      default -> callTarget(call);
+    };
+  }
+
+  private void controlTransaction(DriverCall call) throws SQLException {
+    switch (call.method().getName()) {
+      case "setAutoCommit" -> {
+        boolean newValue = (Boolean) call.getArgument(0);
+        if (newValue && !isAutoCommit) {
+          endTransaction(/* commits= */ true);
+        }
+        isAutoCommit = newValue;
+      }
+      case "setReadOnly" -> isReadOnly = (Boolean) call.getArgument(0);
+      case "setTransactionIsolation" -> isolation = (Integer) call.getArgument(0);
+      default -> {
+        if (isAutoCommit) {
+          throw new SQLException("The connection is in autocommit mode", "25000");
+        } else if (call.arguments().length == 0) {
+          endTransaction(call.method().getName().equals("commit"));
+        } else {
+          if (transaction != null) {
+            transaction.target.checkSavepointRollback(transaction);
+          }
+          executeCall(call);
+        }
+      }
+    }
+  }
+
+  private void endTransaction(boolean commits) throws SQLException {
+    LocalTransaction current = transaction;
+    transaction = null;
+    if (current != null && commits) {
+      current.target.commitTransaction(current);
+    } else if (current != null) {
+      current.target.rollBackTransaction(current);
+    }
+  }
+
+  private Statement createStatement(DriverCall call) throws SQLException {
+    Target target = selectTarget();
+    if (call.arguments().length > 0 && call.arguments()[0] instanceof String sql) {
+      TransactionStatements.checkStatement(target, sql);
+    }
+    StatementHandler handler =
+        new StatementHandler(
+            this,
+            target,
+            (Statement) Objects.requireNonNull(target.callConnection(call, settings)));
+    statements.add(handler);
+    return handler.createProxy(call.method().getReturnType());
+  }
+
+  private boolean isWrapperFor(DriverCall call) throws SQLException {
+    Class<?> type = (Class<?>) call.getArgument(0);
+    return type.isInstance(proxy)
+        || (type != QuorateConnection.class && Boolean.TRUE.equals(callTarget(call)));
+  }
+
+  /** The driver's own API, such as COPY, needs an open transaction to take part in it. */
+  private @Nullable Object unwrapConnection(DriverCall call) throws SQLException {
+    return ((Class<?>) call.getArgument(0)).isInstance(proxy) ? proxy : executeCall(call);
+  }
+
+  /** Runs a call of the connection as a statement of the local transaction. */
+  private @Nullable Object executeCall(DriverCall call) throws SQLException {
+    if (isAutoCommit && call.method().getName().endsWith("Savepoint")) {
+      throw new SQLException("A savepoint needs a connection without autocommit", "25000");
+    }
+    Target target = selectTarget();
+    target.callConnection(DriverCall.BORROW, settings);
+    return executeStatement(target, null, () -> target.callConnection(call, settings));
+  }
+
+  private @Nullable Object callTarget(DriverCall call) throws SQLException {
+    Target target = transaction != null ? transaction.target : selectTarget();
+    return target.callConnection(call, settings);
+  }
+
+  private Target selectTarget() throws SQLException {
+    BranchTarget branch = findBranch();
+    if (branch == null) {
+      if (localTarget == null) {
+        localTarget = new LocalTarget(resource);
+      }
+      return localTarget;
+    }
+    // A request that held two connections could exhaust the pool while it waits for the second.
+    if (transaction == null && statements.isEmpty()) {
+      releaseLocalTarget();
+    }
+    return branch;
+  }
+
+  private @Nullable BranchTarget findBranch() {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context == null) {
+      return null;
+    }
+    return (BranchTarget)
+        OpenBranches.getBranch(
+            context, resource.handle(), () -> new BranchTarget(resource, context));
+  }
+
+  private void closeConnection() throws SQLException {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    try {
+      for (StatementHandler statement : List.copyOf(statements)) {
+        statement.closeStatement();
+      }
+    } finally {
+      try {
+        endTransaction(/* commits= */ false);
+      } finally {
+        releaseLocalTarget();
+      }
+    }
+  }
+
+  private void releaseLocalTarget() throws SQLException {
+    LocalTarget target = localTarget;
+    localTarget = null;
+    if (target != null) {
+      target.close();
+    }
+  }
+}

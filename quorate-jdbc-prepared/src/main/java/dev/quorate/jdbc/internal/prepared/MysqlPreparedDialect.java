@@ -1,0 +1,286 @@
+package dev.quorate.jdbc.internal.prepared;
+
+import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
+import dev.quorate.jdbc.internal.product.CoreDialect;
+import dev.quorate.jdbc.internal.product.DatabaseProduct;
+import dev.quorate.jdbc.internal.product.Drivers;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.SqlStates;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** MySQL's XA statements. See journal/decisions/jdbc/prepared-branches.md. */
+final class MysqlPreparedDialect implements PreparedDialect {
+  private static final int[] MIN_VERSION = {8, 0, 30};
+  private static final int XAER_NOTA = 1397;
+  private static final int XAER_RMFAIL = 1399;
+  private static final int XAER_RMERR = 1401;
+  private static final int XA_RBROLLBACK = 1402;
+  private static final int XAER_DUPID = 1440;
+  private static final int XA_RBTIMEOUT = 1613;
+  private static final int XA_RBDEADLOCK = 1614;
+
+  /** The errors of {@code XA END} and {@code XA ROLLBACK} for a branch that is past that step. */
+  private static final Set<Integer> ENDED_ERRORS =
+      Set.of(XAER_NOTA, XAER_RMFAIL, XA_RBROLLBACK, XA_RBTIMEOUT, XA_RBDEADLOCK);
+
+  private static final String RESET_SQL =
+      "SET SESSION innodb_lock_wait_timeout = @quorate_row_timeout,"
+          + " SESSION lock_wait_timeout = @quorate_table_timeout,"
+          + " SESSION wait_timeout = @quorate_idle_timeout";
+
+  private final CoreDialect core;
+  private final GlobalIds ids;
+
+  MysqlPreparedDialect(CoreDialect core, GlobalIds ids) {
+    this.core = core;
+    this.ids = ids;
+  }
+
+  @Override
+  public List<String> listProblems(Connection connection) throws SQLException {
+    String version = Queries.queryString(connection, "SELECT VERSION()");
+    int[] numbers =
+        Arrays.stream(version.split("\\D+", -1)).limit(3).mapToInt(Integer::parseInt).toArray();
+    if (Arrays.compare(numbers, MIN_VERSION) < 0) {
+      return List.of(
+          "MySQL "
+              + version
+              + " can lose a prepared transaction in a crash. Upgrade to 8.0.30 or later");
+    }
+    List<String> problems =
+        new ArrayList<>(
+            Queries.queryStrings(
+                connection,
+                """
+                SELECT 'xa_detach_on_prepare is OFF, so phase two could not finish a branch. Set it to ON'
+                FROM DUAL WHERE NOT @@xa_detach_on_prepare
+                UNION ALL
+                SELECT 'binlog_format is not ROW, which is unsafe with XA transactions'
+                FROM DUAL WHERE @@log_bin AND @@binlog_format <> 'ROW'
+                """));
+    String tablesSql =
+        """
+        SELECT table_name, engine FROM information_schema.tables
+        WHERE table_schema = ? AND table_type = 'BASE TABLE' AND engine <> 'InnoDB'
+        """;
+    problems.addAll(
+        Queries.queryRows(
+            connection,
+            tablesSql,
+            row ->
+                "table %s has the engine %s, whose writes no rollback reverses. Convert it to InnoDB"
+                    .formatted(row.getString(1), row.getString(2)),
+            core.getHomeSchema()));
+    if (!Drivers.keepsServerSession(connection)) {
+      problems.add(
+          "the driver can reconnect, after which a branch's statements would commit by themselves. Remove autoReconnect and any failover or load-balancing mode from the URL");
+    }
+    try {
+      listPrepared(connection);
+    } catch (SQLException failure) {
+      if (failure.getErrorCode() != XAER_RMERR) {
+        throw failure;
+      }
+      problems.add("the account cannot list prepared transactions. GRANT XA_RECOVER_ADMIN ON *.*");
+    }
+    return List.copyOf(problems);
+  }
+
+  @Override
+  public void checkPhaseTwoConnection(Connection connection) throws SQLException {
+    if (!DatabaseProduct.MYSQL.getServerInspector().keepsServer(connection)) {
+      throw SqlStates.createRefusal(
+          "phase two of prepared branches through a proxy, because it fences with a lock of the session. Give it a direct connection with quorate.data-source.phase-two.url or DataSourceOptions.Builder.setPhaseTwoDataSource");
+    }
+    listPrepared(connection);
+  }
+
+  /** The server refuses a second branch with the identifier, whether that is open or prepared. */
+  @Override
+  public boolean beginBranch(Connection connection, BranchStart start) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(formatTimeoutsSql(start.lockTimeoutMs(), start.timeoutMs()));
+      if (start.isolation() != null) {
+        statement.execute("SET TRANSACTION ISOLATION LEVEL " + start.isolation());
+      }
+      statement.execute("XA START " + ids.formatLiteral(start.transactionId()));
+      return true;
+    } catch (SQLException failure) {
+      if (failure.getErrorCode() == XAER_DUPID) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  /** No unprivileged query tells whether a transaction holds row locks. */
+  @Override
+  public boolean tryEndReadOnlyBranch(Connection connection) {
+    return false;
+  }
+
+  @Override
+  public void prepareBranch(Connection connection, long transactionId, long branchId)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(
+          "INSERT INTO "
+              + WitnessTable.quoteName(core)
+              + " VALUES ("
+              + transactionId
+              + ", "
+              + branchId
+              + ", false)");
+      statement.execute("XA END " + ids.formatLiteral(transactionId));
+      statement.execute("XA PREPARE " + ids.formatLiteral(transactionId));
+    }
+  }
+
+  /**
+   * {@code XA ROLLBACK} would also end the prepared branch of another execution, so it runs only if
+   * this session has one: otherwise a plain {@code ROLLBACK} is accepted, and does nothing.
+   */
+  @Override
+  public void rollBackBranch(Connection connection, long transactionId) throws SQLException {
+    if (!tryExecute(connection, "ROLLBACK")) {
+      tryExecute(connection, "XA END " + ids.formatLiteral(transactionId));
+      tryExecute(connection, "XA ROLLBACK " + ids.formatLiteral(transactionId));
+      Queries.executeSql(connection, "ROLLBACK");
+    }
+  }
+
+  @Override
+  public void resetSession(Connection connection) throws SQLException {
+    Queries.executeSql(connection, RESET_SQL);
+  }
+
+  @Override
+  public void moveSavepoint(Connection connection, String name, boolean exists)
+      throws SQLException {
+    Queries.executeSql(connection, "SAVEPOINT " + name);
+  }
+
+  @Override
+  public void setWritesRefused(Connection connection, boolean isRefused) throws SQLException {
+    Queries.executeSql(
+        connection, "SET SESSION TRANSACTION READ " + (isRefused ? "ONLY" : "WRITE"));
+  }
+
+  @Override
+  public boolean refusesWritesOnlyInTransaction() {
+    return false;
+  }
+
+  @Override
+  public boolean abortsOnFailure() {
+    return false;
+  }
+
+  @Override
+  public boolean losesLocksInCrash() {
+    return true;
+  }
+
+  @Override
+  public boolean finishPrepared(Connection connection, long transactionId, boolean commits)
+      throws SQLException {
+    try {
+      Queries.executeSql(
+          connection, (commits ? "XA COMMIT " : "XA ROLLBACK ") + ids.formatLiteral(transactionId));
+      return true;
+    } catch (SQLException failure) {
+      if (failure.getErrorCode() == XAER_NOTA) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  @Override
+  public Map<Long, Duration> listPrepared(Connection connection) throws SQLException {
+    Map<Long, Duration> agesById = new HashMap<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("XA RECOVER")) {
+      while (rows.next()) {
+        Long transactionId =
+            ids.findTransactionId(new String(rows.getBytes("data"), StandardCharsets.ISO_8859_1));
+        if (transactionId != null) {
+          agesById.put(transactionId, Duration.ZERO);
+        }
+      }
+    }
+    return agesById;
+  }
+
+  @Override
+  public PhaseTwoConnection.Reset configurePhaseTwo(Connection connection, Duration idleTimeout)
+      throws SQLException {
+    int previousIsolation = connection.getTransactionIsolation();
+    connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+    Queries.executeSql(
+        connection,
+        formatTimeoutsSql(PhaseTwoConnection.LOCK_TIMEOUT.toMillis(), idleTimeout.toMillis()));
+    return () -> {
+      resetSession(connection);
+      connection.setTransactionIsolation(previousIsolation);
+    };
+  }
+
+  /** A named lock is exclusive, so each worker has its own. */
+  @Override
+  public void lockFence(Connection connection, int workerIndex) throws SQLException {
+    String name = ids.prefix() + "fence:" + workerIndex;
+    if (!"1".equals(Queries.queryString(connection, "SELECT GET_LOCK(?, 1)", name))) {
+      throw new SQLTransientException("Another instance holds the lock " + name, "55000");
+    }
+  }
+
+  @Override
+  public void lockAllFences(Connection connection, int workerCount) throws SQLException {
+    for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
+      lockFence(connection, workerIndex);
+    }
+  }
+
+  @Override
+  public void unlockFences(Connection connection) throws SQLException {
+    Queries.executeSql(connection, "DO RELEASE_ALL_LOCKS()");
+  }
+
+  private static String formatTimeoutsSql(long lockTimeoutMs, long idleTimeoutMs) {
+    return String.format(
+        Locale.ROOT,
+        "SET @quorate_row_timeout = @@innodb_lock_wait_timeout,"
+            + " @quorate_table_timeout = @@lock_wait_timeout, @quorate_idle_timeout = @@wait_timeout,"
+            + " SESSION innodb_lock_wait_timeout = %d, SESSION lock_wait_timeout = %1$d,"
+            + " SESSION wait_timeout = %d",
+        Math.max(1, Math.round(lockTimeoutMs / 1_000.0)),
+        (idleTimeoutMs + 999) / 1_000);
+  }
+
+  /** Returns false after one of {@link #ENDED_ERRORS}. */
+  private static boolean tryExecute(Connection connection, String sql) throws SQLException {
+    try {
+      Queries.executeSql(connection, sql);
+      return true;
+    } catch (SQLException failure) {
+      if (ENDED_ERRORS.contains(failure.getErrorCode())) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,279 @@
+package dev.quorate.jdbc.internal.prepared;
+
+import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
+import dev.quorate.jdbc.internal.product.CoreDialect;
+import dev.quorate.jdbc.internal.product.DatabaseProduct;
+import dev.quorate.jdbc.internal.product.PostgresqlInspector;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.product.SqlStates;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/** {@code PREPARE TRANSACTION}. See journal/decisions/jdbc/prepared-branches.md. */
+final class PostgresqlPreparedDialect implements PreparedDialect {
+  private static final String UNDEFINED_OBJECT = "42704";
+
+  /**
+   * A commit evaluates a held cursor, so this one makes a {@code COMMIT} of the application fail.
+   * Closing it proves that the transaction is still the branch's, and not aborted; otherwise {@code
+   * PREPARE TRANSACTION} would succeed without preparing.
+   */
+  private static final String GUARD_SQL =
+      "DECLARE quorate_guard CURSOR WITH HOLD FOR SELECT CAST(pg_catalog.concat('Quorate refuses COMMIT in a branch of a global transaction') AS integer)";
+
+  /** A prepared transaction keeps the advisory lock, also across a crash. */
+  private static final String START_SQL =
+      "SELECT pg_catalog.pg_try_advisory_xact_lock(%s) AS is_only_execution,"
+          + " pg_catalog.set_config('lock_timeout', %s, true),"
+          + " pg_catalog.set_config('statement_timeout', %s, true),"
+          + " pg_catalog.set_config('idle_in_transaction_session_timeout', %3$s, true)";
+
+  private static final String BEGIN_SQL = GUARD_SQL + "; " + START_SQL.formatted("?", "?", "?");
+
+  static final String HAS_WRITTEN_SQL =
+      "SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL AS has_written";
+
+  static final String READ_ONLY_END_SQL = "CLOSE quorate_guard; COMMIT";
+
+  private static final String PHASE_TWO_SETTINGS_SQL =
+      """
+      SELECT set_config('lock_timeout', ?, false), set_config('idle_session_timeout', ?, false),
+        set_config('default_transaction_isolation', ?, false),
+        set_config('synchronous_commit', ?, false)
+      """;
+
+  private final CoreDialect core;
+  private final GlobalIds ids;
+  private final String ownerName;
+  private final String witnessPrefix;
+
+  /** {@code connection} has the role that is to own the prepared transactions. */
+  PostgresqlPreparedDialect(Connection connection, CoreDialect core, GlobalIds ids)
+      throws SQLException {
+    this.core = core;
+    this.ids = ids;
+    ownerName = Queries.queryString(connection, "SELECT current_user");
+    // Only its owner can finish a transaction, and the application may have set another role.
+    witnessPrefix =
+        "CLOSE quorate_guard; SET LOCAL ROLE %s; INSERT INTO %s VALUES ("
+            .formatted(core.quoteIdentifier(ownerName), WitnessTable.quoteName(core));
+  }
+
+  @Override
+  public List<String> listProblems(Connection connection) throws SQLException {
+    return Queries.queryString(connection, "SHOW max_prepared_transactions").equals("0")
+        ? List.of(
+            "max_prepared_transactions is 0. Set it to at least twice max_connections, also on each standby, and restart the server")
+        : List.of();
+  }
+
+  @Override
+  public void checkPhaseTwoConnection(Connection connection) throws SQLException {
+    if (!DatabaseProduct.POSTGRESQL.getServerInspector().keepsServer(connection)) {
+      throw SqlStates.createRefusal(
+          "phase two of prepared branches through a pooler such as PgBouncer, because it fences with a lock of the session. Give it a direct connection with quorate.data-source.phase-two.url or DataSourceOptions.Builder.setPhaseTwoDataSource");
+    }
+    String sql =
+        "SELECT rolname FROM pg_roles WHERE rolname = current_user AND rolname <> ? AND NOT rolsuper";
+    for (String roleName : Queries.queryStrings(connection, sql, ownerName)) {
+      throw SqlStates.createRefusal(
+          "the role %s for phase two, because only %s or a superuser can finish its prepared transactions"
+              .formatted(roleName, ownerName));
+    }
+  }
+
+  @Override
+  public boolean beginBranch(Connection connection, BranchStart start) throws SQLException {
+    connection.setAutoCommit(false);
+    String sql =
+        start.isolation() == null
+            ? BEGIN_SQL
+            : "SET TRANSACTION ISOLATION LEVEL " + start.isolation() + "; " + BEGIN_SQL;
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setLong(1, computeLockKey(start.transactionId()));
+      statement.setString(2, Long.toString(start.lockTimeoutMs()));
+      statement.setString(3, Long.toString(start.timeoutMs()));
+      statement.setString(4, Long.toString(start.timeoutMs()));
+      boolean hasRows = statement.execute();
+      while (!hasRows) {
+        hasRows = statement.getMoreResults();
+      }
+      try (ResultSet row = statement.getResultSet()) {
+        return row.next() && row.getBoolean(1);
+      }
+    }
+  }
+
+  /**
+   * Returns the script of {@link #beginBranch} for another process. The last result has the columns
+   * {@code is_only_execution} and {@code is_bound_server}.
+   */
+  String formatBeginSql(BranchStart start, String serverDescription) {
+    return "BEGIN%s; %s; %s, %s = pg_catalog.convert_from(pg_catalog.decode('%s', 'hex'), 'UTF8') AS is_bound_server"
+        .formatted(
+            start.isolation() == null ? "" : " ISOLATION LEVEL " + start.isolation(),
+            GUARD_SQL,
+            START_SQL.formatted(
+                "CAST('" + computeLockKey(start.transactionId()) + "' AS bigint)",
+                "'" + start.lockTimeoutMs() + "'",
+                "'" + start.timeoutMs() + "'"),
+            PostgresqlInspector.DESCRIPTION_SQL,
+            HexFormat.of().formatHex(serverDescription.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** A row lock assigns a transaction id too. */
+  @Override
+  public boolean tryEndReadOnlyBranch(Connection connection) throws SQLException {
+    if (Queries.queryRows(connection, HAS_WRITTEN_SQL, row -> row.getBoolean(1)).get(0)) {
+      return false;
+    }
+    Queries.executeSql(connection, READ_ONLY_END_SQL);
+    connection.setAutoCommit(true);
+    return true;
+  }
+
+  @Override
+  public void prepareBranch(Connection connection, long transactionId, long branchId)
+      throws SQLException {
+    Queries.executeSql(connection, formatPrepareSql(transactionId, branchId));
+    connection.setAutoCommit(true);
+  }
+
+  String formatPrepareSql(long transactionId, long branchId) {
+    return witnessPrefix
+        + transactionId
+        + ", "
+        + branchId
+        + ", "
+        + core.formatDurableValue("false")
+        + "); PREPARE TRANSACTION "
+        + ids.formatLiteral(transactionId);
+  }
+
+  @Override
+  public void rollBackBranch(Connection connection, long transactionId) throws SQLException {
+    if (!connection.getAutoCommit()) {
+      connection.rollback();
+      connection.setAutoCommit(true);
+    }
+  }
+
+  @Override
+  public void moveSavepoint(Connection connection, String name, boolean exists)
+      throws SQLException {
+    Queries.executeSql(connection, (exists ? "RELEASE " + name + "; " : "") + "SAVEPOINT " + name);
+  }
+
+  /** pgJDBC adds it to its {@code BEGIN}, which also works through a pooler. */
+  @Override
+  public void setWritesRefused(Connection connection, boolean isRefused) throws SQLException {
+    connection.setReadOnly(isRefused);
+  }
+
+  @Override
+  public boolean refusesWritesOnlyInTransaction() {
+    return true;
+  }
+
+  @Override
+  public boolean abortsOnFailure() {
+    return true;
+  }
+
+  @Override
+  public boolean losesLocksInCrash() {
+    return false;
+  }
+
+  @Override
+  public boolean finishPrepared(Connection connection, long transactionId, boolean commits)
+      throws SQLException {
+    try {
+      Queries.executeSql(
+          connection,
+          (commits ? "COMMIT PREPARED " : "ROLLBACK PREPARED ") + ids.formatLiteral(transactionId));
+      return true;
+    } catch (SQLException failure) {
+      if (UNDEFINED_OBJECT.equals(failure.getSQLState())) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  @Override
+  public Map<Long, Duration> listPrepared(Connection connection) throws SQLException {
+    String sql =
+        """
+        SELECT gid, CAST(1000 * date_part('epoch', clock_timestamp() - prepared) AS bigint)
+        FROM pg_prepared_xacts WHERE database = current_database() AND starts_with(gid, ?)
+        """;
+    Map<Long, Duration> agesById = new HashMap<>();
+    for (Map.Entry<String, Long> row :
+        Queries.queryRows(
+            connection, sql, each -> Map.entry(each.getString(1), each.getLong(2)), ids.prefix())) {
+      Long transactionId = ids.findTransactionId(row.getKey());
+      if (transactionId != null) {
+        agesById.put(transactionId, Duration.ofMillis(Math.max(0, row.getValue())));
+      }
+    }
+    return agesById;
+  }
+
+  @Override
+  public PhaseTwoConnection.Reset configurePhaseTwo(Connection connection, Duration idleTimeout)
+      throws SQLException {
+    String[] previous =
+        Queries.queryRows(
+                connection,
+                """
+                SELECT current_setting('lock_timeout'), current_setting('idle_session_timeout'),
+                  current_setting('default_transaction_isolation'),
+                  current_setting('synchronous_commit')
+                """,
+                row ->
+                    new String[] {
+                      row.getString(1), row.getString(2), row.getString(3), row.getString(4)
+                    })
+            .get(0);
+    Queries.queryStrings(
+        connection,
+        PHASE_TWO_SETTINGS_SQL,
+        Long.toString(PhaseTwoConnection.LOCK_TIMEOUT.toMillis()),
+        Long.toString(idleTimeout.toMillis()),
+        "read committed",
+        previous[3].equals("off") || previous[3].equals("local") ? "on" : previous[3]);
+    return () -> Queries.queryStrings(connection, PHASE_TWO_SETTINGS_SQL, previous);
+  }
+
+  @Override
+  public void lockFence(Connection connection, int workerIndex) throws SQLException {
+    Queries.queryStrings(connection, "SELECT pg_advisory_lock_shared(" + formatFenceKey() + ")");
+  }
+
+  @Override
+  public void lockAllFences(Connection connection, int workerCount) throws SQLException {
+    Queries.queryStrings(connection, "SELECT pg_advisory_lock(" + formatFenceKey() + ")");
+  }
+
+  @Override
+  public void unlockFences(Connection connection) throws SQLException {
+    Queries.queryStrings(connection, "SELECT pg_advisory_unlock_all()");
+  }
+
+  private String formatFenceKey() {
+    return "CAST('" + ids.resourceHash() + "' AS bigint)";
+  }
+
+  private long computeLockKey(long transactionId) {
+    return ids.resourceHash() ^ transactionId;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.quorate.jdbc.internal.prepared;
+
+import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
+import dev.quorate.jdbc.internal.product.CoreDialect;
+import dev.quorate.jdbc.internal.product.DatabaseProduct;
+import dev.quorate.jdbc.internal.product.SqlStates;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** The two-phase commit of one database product, for one resource. Thread-safe. */
+interface PreparedDialect {
+  /** Refuses a product that cannot keep a prepared branch. */
+  static PreparedDialect createDialect(Connection connection, CoreDialect core, GlobalIds ids)
+      throws SQLException {
+    return switch (checkProduct(connection)) {
+      case POSTGRESQL -> new PostgresqlPreparedDialect(connection, core, ids);
+      default -> new MysqlPreparedDialect(core, ids);
+    };
+  }
+
+  static DatabaseProduct checkProduct(Connection connection) throws SQLException {
+    DatabaseProduct product = DatabaseProduct.findProduct(connection.getMetaData());
+    return switch (product) {
+      case POSTGRESQL, MYSQL -> product;
+      case MARIADB ->
+          throw SqlStates.createRefusal(
+              "prepared mode on MariaDB, where only the preparing connection can commit, and a crash can revive a rolled-back transaction. Use the mode undo");
+      case SQLITE ->
+          throw SqlStates.createRefusal(
+              "prepared mode on SQLite, which has no two-phase commit. Use the mode undo");
+    };
+  }
+
+  /** Describes each setting, table or missing privilege that rules out prepared branches. */
+  List<String> listProblems(Connection connection) throws SQLException;
+
+  /**
+   * Fails unless {@code connection} can fence and finish the branches of the application's pool.
+   */
+  void checkPhaseTwoConnection(Connection connection) throws SQLException;
+
+  /**
+   * Begins a branch on a connection in autocommit mode. Returns false if another execution of the
+   * transaction has an open or a prepared branch. {@link #rollBackBranch} follows any failure.
+   */
+  boolean beginBranch(Connection connection, BranchStart start) throws SQLException;
+
+  /** Ends the open branch and returns true if it has certainly neither written nor locked a row. */
+  boolean tryEndReadOnlyBranch(Connection connection) throws SQLException;
+
+  /**
+   * Inserts the witness and prepares. It fails, and prepares nothing, if the transaction that
+   * {@link #beginBranch} began is aborted or has ended, or if the branch has a barrier.
+   */
+  void prepareBranch(Connection connection, long transactionId, long branchId) throws SQLException;
+
+  /** Rolls back an open branch, if any. Like the other two ends, it leaves autocommit mode on. */
+  void rollBackBranch(Connection connection, long transactionId) throws SQLException;
+
+  /** Restores the session's settings, after any end of a branch. */
+  default void resetSession(Connection connection) throws SQLException {}
+
+  /** Sets the savepoint {@code name}, which {@code exists} already or not. */
+  void moveSavepoint(Connection connection, String name, boolean exists) throws SQLException;
+
+  /** Makes the server refuse the writes of later statements, or accept them again. */
+  void setWritesRefused(Connection connection, boolean isRefused) throws SQLException;
+
+  /** Returns whether {@link #setWritesRefused} has no effect on a statement in autocommit mode. */
+  boolean refusesWritesOnlyInTransaction();
+
+  /** Returns whether a failed statement aborts its transaction. */
+  boolean abortsOnFailure();
+
+  /** Returns whether a crash frees the locks of rows that a prepared branch has not changed. */
+  boolean losesLocksInCrash();
+
+  /** Commits or rolls back. Returns false if the identifier is unknown, which proves nothing. */
+  boolean finishPrepared(Connection connection, long transactionId, boolean commits)
+      throws SQLException;
+
+  /** Returns the age of each prepared transaction by its id; zero if the server does not say. */
+  Map<Long, Duration> listPrepared(Connection connection) throws SQLException;
+
+  /** Sets the timeouts and the isolation of phase two. */
+  PhaseTwoConnection.Reset configurePhaseTwo(Connection connection, Duration idleTimeout)
+      throws SQLException;
+
+  /** Takes a lock of the session that {@link #lockAllFences} waits for. */
+  void lockFence(Connection connection, int workerIndex) throws SQLException;
+
+  void lockAllFences(Connection connection, int workerCount) throws SQLException;
+
+  /** Frees every lock of the two methods above. */
+  void unlockFences(Connection connection) throws SQLException;
+}

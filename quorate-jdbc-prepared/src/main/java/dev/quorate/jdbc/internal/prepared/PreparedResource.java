@@ -1,0 +1,54 @@
+package dev.quorate.jdbc.internal.prepared;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.protocol.ResourceName;
+import java.sql.SQLException;
+import java.util.Objects;
+import javax.sql.DataSource;
+
+/** What all connections of one data source share. */
+public record PreparedResource(
+    QuorateClient client,
+    Resource handle,
+    DataSource pool,
+    DataSourceOptions options,
+    PreparedDatabase database,
+    PreparedWorker worker,
+    PreparedMonitor monitor)
+    implements AutoCloseable {
+
+  /** Checks and claims the database, and starts its phase two. */
+  public static PreparedResource openResource(
+      QuorateClient client, ResourceName name, DataSource pool, DataSourceOptions options)
+      throws SQLException {
+    PreparedDatabase database = PreparedDatabase.openDatabase(client, name, pool, options);
+    PreparedWorker worker =
+        new PreparedWorker(
+            Objects.requireNonNullElse(options.phaseTwoDataSource(), pool), database, options);
+    try {
+      long term = worker.verifyDatabase();
+      Resource handle = client.openResource(name, worker);
+      handle.witnessTerm(term);
+      return new PreparedResource(
+          client,
+          handle,
+          pool,
+          options,
+          database,
+          worker,
+          PreparedMonitor.startMonitor(name, worker));
+    } catch (SQLException | RuntimeException failure) {
+      worker.close();
+      throw failure;
+    }
+  }
+
+  @Override
+  public void close() {
+    monitor.close();
+    handle.close();
+    worker.close();
+  }
+}

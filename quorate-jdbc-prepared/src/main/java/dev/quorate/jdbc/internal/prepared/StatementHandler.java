@@ -1,0 +1,63 @@
+package dev.quorate.jdbc.internal.prepared;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.jspecify.annotations.Nullable;
+
+/** A statement of the driver, whose executions pass through its logical connection. */
+final class StatementHandler implements InvocationHandler {
+  private static final Object[] NO_ARGUMENTS = {};
+
+  private final LogicalConnection connection;
+  private final Target target;
+  private final Statement statement;
+
+  StatementHandler(LogicalConnection connection, Target target, Statement statement) {
+    this.connection = connection;
+    this.target = target;
+    this.statement = statement;
+  }
+
+  Statement createProxy(Class<?> type) {
+    return (Statement)
+        Proxy.newProxyInstance(
+            PreparedConnection.class.getClassLoader(), new Class<?>[] {type}, this);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // It implements equals of the proxy.
+  public @Nullable Object invoke(
+      Object self, Method method, @Nullable Object @Nullable [] arguments) throws SQLException {
+    DriverCall call = new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments);
+    String name = method.getName();
+    boolean isExecution = name.startsWith("execute");
+    if ((isExecution || name.equals("addBatch"))
+        && call.arguments().length > 0
+        && call.arguments()[0] instanceof String sql) {
+      TransactionStatements.checkStatement(target, sql);
+    }
+    if (isExecution) {
+      return connection.executeStatement(target, statement, () -> call.invokeOn(statement));
+    }
+    return switch (name) {
+      case "equals" -> self == call.arguments()[0];
+      case "hashCode" -> System.identityHashCode(self);
+      case "getConnection" -> connection.getProxy();
+      case "unwrap" ->
+          ((Class<?>) call.getArgument(0)).isInstance(self) ? self : call.invokeOn(statement);
+      case "close" -> {
+        closeStatement();
+        yield null;
+      }
+      default -> call.invokeOn(statement);
+    };
+  }
+
+  void closeStatement() throws SQLException {
+    connection.removeStatement(this);
+    statement.close();
+  }
+}

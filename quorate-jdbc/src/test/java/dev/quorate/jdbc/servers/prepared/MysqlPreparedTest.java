@@ -1,0 +1,136 @@
+package dev.quorate.jdbc.servers.prepared;
+
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.testdatabases.DatabaseProduct;
+import dev.quorate.testdatabases.DatabaseServer;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The properties of MySQL's XA transactions, on a server that this test may crash. */
+@DisabledIfSystemProperty(named = "quorate.test.mysql", matches = "false")
+class MysqlPreparedTest {
+  private static final AtomicInteger NEXT_NUMBER = new AtomicInteger();
+
+  private static DatabaseServer server;
+
+  private final String name = "prepared_mysql_" + NEXT_NUMBER.incrementAndGet();
+  private String url;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server = DatabaseServer.start(DatabaseProduct.MYSQL, List.of("--log-bin"));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @BeforeEach
+  void createDatabase() throws SQLException {
+    url = server.createDatabase(name);
+    execute("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)");
+    execute("INSERT INTO stock VALUES (1, 10), (2, 20)");
+  }
+
+  @Test
+  void writersWaitForBranchWhoseLocksCrashHasFreed() throws Exception {
+    String debitSql = "UPDATE stock SET quantity = quantity - 1 WHERE id = 2";
+    try (PreparedInstance instance = new PreparedInstance(url, name)) {
+      GlobalTransaction holder = instance.client.beginAsync(Duration.ofMinutes(5)).join();
+      instance.serveCall(
+          holder,
+          "UPDATE stock SET quantity = 0 WHERE id = 1",
+          "SELECT * FROM stock WHERE id = 2 FOR UPDATE");
+      server.restart();
+      execute("SELECT * FROM stock WHERE id = 2 FOR UPDATE NOWAIT");
+
+      createWait()
+          .until(
+              () -> {
+                try (GlobalTransaction writer = instance.beginTransaction()) {
+                  return catchThrowable(() -> instance.execute(writer.getContext(), debitSql));
+                }
+              },
+              failure -> failure.getMessage().contains("await their phase two"));
+      try (TransactionContext.Scope ignored = TransactionContext.openLocalScope();
+          Connection connection = instance.dataSource.getConnection()) {
+        assertThatThrownBy(() -> Queries.executeSql(connection, debitSql))
+            .hasMessageContaining("await their phase two");
+      }
+      holder.commit();
+      GlobalTransaction writer = instance.beginTransaction();
+      instance.serveCall(writer, debitSql);
+      writer.commit();
+    }
+    try (Connection connection = DriverManager.getConnection(url)) {
+      assertThat(Queries.queryStrings(connection, "SELECT quantity FROM stock ORDER BY id"))
+          .containsExactly("0", "19");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE TABLE other (id INT)", "CALL commit_work()"})
+  void implicitCommitIsRefusedByDatabase(String sql) throws Exception {
+    execute("CREATE PROCEDURE commit_work() COMMIT");
+    try (PreparedInstance instance = new PreparedInstance(url, name)) {
+      GlobalTransaction transaction = instance.beginTransaction();
+      assertThatThrownBy(() -> instance.execute(transaction.getContext(), "DELETE FROM stock", sql))
+          .hasMessageContaining("XAER_RMFAIL");
+      transaction.rollback();
+    }
+    try (Connection connection = DriverManager.getConnection(url)) {
+      assertThat(Queries.queryStrings(connection, "SELECT id FROM stock FOR UPDATE")).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "&sessionVariables=xa_detach_on_prepare=OFF, xa_detach_on_prepare is OFF",
+    "&sessionVariables=binlog_format=MIXED, binlog_format is not ROW",
+    "&autoReconnect=true, the driver can reconnect"
+  })
+  void unsafeSessionIsRefused(String urlOptions, String expectedProblem) {
+    assertThatThrownBy(
+            () ->
+                new PreparedInstance(
+                    url.replace("jdbc:mariadb:", "jdbc:mysql:") + urlOptions, name))
+        .hasMessageContaining(expectedProblem);
+  }
+
+  @Test
+  void tableWithoutTransactionsAndAccountWithoutPrivilegeAreRefused() throws Exception {
+    execute("CREATE TABLE log (id INT) ENGINE = MyISAM");
+    execute("CREATE USER service IDENTIFIED BY 'service'");
+    execute("GRANT ALL ON " + name + ".* TO service");
+    String serviceUrl =
+        url.replaceFirst("user=\\w+&password=\\w+", "user=service&password=service");
+    assertThatThrownBy(() -> new PreparedInstance(serviceUrl, name))
+        .hasMessageContainingAll("table log has the engine MyISAM", "XA_RECOVER_ADMIN");
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      Queries.executeSql(connection, sql);
+    }
+  }
+}

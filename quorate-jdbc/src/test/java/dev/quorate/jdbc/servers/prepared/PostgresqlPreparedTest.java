@@ -1,0 +1,284 @@
+package dev.quorate.jdbc.servers.prepared;
+
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.ScratchDatabase;
+import dev.quorate.jdbc.servers.TestCluster;
+import dev.quorate.testdatabases.DatabaseProduct;
+import dev.quorate.testdatabases.DatabaseServer;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.jdbc.PgConnection;
+
+/** The properties of {@code PREPARE TRANSACTION}, on a server that this test may crash. */
+class PostgresqlPreparedTest {
+  private static final String DEBIT_SQL = "UPDATE stock SET quantity = quantity - 1 WHERE id = 1";
+  private static final AtomicInteger NEXT_NUMBER = new AtomicInteger();
+
+  private static DatabaseServer server;
+
+  private final String name = "prepared_postgresql_" + NEXT_NUMBER.incrementAndGet();
+  private String url;
+  private PreparedInstance instance;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server =
+        DatabaseServer.start(
+            DatabaseProduct.POSTGRESQL,
+            List.of("--wal_level=logical", "--max_prepared_transactions=2"));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @BeforeEach
+  void createDatabase() throws SQLException {
+    url = server.createDatabase(name);
+    execute(
+        "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT); INSERT INTO stock VALUES (1, 10), (2, 20)");
+    instance = new PreparedInstance(url, name);
+  }
+
+  @AfterEach
+  void closeInstance() {
+    try {
+      waitUntilSettled();
+    } finally {
+      instance.close();
+    }
+  }
+
+  @Test
+  void commitInsideScriptIsRefusedByDatabase() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    assertThatThrownBy(() -> instance.execute(transaction.getContext(), DEBIT_SQL + "; COMMIT"))
+        .hasMessageContaining("Quorate refuses COMMIT");
+    transaction.rollback();
+    assertThat(readQuantity()).isEqualTo("10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1 / 0", "ROLLBACK"})
+  void prepareOfAbortedOrEndedTransactionFails(String sql) throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.execute(transaction.getContext(), DEBIT_SQL);
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          Connection driverConnection = connection.unwrap(PgConnection.class);
+          catchThrowable(() -> Queries.executeSql(driverConnection, sql));
+        });
+    assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    assertThat(readQuantity()).isEqualTo("10");
+  }
+
+  @Test
+  void localCommitOfAbortedTransactionFails() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.execute(transaction.getContext(), DEBIT_SQL);
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, DEBIT_SQL);
+          catchThrowable(() -> Queries.executeSql(connection, "SELECT 1 / 0"));
+          assertThatThrownBy(connection::commit).hasMessageContaining("aborted");
+        });
+    transaction.commit();
+    assertThat(readQuantity()).isEqualTo("9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NOTIFY channel", "CREATE TEMPORARY TABLE scratch (id INT)"})
+  void statementThatCannotBePreparedRollsBack(String sql) throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.execute(transaction.getContext(), DEBIT_SQL, sql);
+    assertThatThrownBy(transaction::commit)
+        .isInstanceOf(TransactionRolledBackException.class)
+        .cause()
+        .hasMessageContaining("cannot PREPARE");
+    assertThat(readQuantity()).isEqualTo("10");
+  }
+
+  @Test
+  void readOnlyCallIsNotPreparedAndMayPrecedeAnother() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.serveCall(transaction, "SELECT * FROM stock");
+    assertThat(queryStrings("SELECT gid FROM pg_prepared_xacts")).isEmpty();
+    instance.serveCall(transaction, DEBIT_SQL);
+    transaction.commit();
+    assertThat(readQuantity()).isEqualTo("9");
+  }
+
+  @Test
+  void exhaustedSlotsRollBack() throws Exception {
+    List<GlobalTransaction> transactions = new ArrayList<>();
+    for (int id = 3; id < 6; id++) {
+      GlobalTransaction transaction = instance.beginTransaction();
+      instance.serveCall(transaction, "INSERT INTO stock VALUES (" + id + ", 0)");
+      transactions.add(transaction);
+    }
+    assertThatThrownBy(transactions.remove(2)::commit)
+        .isInstanceOf(TransactionRolledBackException.class);
+    transactions.forEach(GlobalTransaction::commit);
+    assertThat(queryStrings("SELECT id FROM stock ORDER BY id"))
+        .containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void branchWithOtherRoleIsFinishedByPoolsRole() throws Exception {
+    execute(
+        """
+        CREATE ROLE tenant; CREATE ROLE service LOGIN PASSWORD 'service' IN ROLE tenant;
+        GRANT ALL ON ALL TABLES IN SCHEMA public TO service; GRANT ALL ON stock TO tenant
+        """);
+    instance.close();
+    instance =
+        new PreparedInstance(
+            url.replaceFirst("user=\\w+&password=\\w+", "user=service&password=service"), name);
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.serveCall(transaction, "SET LOCAL ROLE tenant", DEBIT_SQL);
+    assertThat(queryStrings("SELECT owner FROM pg_prepared_xacts")).containsExactly("service");
+    transaction.commit();
+    assertThat(readQuantity()).isEqualTo("9");
+  }
+
+  @Test
+  void logicalDecodingEmitsOnlyCommittedWrites() throws Exception {
+    execute("SELECT pg_create_logical_replication_slot('changes', 'test_decoding')");
+    GlobalTransaction rolledBack = instance.beginTransaction();
+    instance.serveCall(rolledBack, "INSERT INTO stock VALUES (3, 333)");
+    rolledBack.rollback();
+    GlobalTransaction committed = instance.beginTransaction();
+    instance.serveCall(committed, "INSERT INTO stock VALUES (4, 444)");
+    committed.commit();
+    waitUntilSettled();
+
+    assertThat(queryStrings("SELECT data FROM pg_logical_slot_get_changes('changes', NULL, NULL)"))
+        .filteredOn(change -> change.contains("stock"))
+        .singleElement()
+        .asString()
+        .contains("444");
+    execute("SELECT pg_drop_replication_slot('changes')");
+  }
+
+  @Test
+  void branchAndItsLocksSurviveCrash() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.serveCall(transaction, DEBIT_SQL, "SELECT * FROM stock WHERE id = 2 FOR UPDATE");
+    server.restart();
+
+    assertThatThrownBy(() -> execute("SELECT * FROM stock WHERE id = 2 FOR UPDATE NOWAIT"))
+        .hasMessageContaining("could not obtain lock");
+    assertThatThrownBy(() -> execute("SET lock_timeout = 10; ALTER TABLE stock ADD depot INT"))
+        .hasMessageContaining("lock timeout");
+    transaction.commit();
+    assertThat(readQuantity()).isEqualTo("9");
+  }
+
+  @Test
+  void branchesRunThroughPgbouncerAndPhaseTwoDoesNot() throws Exception {
+    instance.close();
+    try (DatabaseServer pooler = server.startPgbouncer("public", 2);
+        HikariDataSource directPool = new HikariDataSource()) {
+      String poolerUrl = pooler.getJdbcUrl(name);
+      assertThatThrownBy(() -> new PreparedInstance(poolerUrl, name))
+          .hasMessageContaining("PgBouncer");
+      directPool.setJdbcUrl(url);
+      instance =
+          new PreparedInstance(
+              poolerUrl,
+              name,
+              DataSourceOptions.builder().setPhaseTwoDataSource(directPool).build());
+      GlobalTransaction transaction = instance.beginTransaction();
+      instance.serveCall(transaction, DEBIT_SQL);
+      transaction.commit();
+      assertThat(readQuantity()).isEqualTo("9");
+      waitUntilSettled();
+    }
+  }
+
+  @Test
+  void serverWithoutPreparedTransactionsIsRefused() throws Exception {
+    try (DatabaseServer other =
+        DatabaseServer.start(
+            DatabaseProduct.POSTGRESQL, List.of("--max_prepared_transactions=0"))) {
+      assertThatThrownBy(() -> new PreparedInstance(other.getJdbcUrl("postgres"), name))
+          .hasMessageContaining("max_prepared_transactions is 0");
+    }
+  }
+
+  @Test
+  void optionsThatNeedAnalysisAreRefused() {
+    assertThatThrownBy(
+            () ->
+                new PreparedInstance(
+                    url, name, DataSourceOptions.builder().excludeTable("stock").build()))
+        .hasMessageContaining("excludedTables");
+    assertThatThrownBy(
+            () ->
+                new PreparedInstance(
+                    url,
+                    name,
+                    DataSourceOptions.builder()
+                        .addReservableColumn("stock", "quantity", 0)
+                        .build()))
+        .hasMessageContaining("reservableColumns");
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = Engine.class,
+      names = {"MARIADB", "MARIADB_WITH_CONNECTOR_J", "SQLITE"})
+  void otherProductIsRefused(Engine engine) throws Exception {
+    try (ScratchDatabase other = new ScratchDatabase(engine)) {
+      assertThatThrownBy(() -> new PreparedInstance(other.getUrl(), other.getName()))
+          .hasMessageContaining("Use the mode undo");
+    }
+  }
+
+  private void waitUntilSettled() {
+    TestCluster.waitUntilIdle(name);
+    createWait().until(() -> queryStrings("SELECT gid FROM pg_prepared_xacts"), List::isEmpty);
+  }
+
+  private String readQuantity() throws SQLException {
+    return queryStrings("SELECT quantity FROM stock WHERE id = 1").get(0);
+  }
+
+  private List<String> queryStrings(String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      return Queries.queryStrings(connection, sql);
+    }
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      Queries.executeSql(connection, sql);
+    }
+  }
+}

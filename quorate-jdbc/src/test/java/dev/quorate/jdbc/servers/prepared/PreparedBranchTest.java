@@ -1,0 +1,360 @@
+package dev.quorate.jdbc.servers.prepared;
+
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.Outcome;
+import dev.quorate.client.OutcomeUnknownException;
+import dev.quorate.client.OutgoingCall;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.TestCluster;
+import dev.quorate.jdbc.servers.WrappedDatabase;
+import dev.quorate.protocol.TransactionHeader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an application sees of prepared branches. */
+class PreparedBranchTest extends PreparedEngineTest {
+  @Test
+  void writeIsInvisibleUntilCommitReturns() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.serveCall(transaction, DEBIT_SQL);
+    assertThat(listPrepared()).hasSize(1);
+    assertThat(readQuantities()).containsExactly("10", "20");
+
+    CompletableFuture<Void> deliveries = instance.holdDeliveries();
+    CompletableFuture<Void> commit = transaction.commitAsync();
+    createWait()
+        .until(() -> instance.client.queryOutcome(transaction.getId()) == Outcome.COMMITTED);
+    assertThat(commit).isNotDone();
+    deliveries.complete(null);
+    commit.join();
+
+    assertThat(readQuantities()).containsExactly("9", "20");
+    assertThat(transaction.hasInvisibleWrites()).isFalse();
+    waitUntilRowsAreDeleted();
+  }
+
+  @Test
+  void commitReportsInvisibleWritesAfterRequestTimeout() throws Exception {
+    CompletableFuture<Void> deliveries;
+    try (QuorateClient initiator = TestCluster.connectClient(Duration.ofSeconds(2))) {
+      GlobalTransaction transaction = initiator.beginAsync(TestCluster.TIMEOUT).join();
+      instance.serveCall(transaction, DEBIT_SQL);
+      deliveries = instance.holdDeliveries();
+      createWait()
+          .ignoreException(OutcomeUnknownException.class)
+          .untilAsserted(transaction::commit);
+      assertThat(transaction.hasInvisibleWrites()).isTrue();
+    }
+    deliveries.complete(null);
+    createWait().until(this::readQuantities, List.of("9", "20")::equals);
+  }
+
+  @Test
+  void initiatorSeesItsEarlierLocalTransactions() throws Exception {
+    try (GlobalTransaction transaction = instance.client.beginDeferred(TestCluster.TIMEOUT)) {
+      instance.execute(transaction.getContext(), "INSERT INTO stock VALUES (3, 30)");
+      instance.execute(transaction.getContext(), "UPDATE stock SET quantity = 31 WHERE id = 3");
+      transaction.commit();
+    }
+    assertThat(readQuantities()).containsExactly("10", "20", "31");
+  }
+
+  @Test
+  void rollbackEndsPreparedAndOpenBranches() throws Exception {
+    GlobalTransaction prepared = instance.beginTransaction();
+    instance.serveCall(prepared, DEBIT_SQL);
+    prepared.rollback();
+    GlobalTransaction open = instance.beginTransaction();
+    instance.execute(open.getContext(), OTHER_DEBIT_SQL);
+    open.rollback();
+
+    waitUntilSettled();
+    createWait().until(() -> instance.pool.getHikariPoolMXBean().getActiveConnections() == 1);
+    assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id FOR UPDATE"))
+        .containsExactly("10", "20");
+    waitUntilRowsAreDeleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void proceduresTriggersAndViewsFollowOutcome(boolean commits) throws Exception {
+    database.execute(
+        "CREATE TABLE audit (id INT)", "CREATE VIEW stock_view AS SELECT * FROM stock");
+    if (engine.isMysql()) {
+      database.execute(
+          "CREATE TRIGGER audit AFTER UPDATE ON stock FOR EACH ROW INSERT INTO audit VALUES (NEW.id)",
+          "CREATE PROCEDURE debit() " + DEBIT_SQL);
+    } else {
+      database.execute(
+          "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.id); RETURN NEW; END'",
+          "CREATE TRIGGER audit AFTER UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION audit()",
+          "CREATE PROCEDURE debit() LANGUAGE sql AS '" + DEBIT_SQL + "'");
+    }
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.serveCall(
+        transaction, "CALL debit()", "UPDATE stock_view SET quantity = 5 WHERE id = 2");
+    endTransaction(transaction, commits);
+
+    assertThat(readQuantities()).isEqualTo(commits ? List.of("9", "5") : List.of("10", "20"));
+    assertThat(database.queryRows("SELECT * FROM audit")).hasSize(commits ? 2 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void queryThatWritesFollowsOutcome(boolean commits) throws Exception {
+    if (engine.isMysql()) {
+      database.execute(
+          "CREATE FUNCTION debit() RETURNS INT BEGIN " + DEBIT_SQL + "; RETURN 1; END");
+    }
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.serveCall(
+        transaction,
+        chooseSql(
+            "WITH debit AS (" + DEBIT_SQL + " RETURNING id) SELECT * FROM debit",
+            "SELECT debit()"));
+    endTransaction(transaction, commits);
+    assertThat(readQuantities()).containsExactly(commits ? "9" : "10", "20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void transactionMixesBothModes(boolean commits) throws Exception {
+    try (WrappedDatabase undo = new WrappedDatabase(Engine.POSTGRESQL)) {
+      undo.getDatabase().execute("CREATE TABLE ledger (id INT PRIMARY KEY)");
+      GlobalTransaction transaction = undo.beginTransaction();
+      undo.execute(transaction, "INSERT INTO ledger VALUES (1)");
+      instance.serveCall(transaction, DEBIT_SQL);
+      endTransaction(transaction, commits);
+      undo.waitUntilSettled();
+
+      assertThat(readQuantities()).containsExactly(commits ? "9" : "10", "20");
+      assertThat(undo.getDatabase().queryRows("SELECT * FROM ledger")).hasSize(commits ? 1 : 0);
+    }
+  }
+
+  @Test
+  void localRollbackKeepsOtherLocalTransactions() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          for (int index = 0; index < 2; index++) {
+            Queries.executeSql(connection, OTHER_DEBIT_SQL);
+            connection.rollback();
+            Queries.executeSql(connection, DEBIT_SQL);
+            Savepoint savepoint = connection.setSavepoint();
+            Queries.executeSql(connection, OTHER_DEBIT_SQL);
+            connection.rollback(savepoint);
+            connection.commit();
+          }
+          Queries.executeSql(connection, OTHER_DEBIT_SQL); // The close rolls it back.
+        });
+    transaction.commit();
+    assertThat(readQuantities()).containsExactly("8", "20");
+  }
+
+  @Test
+  void failedAutocommitStatementHasNoEffect() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    for (int index = 0; index < 2; index++) {
+      assertThatThrownBy(
+              () ->
+                  instance.execute(
+                      transaction.getContext(), "INSERT INTO stock VALUES (3, 0), (1, 0)"))
+          .matches(WrappedDatabase::isConstraintViolation);
+      instance.execute(transaction.getContext(), DEBIT_SQL);
+    }
+    transaction.commit();
+    assertThat(readQuantities()).containsExactly("8", "20");
+  }
+
+  @Test
+  void rollbackAroundOtherConnectionsWorkFailsTransaction() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        outer -> {
+          outer.setAutoCommit(false);
+          Queries.executeSql(outer, DEBIT_SQL);
+          instance.execute(transaction.getContext(), OTHER_DEBIT_SQL);
+          outer.rollback();
+        });
+    assertRollsBack(transaction);
+  }
+
+  @Test
+  void unfinishedLocalTransactionFailsCommit() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, DEBIT_SQL);
+          assertThatThrownBy(transaction::commit)
+              .isInstanceOf(TransactionRolledBackException.class)
+              .cause()
+              .hasMessageContaining("unfinished");
+        });
+    assertRollsBack(transaction);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void secondCallIsRefusedWithoutWaiting(boolean isFirstPrepared) throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    try (PreparedInstance other = startInstance()) {
+      if (isFirstPrepared) {
+        instance.serveCall(transaction, DEBIT_SQL);
+      } else {
+        instance.execute(transaction.getContext(), DEBIT_SQL);
+      }
+      assertThatThrownBy(() -> other.serveCall(transaction, "SELECT * FROM stock"))
+          .hasMessageContaining("a second call of one transaction");
+      assertRollsBack(transaction);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", " /* text */ rollback", "-- text\nBEGIN", "XA END 'x'"})
+  void transactionStatementIsRefused(String sql) throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    assertThatThrownBy(() -> instance.execute(transaction.getContext(), DEBIT_SQL, sql))
+        .hasMessageContaining("Quorate refuses the statement");
+    assertRollsBack(transaction);
+  }
+
+  @Test
+  void statementAfterReceiptRollsBack() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    OutgoingCall call = transaction.getContext().beginCall();
+    TransactionContext callee = TransactionContext.fromHeader(call.getHeaderValue());
+    call.recordReceipt(callee.createReceipt());
+    assertThatThrownBy(() -> instance.execute(callee, DEBIT_SQL))
+        .hasMessageContaining("after its response");
+    createWait()
+        .until(() -> instance.client.queryOutcome(transaction.getId()) == Outcome.ROLLED_BACK);
+    assertRollsBack(transaction);
+  }
+
+  @Test
+  void lockTimeoutRollsBackWaiter() throws Exception {
+    GlobalTransaction holder = instance.beginTransaction();
+    instance.serveCall(holder, "SELECT * FROM stock WHERE id = 1 FOR UPDATE");
+    GlobalTransaction waiter = instance.beginTransaction();
+    assertThatThrownBy(() -> instance.execute(waiter.getContext(), OTHER_DEBIT_SQL, DEBIT_SQL))
+        .hasMessageMatching("(?is).*lock.*timeout.*");
+    holder.commit();
+    assertRollsBack(waiter);
+  }
+
+  @Test
+  void deadlineFreesConnectionOfAbandonedBranch() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    TransactionContext context = transaction.getContext();
+    TransactionContext callee =
+        TransactionContext.fromHeader(
+            new TransactionHeader(
+                context.getTransactionId(), context.getSignature(), Duration.ofSeconds(1), 1));
+    catchThrowable(() -> instance.execute(callee, DEBIT_SQL)); // On a busy machine, it is late.
+    createWait().until(() -> instance.pool.getHikariPoolMXBean().getActiveConnections() == 1);
+    createWait()
+        .until(() -> instance.client.queryOutcome(transaction.getId()) == Outcome.ROLLED_BACK);
+    assertRollsBack(transaction);
+  }
+
+  @Test
+  void writeNeedsDeclaredScope() throws Exception {
+    try (Connection connection = instance.dataSource.getConnection()) {
+      assertThat(Queries.queryStrings(connection, "SELECT id FROM stock")).hasSize(2);
+      assertThatThrownBy(() -> Queries.executeSql(connection, DEBIT_SQL))
+          .hasMessageContaining("without a declared scope");
+      TransactionContext.runLocal(() -> Queries.executeSql(connection, OTHER_DEBIT_SQL));
+      connection.setAutoCommit(false);
+      assertThatThrownBy(() -> Queries.executeSql(connection, DEBIT_SQL))
+          .hasMessageContaining("without a declared scope");
+    }
+    assertThat(readQuantities()).containsExactly("10", "19");
+  }
+
+  @Test
+  void localTransactionCannotSpanGlobalOne() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    try (TransactionContext.Scope local = TransactionContext.openLocalScope();
+        Connection connection = instance.dataSource.getConnection()) {
+      connection.setAutoCommit(false);
+      Queries.executeSql(connection, OTHER_DEBIT_SQL);
+      try (TransactionContext.Scope global = transaction.getContext().bind()) {
+        assertThatThrownBy(() -> Queries.executeSql(connection, DEBIT_SQL))
+            .hasMessageContaining("spans the start or the end");
+      }
+    }
+    assertRollsBack(transaction);
+  }
+
+  @Test
+  void branchHasIsolationOfItsFirstLocalTransaction() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+          String query = "SELECT quantity FROM stock WHERE id = 2";
+          assertThat(Queries.queryString(connection, query)).isEqualTo("20");
+          database.execute(OTHER_DEBIT_SQL);
+          assertThat(Queries.queryString(connection, query)).isEqualTo("20");
+          connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+          assertThatThrownBy(() -> Queries.queryString(connection, query))
+              .hasMessageContaining("stricter isolation");
+        });
+    assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+  }
+
+  @Test
+  void connectionReturnsWithSettingsOfItsPool() throws Exception {
+    String query =
+        chooseSql("SHOW lock_timeout", "SELECT CONCAT(@@innodb_lock_wait_timeout, @@wait_timeout)");
+    String expected = database.queryRows(query).get(0);
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.serveCall(transaction, DEBIT_SQL);
+    transaction.commit();
+    waitUntilSettled();
+    instance.dataSource.close();
+    try (Connection first = instance.pool.getConnection();
+        Connection second = instance.pool.getConnection()) {
+      assertThat(Queries.queryString(first, query)).isEqualTo(expected);
+      assertThat(Queries.queryString(second, query)).isEqualTo(expected);
+    }
+  }
+
+  private void endTransaction(GlobalTransaction transaction, boolean commits) {
+    if (commits) {
+      transaction.commit();
+    } else {
+      transaction.rollback();
+      waitUntilSettled();
+    }
+  }
+
+  private void assertRollsBack(GlobalTransaction transaction) throws SQLException {
+    assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    waitUntilSettled();
+    assertThat(readQuantities()).containsExactly("10", "20");
+  }
+}

@@ -1,0 +1,143 @@
+package dev.quorate.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.BankService.Style;
+import dev.quorate.testdatabases.DatabaseProduct;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Import;
+import org.springframework.jdbc.core.JdbcTemplate;
+
+/** Services whose only setting for prepared branches is {@code quorate.data-source.mode}. */
+class PreparedModeTest {
+  @EnableAutoConfiguration
+  @Import(Transactions.class)
+  static class Ledger {}
+
+  static Stream<DatabaseProduct> listProducts() {
+    return DatabaseServers.listProducts().filter(product -> product != DatabaseProduct.MARIADB);
+  }
+
+  /** A lock of the application is omitted: it is freed before the write is visible. */
+  @ParameterizedTest
+  @MethodSource("listProducts")
+  void concurrentTransfersBetweenBothModesAreExact(DatabaseProduct product) throws Exception {
+    try (ConfigurableApplicationContext prepared = startBank(product, "prepared");
+        ConfigurableApplicationContext undo = startBank(product, "undo")) {
+      List<ConfigurableApplicationContext> banks = List.of(prepared, undo);
+      for (Style style : EnumSet.complementOf(EnumSet.of(Style.JPA_APPLICATION_LOCK))) {
+        int id = style.ordinal();
+        boolean isVersioned = style.name().startsWith("JPA_VERSION");
+        String table = isVersioned ? "versioned_account" : "account";
+        for (ConfigurableApplicationContext bank : banks) {
+          bank.getBean(JdbcTemplate.class)
+              .update(
+                  "INSERT INTO "
+                      + table
+                      + (isVersioned
+                          ? " (id, balance, version) VALUES (?, 0, 0)"
+                          : " (id, balance) VALUES (?, 0)"),
+                  id);
+        }
+        List<String> urls =
+            banks.stream()
+                .map(bank -> Applications.getBaseUrl(bank) + "/" + style + "/" + id + "/1")
+                .toList();
+        List<CompletableFuture<Void>> transfers = new ArrayList<>();
+        for (int index = 0; index < 6; index++) {
+          boolean shouldFail = index % 3 == 0;
+          transfers.add(
+              CompletableFuture.runAsync(
+                  () -> runTransfer(prepared, urls, shouldFail), task -> new Thread(task).start()));
+        }
+        transfers.forEach(CompletableFuture::join);
+
+        for (ConfigurableApplicationContext bank : banks) {
+          assertThat(
+                  bank.getBean(JdbcTemplate.class)
+                      .queryForObject(
+                          "SELECT balance FROM " + table + " WHERE id = ?", Long.class, id))
+              .as(style.name())
+              .isEqualTo(4);
+        }
+      }
+      assertThat(
+              prepared
+                  .getBean(MeterRegistry.class)
+                  .get("quorate.prepared.oldest.age")
+                  .tag("resource", "prepared-" + product)
+                  .timeGauge()
+                  .value())
+          .isNotNegative();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listProducts")
+  void initiatorsLocalTransactionsShareItsBranch(DatabaseProduct product) throws Exception {
+    String url = DatabaseServers.createDatabase(product, "prepared_ledger");
+    try (ConfigurableApplicationContext application =
+        Applications.startApplication(
+            Ledger.class,
+            "spring.datasource.url=" + url,
+            "quorate.data-source.strict=true",
+            "quorate.data-source.mode=prepared",
+            "quorate.resource-name=prepared-ledger-" + product)) {
+      Transactions transactions = application.getBean(Transactions.class);
+      DataSource database = application.getBean(DataSource.class);
+      JdbcTemplate jdbc = new JdbcTemplate(database);
+      TransactionContext.runLocal(
+          () -> jdbc.execute("CREATE TABLE entry (name VARCHAR(20) PRIMARY KEY)"));
+
+      transactions.runAndRollBack(() -> Applications.insertEntry(database, "rolled back"));
+      transactions.runGlobal(
+          () -> {
+            transactions.runLocal(() -> Applications.insertEntry(database, "new"));
+            transactions.runLocal(
+                () -> jdbc.update("UPDATE entry SET name = 'paid' WHERE name = 'new'"));
+          });
+      transactions.runGlobalAndLocal(() -> Applications.insertEntry(database, "both"));
+      transactions.runGlobal(
+          () -> transactions.runIndependent(() -> Applications.insertEntry(database, "inner")));
+
+      assertThat(jdbc.queryForList("SELECT name FROM entry", String.class))
+          .containsExactlyInAnyOrder("paid", "both", "inner");
+      assertThatThrownBy(() -> Applications.insertEntry(database, "undeclared"))
+          .hasStackTraceContaining("without a declared scope");
+    }
+  }
+
+  private static void runTransfer(
+      ConfigurableApplicationContext bank, List<String> urls, boolean shouldFail) {
+    try {
+      bank.getBean(BankService.class).transferAmount(urls, shouldFail, () -> {});
+    } catch (Transactions.IntendedFailure expected) {
+      assertThat(shouldFail).isTrue();
+    }
+  }
+
+  private static ConfigurableApplicationContext startBank(DatabaseProduct product, String mode)
+      throws Exception {
+    return Applications.startApplication(
+        BankService.class,
+        "spring.autoconfigure.exclude=",
+        "spring.main.web-application-type=servlet",
+        "spring.datasource.url=" + DatabaseServers.createDatabase(product, mode + "_bank"),
+        "spring.jpa.hibernate.ddl-auto=update",
+        "quorate.participant-hosts=127.0.0.1",
+        "quorate.data-source.mode=" + mode,
+        "quorate.resource-name=" + mode + "-" + product);
+  }
+}
