@@ -60,7 +60,8 @@ public final class Limits {
     int keyBytes = Math.max(findMaxSize(keys), findMaxSize(reservationKeys));
     int hashCount = markCount;
     int everyTableCount = 0;
-    for (Read read : reads) {
+    for (int readIndex = 0; readIndex < reads.size(); readIndex++) {
+      Read read = reads.get(readIndex);
       keyCount += read.getLockKeysCount();
       keyBytes = Math.max(keyBytes, findMaxSize(read.getLockKeysList()));
       // A read's position and framing take the space of two hashes.

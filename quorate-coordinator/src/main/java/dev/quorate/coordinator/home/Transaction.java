@@ -178,6 +178,19 @@ public final class Transaction {
     return (int) (memberWords[index * WORDS_PER_MEMBER + GROUP_ID_AND_VOTE] >>> Integer.SIZE);
   }
 
+  public long getMemberResourceId(int index) {
+    return memberWords[index * WORDS_PER_MEMBER + RESOURCE_ID];
+  }
+
+  /** Loads the cache lines of a usual transaction, and returns an arbitrary value. */
+  long prefetchMembers() {
+    return id
+        + snapshotCount
+        + memberWords[0]
+        + memberWords[7]
+        + memberWords[INITIAL_MEMBER_CAPACITY * WORDS_PER_MEMBER - 1];
+  }
+
   public boolean isFirstInResource(int index) {
     return findFirstMemberIn(memberWords[index * WORDS_PER_MEMBER + RESOURCE_ID]) == index;
   }

@@ -29,6 +29,12 @@ final class TransactionIndex {
         : displaced.get(transactionId);
   }
 
+  long prefetchTransaction(long transactionId) {
+    return ring[computeSlot(transactionId)] instanceof Transaction recent
+        ? recent.prefetchMembers()
+        : 0;
+  }
+
   /** Without this, adding in the order of {@link #streamTransactions} takes quadratic time. */
   void ensureCapacity(int transactionCount) {
     displaced.ensureCapacity(transactionCount);

@@ -390,6 +390,11 @@ public final class TransactionTable {
     return transactions.find(transactionId);
   }
 
+  /** Loads the cache lines of a recent transaction, and returns an arbitrary value. */
+  public long prefetchTransaction(long transactionId) {
+    return transactions.prefetchTransaction(transactionId);
+  }
+
   /** Returns the transactions in no particular order. Later commands change them. */
   public Stream<Transaction> streamTransactions() {
     return transactions.streamTransactions();

@@ -3,6 +3,7 @@ package dev.quorate.coordinator.leader;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
+import dev.quorate.coordinator.collection.Prefetchable;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.home.HomeObserver;
 import dev.quorate.coordinator.leader.channel.GroupChannel;
@@ -100,12 +101,14 @@ public final class Leader {
     home.getAdmission().recordAppliedEntry(timeMs);
     sessions.setSlowLogLatencyMs(home.getAdmission().getSlowLogLatencyMs());
     Proposals.Entry entry = context.proposals.take(index);
+    prefetchCallbacks(entry);
     context.state.apply(index, term, timeMs, entry.commands(), entry.callbacks());
   }
 
   public void handleRequests(ClientConnection connection, RequestBatch batch, long queueDelayMs) {
     context.updateTime();
     ClientSession session = sessions.getOrCreate(connection);
+    prefetchRequests(batch);
     session.startRequestBatch(batch, queueDelayMs);
     recordQueueDelay(batch, queueDelayMs + home.getAdmission().computeLogQueueDelayMs());
     int requestCount =
@@ -209,6 +212,43 @@ public final class Leader {
   public DeliveryStatistics getDeliveryStatistics(Resource state) {
     AttachedResource attached = resource.resources.find(state.getId());
     return attached == null ? DeliveryStatistics.NONE : attached.dispatcher.getStatistics();
+  }
+
+  private void prefetchCallbacks(Proposals.Entry entry) {
+    long sum = Prefetchable.prefetchAll(entry.callbacks().acquires());
+    int commitCount = entry.commands().getSavedCommitTransactionIdsCount();
+    for (int index = 0; index < commitCount; index++) {
+      sum +=
+          context.enlistedBranches.prefetchSlot(
+              entry.commands().getSavedCommitTransactionIds(index));
+    }
+    for (int index = 0; index < commitCount; index++) {
+      sum +=
+          context.enlistedBranches.prefetchEntry(
+              entry.commands().getSavedCommitTransactionIds(index));
+    }
+    context.prefetchChecksum = sum;
+  }
+
+  private void prefetchRequests(RequestBatch batch) {
+    long sum = 0;
+    for (int index = 0; index < batch.getVotesCount(); index++) {
+      sum += context.enlistedBranches.prefetchSlot(batch.getVotes(index).getTransactionId());
+    }
+    for (int index = 0; index < batch.getDecidesCount(); index++) {
+      sum +=
+          context
+              .state
+              .getTransactions()
+              .prefetchTransaction(batch.getDecides(index).getTransactionId());
+    }
+    for (int index = 0; index < batch.getAcquiresCount(); index++) {
+      sum += resource.locks.prefetchAcquire(batch.getAcquires(index));
+    }
+    for (int index = 0; index < batch.getVotesCount(); index++) {
+      sum += context.enlistedBranches.prefetchEntry(batch.getVotes(index).getTransactionId());
+    }
+    context.prefetchChecksum = sum;
   }
 
   /** Reports the wait of each begin and lock request to the home group of its transaction. */

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.leader;
 
+import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.PhaseTwoDone;
@@ -137,6 +138,14 @@ final class ResourceLeader implements ResourceObserver {
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       locks.onWaitEnded(resource, waiter, result);
     }
+  }
+
+  @Override
+  public boolean observesCommit(Resource state, long transactionId, long firstGrantMs) {
+    return context.nowMs - firstGrantMs >= DiagnosticLog.LATE_STEP_MS
+        || (resources.find(state.getId()) instanceof AttachedResource resource
+            && (resource.dependencies.getWaitCount() > 0
+                || !resource.listWaits(transactionId).isEmpty()));
   }
 
   @Override

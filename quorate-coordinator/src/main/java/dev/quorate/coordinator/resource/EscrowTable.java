@@ -60,7 +60,7 @@ public final class EscrowTable {
   }
 
   boolean holdsAll(long transactionId, List<Amount> amounts) {
-    return amounts.stream().allMatch(amount -> isHeld(transactionId, amount));
+    return amounts.isEmpty() || amounts.stream().allMatch(amount -> isHeld(transactionId, amount));
   }
 
   /** Grants {@code amounts} in the log entry {@code index}, and returns those that are new. */
@@ -154,7 +154,9 @@ public final class EscrowTable {
   }
 
   long estimateSizeBytes() {
-    return HeapSizes.ESCROW_COUNTER * counters.size() + HeapSizes.HELD_AMOUNT * amountCount;
+    return amountCount == 0
+        ? 0
+        : HeapSizes.ESCROW_COUNTER * counters.size() + HeapSizes.HELD_AMOUNT * amountCount;
   }
 
   private long computeMargin(

@@ -86,6 +86,13 @@ final class GrantHistory {
     return first;
   }
 
+  /** Counts the grants of {@code holder}, which was a compact participation. */
+  void addHolder(Open holder) {
+    for (Grant grant = holder.lastGrant(); grant != null; grant = grant.previous()) {
+      grantCount++;
+    }
+  }
+
   /** Follows the release of {@code holder}, or precedes its replacement by one without grants. */
   void removeHolder(Participation holder) {
     for (Grant grant = holder.lastGrant(); grant != null; grant = grant.previous()) {

@@ -1,13 +1,12 @@
 package dev.quorate.coordinator.resource;
 
+import dev.quorate.coordinator.collection.LongTable;
 import dev.quorate.coordinator.command.Acquire;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import dev.quorate.coordinator.resource.Participation.Open;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
-import java.util.Arrays;
 
 /**
  * Who holds each key of one resource. A write lock excludes every other transaction. Reservations
@@ -18,7 +17,8 @@ public final class LockTable {
   /** No transaction has this id. */
   public static final long NO_TRANSACTION = 0;
 
-  private final Long2LongMap writerByKey = new Long2LongOpenHashMap(64);
+  private final LongTable writerByKey = new LongTable();
+  private final CompactParticipations compact = new CompactParticipations();
   private final SharedKeys reservations = new SharedKeys();
   private final SharedKeys marks = new SharedKeys();
   private final MarkIndex markIndex = new MarkIndex();
@@ -27,12 +27,19 @@ public final class LockTable {
   private final GrantCandidates candidates = new GrantCandidates(this);
   private long keyCheckCount;
 
+  /** Only a leader that validates reads needs the marks of {@link #compact} in {@link #marks}. */
+  private boolean hasCompactMarks;
+
   public WaitQueues getQueues() {
     return queues;
   }
 
   public EscrowTable getEscrow() {
     return escrow;
+  }
+
+  CompactParticipations getCompactParticipations() {
+    return compact;
   }
 
   GrantCandidates getCandidates() {
@@ -57,18 +64,46 @@ public final class LockTable {
   }
 
   public int getLockedKeyCount() {
-    return writerByKey.size() + reservations.getKeyCount();
+    return writerByKey.getSize() + reservations.getKeyCount();
   }
 
   long estimateHolderBytes() {
-    return HeapSizes.HELD_KEY * writerByKey.size()
+    return HeapSizes.HELD_KEY * writerByKey.getSize()
         + reservations.estimateSizeBytes()
         + marks.estimateSizeBytes()
+        + (hasCompactMarks ? 0 : HeapSizes.HELD_KEY * compact.getMarkCount())
         + escrow.estimateSizeBytes();
   }
 
+  public long prefetchKey(long key) {
+    return writerByKey.prefetchKey(key);
+  }
+
+  /** This and the next three methods only load cache lines, and return arbitrary words of them. */
+  public long prefetchAcquire(long transactionId, long[] writeKeys) {
+    return compact.prefetchSlotIndex(transactionId)
+        + (writeKeys.length == 0
+            ? 0
+            : writerByKey.prefetchKey(writeKeys[0])
+                + writerByKey.prefetchKey(writeKeys[writeKeys.length - 1]));
+  }
+
+  public long prefetchSlotIndex(long transactionId) {
+    return compact.prefetchSlotIndex(transactionId);
+  }
+
+  /** Follows {@link #prefetchSlotIndex}. */
+  public long prefetchSlot(long transactionId) {
+    return compact.prefetchSlot(transactionId);
+  }
+
+  /** Follows {@link #prefetchSlot}. */
+  public long prefetchHeldKey(long transactionId) {
+    return writerByKey.prefetchKey(compact.readFirstKey(transactionId));
+  }
+
   public boolean isLocked(long key) {
-    return writerByKey.containsKey(key) || !getReservers(key).isEmpty();
+    return hasWriter(key) || !getReservers(key).isEmpty();
   }
 
   public boolean isLockedByOther(long key, long transactionId) {
@@ -84,16 +119,19 @@ public final class LockTable {
   /** Returns a set that is valid until the next change, and that the caller must not modify. */
   public LongSet getHolders(KeyMode mode, long key) {
     return switch (mode) {
-      case WRITE ->
-          writerByKey.containsKey(key) ? LongSets.singleton(getWriter(key)) : LongSets.EMPTY_SET;
+      case WRITE -> hasWriter(key) ? LongSets.singleton(getWriter(key)) : LongSets.EMPTY_SET;
       case RESERVATION -> getReservers(key);
-      case MARK -> marks.getHolders(key);
+      case MARK -> {
+        indexCompactMarks();
+        yield marks.getHolders(key);
+      }
       case AMOUNT -> escrow.isHolder(key) ? LongSets.singleton(key) : LongSets.EMPTY_SET;
     };
   }
 
   /** Returns a superset of the held marks that {@code pattern} matches, and no other held mark. */
   public long[] expandPattern(long pattern) {
+    indexCompactMarks();
     return markIndex.expandPattern(pattern);
   }
 
@@ -103,7 +141,7 @@ public final class LockTable {
 
   /** Returns the holder of the write lock, or {@link #NO_TRANSACTION}. */
   public long getWriter(long key) {
-    return writerByKey.get(key);
+    return writerByKey.getValue(key);
   }
 
   /** Returns the holder of the only reservation, or {@link #NO_TRANSACTION}. */
@@ -129,16 +167,30 @@ public final class LockTable {
     return true;
   }
 
-  /** Returns whether a grant of {@code request} would add no key, mark or amount. */
-  boolean holdsAllKeys(Acquire request) {
-    return holdsAllKeys(request.transactionId(), KeyMode.WRITE, request.writeKeys())
-        && holdsAllKeys(request.transactionId(), KeyMode.RESERVATION, request.reservationKeys())
-        && holdsAllKeys(request.transactionId(), KeyMode.MARK, request.marks())
-        && escrow.holdsAll(request.transactionId(), request.amounts());
-  }
-
-  private boolean holdsAllKeys(long transactionId, KeyMode mode, long[] keys) {
-    return Arrays.stream(keys).allMatch(key -> getHolders(mode, key).contains(transactionId));
+  /**
+   * Returns whether a grant of {@code request} would add no key, mark or amount. {@code slot} is
+   * that of its transaction, or NO_SLOT.
+   */
+  boolean holdsAllKeys(Acquire request, int slot) {
+    long transactionId = request.transactionId();
+    for (long key : request.writeKeys()) {
+      if (getWriter(key) != transactionId) {
+        return false;
+      }
+    }
+    for (long key : request.reservationKeys()) {
+      if (!getReservers(key).contains(transactionId)) {
+        return false;
+      }
+    }
+    for (long mark : request.marks()) {
+      if (slot == CompactParticipations.NO_SLOT
+          ? !marks.getHolders(mark).contains(transactionId)
+          : !compact.hasMark(slot, mark)) {
+        return false;
+      }
+    }
+    return escrow.holdsAll(transactionId, request.amounts());
   }
 
   /** Returns whether {@code waiter} cannot have {@code key} now. */
@@ -168,7 +220,7 @@ public final class LockTable {
 
   /** Returns whether the transaction did not hold {@code key} yet. */
   private boolean lockKey(long transactionId, long key) {
-    long previous = writerByKey.put(key, transactionId);
+    long previous = writerByKey.putValue(key, transactionId);
     if (previous != NO_TRANSACTION && previous != transactionId) {
       throw new IllegalStateException(
           "Key " + key + " was granted to both " + previous + " and " + transactionId);
@@ -194,18 +246,67 @@ public final class LockTable {
     return LongArraySets.filter(requestedMarks, mark -> marks.addHolder(mark, transactionId));
   }
 
+  /** Follows the grant of {@code newMarks} to a compact participation. */
+  void addCompactMarks(long transactionId, long[] newMarks) {
+    if (hasCompactMarks) {
+      addMarks(transactionId, newMarks);
+    }
+  }
+
+  /** Removes a compact participation with its locks, which no request may await. */
+  void releaseCompactSlot(long transactionId, int slot) {
+    compact.removeWriteKeys(slot, writerByKey);
+    if (hasCompactMarks) {
+      removeMarks(transactionId, compact.copyMarks(slot));
+    }
+    compact.removeSlot(transactionId, slot);
+  }
+
+  /** Removes a compact participation, and returns its replacement, which has its locks. */
+  Open expandCompactSlot(long transactionId, int slot) {
+    Open holder = compact.convertToOpen(transactionId, slot);
+    compact.removeSlot(transactionId, slot);
+    if (!hasCompactMarks) {
+      addMarks(transactionId, holder.marks());
+    }
+    return holder;
+  }
+
+  /** Saves the work of indexing the marks of compact participations, until they are next read. */
+  void unindexCompactMarks() {
+    if (hasCompactMarks) {
+      hasCompactMarks = false;
+      for (long transactionId : compact.copyTransactionIds()) {
+        removeMarks(transactionId, compact.copyMarks(compact.findSlot(transactionId)));
+      }
+    }
+  }
+
+  private void indexCompactMarks() {
+    if (!hasCompactMarks) {
+      hasCompactMarks = true;
+      for (long transactionId : compact.copyTransactionIds()) {
+        addMarks(transactionId, compact.copyMarks(compact.findSlot(transactionId)));
+      }
+    }
+  }
+
+  private void removeMarks(long transactionId, long[] heldMarks) {
+    for (long mark : heldMarks) {
+      if (marks.removeHolder(mark, transactionId)) {
+        markIndex.removeMark(mark);
+      }
+    }
+  }
+
   void release(Participation holder) {
     for (long key : holder.writeKeys()) {
-      writerByKey.remove(key);
+      writerByKey.removeKey(key);
     }
     for (long key : holder.reservationKeys()) {
       reservations.removeHolder(key, holder.transactionId());
     }
-    for (long mark : holder.marks()) {
-      if (marks.removeHolder(mark, holder.transactionId())) {
-        markIndex.removeMark(mark);
-      }
-    }
+    removeMarks(holder.transactionId(), holder.marks());
     escrow.releaseAmounts(holder.amounts());
     if (!queues.isEmpty()) {
       candidates.updateReleasedKeys(holder.writeKeys());
@@ -215,7 +316,7 @@ public final class LockTable {
 
   private boolean isGrantable(long key, boolean isWrite, long transactionId, long position) {
     keyCheckCount++;
-    long writer = writerByKey.get(key);
+    long writer = writerByKey.getValue(key);
     if (writer != NO_TRANSACTION) {
       return writer == transactionId;
     }
@@ -234,7 +335,7 @@ public final class LockTable {
       return;
     }
     LongSet reservers = getReservers(key);
-    if (writerByKey.containsKey(key)) {
+    if (hasWriter(key)) {
       blockers.add(getWriter(key));
     } else if (isWrite && !reservers.isEmpty()) {
       for (LongIterator each = reservers.iterator();
@@ -249,5 +350,9 @@ public final class LockTable {
 
   private LongSet getReservers(long key) {
     return reservations.getHolders(key);
+  }
+
+  private boolean hasWriter(long key) {
+    return getWriter(key) != NO_TRANSACTION;
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.resource;
 
+import static dev.quorate.coordinator.resource.CompactParticipations.NO_SLOT;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.coordinator.collection.LongQueue;
@@ -50,12 +51,18 @@ public final class Resource {
   /** The rest of a longer backlog has no {@link GrantHistory}, which saves memory. */
   private static final int MAX_PENDING_HISTORY_COUNT = 4_096;
 
+  private static final Answer GRANTED = new Answer(Status.OK);
+
   private final ResourceName name;
   private final long id;
   private final EntryClock clock;
   private final LockTable locks = new LockTable();
   private final WaitQueues queues = locks.getQueues();
-  private final Long2ObjectOpenHashMap<Open> open = new Long2ObjectOpenHashMap<>(64);
+
+  /** An open participation is in one of these two. */
+  private final CompactParticipations compact = locks.getCompactParticipations();
+
+  private final Long2ObjectOpenHashMap<Open> open = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Pending> pending = new Long2ObjectOpenHashMap<>();
   private final LongSortedSet parkedIds = new LongRBTreeSet();
   private final UndoHistory undoHistory = new UndoHistory();
@@ -93,6 +100,7 @@ public final class Resource {
 
   public void setObserver(ResourceObserver observer) {
     this.observer = observer;
+    locks.unindexCompactMarks();
   }
 
   /**
@@ -128,7 +136,10 @@ public final class Resource {
     if (!pending.isEmpty() && pending.containsKey(transactionId)) {
       return new Answer(Status.TRANSACTION_CLOSED);
     }
-    Open holder = open.get(transactionId);
+    if (tryGrantCompactly(request)) {
+      return GRANTED;
+    }
+    Open holder = findOpenForUpdate(transactionId);
     if (holder == null) {
       holder = Open.register(transactionId, request.branchId());
     } else if (holder.writeKeys().length + holder.reservationKeys().length
@@ -139,7 +150,7 @@ public final class Resource {
       grant(holder, request);
       grantWaitersOf(transactionId);
       advanceQueues();
-      return new Answer(Status.OK);
+      return GRANTED;
     }
     open.put(transactionId, holder);
     if (!request.mayWait() || queues.getWaiterCount() >= MAX_WAITER_COUNT) {
@@ -152,7 +163,7 @@ public final class Resource {
       markChanged(request);
       advanceQueues();
     }
-    return queues.find(waiter.id()) == null ? new Answer(Status.OK) : waiter;
+    return queues.find(waiter.id()) == null ? GRANTED : waiter;
   }
 
   /** Returns the waiter or the grant of an earlier copy of {@code request}, or null. */
@@ -160,11 +171,14 @@ public final class Resource {
     if (request.mayWait() && queues.findEqualWaiter(request) instanceof Waiter waiter) {
       return waiter;
     }
-    return open.get(request.transactionId()) instanceof Open holder
-            && LongArraySets.contains(holder.grantedBranchIds(), request.branchId())
-            && locks.holdsAllKeys(request)
-        ? new Answer(Status.OK)
-        : null;
+    int slot = compact.findSlot(request.transactionId());
+    boolean isBranchGranted =
+        slot != NO_SLOT
+            ? compact.hasBranch(slot, request.branchId())
+            : !open.isEmpty()
+                && open.get(request.transactionId()) instanceof Open holder
+                && LongArraySets.contains(holder.grantedBranchIds(), request.branchId());
+    return isBranchGranted && locks.holdsAllKeys(request, slot) ? GRANTED : null;
   }
 
   /** Estimates by how much a grant of {@code request} raises {@link #estimateSizeBytes}. */
@@ -186,6 +200,12 @@ public final class Resource {
 
   /** Applies the outcome. Locks stay held while the rows still have to change (R4). */
   public void resolve(Resolve outcome, int formatVersion) {
+    if (formatVersion < FormatVersions.V4 || !tryCommitCompactly(outcome)) {
+      resolveOpen(outcome, formatVersion);
+    }
+  }
+
+  private void resolveOpen(Resolve outcome, int formatVersion) {
     Open closed = close(outcome.transactionId());
     if (closed == null) {
       return;
@@ -240,7 +260,9 @@ public final class Resource {
 
   /** Schedules the deletion of the branch's barrier, after any undo that can write it (R3). */
   public void endBranch(long transactionId, long branchId) {
-    switch (find(transactionId)) {
+    switch (findOpenForUpdate(transactionId) instanceof Open holder
+        ? holder
+        : find(transactionId)) {
       case Open holder -> open.put(transactionId, holder.withEndedBranch(branchId));
       case Pending holder -> putPending(holder.withEndedBranch(branchId));
       case null -> addBarrierCleanup(transactionId, branchId);
@@ -298,7 +320,7 @@ public final class Resource {
 
   /** Returns whether no branch of other declarations than {@code content} can hold a lock (D1). */
   public boolean canDeclare(String content) {
-    return (open.isEmpty() && pending.isEmpty())
+    return (getOpenCount() == 0 && pending.isEmpty())
         || (declarations.getVersion() != 0 && declarations.getContent().equals(content));
   }
 
@@ -373,23 +395,32 @@ public final class Resource {
   }
 
   public @Nullable Participation find(long transactionId) {
-    Open holder = open.get(transactionId);
-    return holder != null ? holder : pending.get(transactionId);
+    int slot = compact.findSlot(transactionId);
+    if (slot != NO_SLOT) {
+      return compact.convertToOpen(transactionId, slot);
+    }
+    Open holder = open.isEmpty() ? null : open.get(transactionId);
+    return holder != null || pending.isEmpty() ? holder : pending.get(transactionId);
   }
 
   /** Returns the open and the pending participations in no particular order, as of now. */
   public List<Object[]> copyParticipations() {
     // Untyped arrays are filled without a type check, which would read millions of objects.
-    return List.of(open.values().toArray(), pending.values().toArray());
+    Object[] openHolders = open.values().toArray(new Object[getOpenCount()]);
+    int count = open.size();
+    for (long transactionId : compact.copyTransactionIds()) {
+      openHolders[count++] = find(transactionId);
+    }
+    return List.of(openHolders, pending.values().toArray());
   }
 
   public long[] copyOpenIds() {
-    return open.keySet().toLongArray();
+    return LongArraySets.join(compact.copyTransactionIds(), open.keySet().toLongArray());
   }
 
   /** Returns the first, the granted and the queued branches of an open participation. */
   public long[] listOpenBranchIds(long transactionId) {
-    Open holder = requireNonNull(open.get(transactionId));
+    Open holder = (Open) requireNonNull(find(transactionId));
     long[] branchIds = LongArraySets.add(holder.grantedBranchIds(), holder.firstBranchId());
     for (Waiter waiter : queues.copyWaitersOf(transactionId)) {
       branchIds = LongArraySets.add(branchIds, waiter.request().branchId());
@@ -434,7 +465,7 @@ public final class Resource {
   }
 
   public int getOpenCount() {
-    return open.size();
+    return compact.getCount() + open.size();
   }
 
   public int getPendingCount() {
@@ -452,7 +483,8 @@ public final class Resource {
   public long estimateSizeBytes() {
     return HeapSizes.RESOURCE
         + declarations.getContent().length()
-        + HeapSizes.OPEN_PARTICIPATION * open.size()
+        + HeapSizes.OPEN_PARTICIPATION * getOpenCount()
+        + compact.estimateUnusedBytes()
         + locks.estimateHolderBytes()
         + queues.estimateSizeBytes()
         + grantHistory.estimateSizeBytes()
@@ -463,6 +495,7 @@ public final class Resource {
   public long estimateOverheadBytes() {
     return HeapSizes.RESOURCE
         + grantHistory.getRecentUndoBytes()
+        + compact.estimateUnusedBytes()
         + declarations.getContent().length()
         + estimateUnusedQueueBytes();
   }
@@ -479,7 +512,7 @@ public final class Resource {
         - estimateUnusedQueueBytes()
         + (pending.isEmpty()
             ? 0
-            : locks.estimateHolderBytes() * pending.size() / (pending.size() + open.size()));
+            : locks.estimateHolderBytes() * pending.size() / (pending.size() + getOpenCount()));
   }
 
   private long estimateOrderBytes() {
@@ -507,15 +540,69 @@ public final class Resource {
     }
   }
 
+  /** Grants {@code request} if that leaves its participation compact. */
+  private boolean tryGrantCompactly(Acquire request) {
+    long transactionId = request.transactionId();
+    int slot = compact.findSlot(transactionId);
+    if (!compact.canAddGrant(slot, request)
+        || (slot == NO_SLOT && !open.isEmpty() && open.containsKey(transactionId))
+        || !locks.isGrantable(request, WaitQueues.LAST_POSITION)) {
+      return false;
+    }
+    if (slot == NO_SLOT) {
+      slot = compact.addSlot(transactionId, clock.getTimeMs());
+    }
+    long[] writeKeys = locks.lock(transactionId, request.writeKeys());
+    long[] marks =
+        compact.addGrant(slot, clock.getIndex(), request.branchId(), writeKeys, request.marks());
+    locks.addCompactMarks(transactionId, marks);
+    observer.onKeysGranted(this, transactionId, writeKeys, LongArraySets.EMPTY, marks);
+    return true;
+  }
+
+  /** Applies {@code outcome} if it only frees the locks of a compact participation. */
+  private boolean tryCommitCompactly(Resolve outcome) {
+    long transactionId = outcome.transactionId();
+    int slot = compact.findSlot(transactionId);
+    long[] preparedIds = outcome.preparedBranchIds();
+    if (slot == NO_SLOT
+        || !outcome.isCommitted()
+        || outcome.hasDeferredWork()
+        || preparedIds.length == 0
+        || !compact.hasBranch(slot, preparedIds[0])
+        || compact.isAnyKeyAwaited(slot, queues)
+        || observer.observesCommit(this, transactionId, compact.getFirstGrantMs(slot))) {
+      return false;
+    }
+    verificationQueue.add(transactionId);
+    verificationQueue.add(preparedIds.length);
+    locks.releaseCompactSlot(transactionId, slot);
+    return true;
+  }
+
+  /** Returns the open participation, and moves it to {@link #open} if it is compact. */
+  private @Nullable Open findOpenForUpdate(long transactionId) {
+    int slot = compact.findSlot(transactionId);
+    if (slot == NO_SLOT) {
+      return open.get(transactionId);
+    }
+    Open holder = locks.expandCompactSlot(transactionId, slot);
+    grantHistory.addHolder(holder);
+    open.put(transactionId, holder);
+    return holder;
+  }
+
   /** Removes an open participation and cancels its waiters. The caller disposes of its locks. */
   private @Nullable Open close(long transactionId) {
-    if (!queues.isEmpty()) {
+    Open holder = findOpenForUpdate(transactionId);
+    if (queues.hasWaiterOf(transactionId)) {
       for (Waiter waiter : queues.copyWaitersOf(transactionId)) {
         endWait(waiter, WaitResult.TRANSACTION_CLOSED);
       }
     }
     observer.onParticipationClosed(this, transactionId);
-    return open.remove(transactionId);
+    open.remove(transactionId);
+    return holder;
   }
 
   private void release(Participation holder) {

@@ -8,6 +8,14 @@ public interface ResourceObserver {
 
   default void onWaitEnded(Resource resource, Waiter waiter, WaitResult result) {}
 
+  /**
+   * Returns whether the commit of a participation must be reported. Otherwise {@link
+   * #onParticipationClosed} and {@link #onKeysReleased} may be omitted, which saves its object.
+   */
+  default boolean observesCommit(Resource resource, long transactionId, long firstGrantMs) {
+    return false;
+  }
+
   /** The transaction can be granted nothing more here. */
   default void onParticipationClosed(Resource resource, long transactionId) {}
 

@@ -19,6 +19,9 @@ final class SharedKeys {
   private long holderCount;
 
   long estimateSizeBytes() {
+    if (holderCount == 0) {
+      return 0;
+    }
     return HeapSizes.HELD_KEY * soleHolderByKey.size()
         + HeapSizes.HOLDER_SET * holdersByKey.size()
         + HeapSizes.SET_HOLDER * (holderCount - soleHolderByKey.size());
@@ -30,7 +33,7 @@ final class SharedKeys {
 
   /** Returns a set that is valid until the next change, and that the caller must not modify. */
   LongSet getHolders(long key) {
-    if (getKeyCount() == 0) {
+    if (holderCount == 0) {
       return LongSets.EMPTY_SET; // Probing an empty table would cost a cache miss.
     }
     long soleHolder = soleHolderByKey.get(key);

@@ -42,6 +42,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class GroupState {
   private static final int UNDONE_KEY_BYTES = 56;
 
   private final TransactionTable transactions;
+  private final EntryPrefetcher prefetcher;
   private final Long2ObjectMap<Resource> resources = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Resource> preparedResources = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<ConflictResolution> conflictResolutions = new ArrayDeque<>();
@@ -88,6 +90,7 @@ public final class GroupState {
 
   GroupState(TransactionTable transactions) {
     this.transactions = transactions;
+    this.prefetcher = new EntryPrefetcher(this, transactions);
   }
 
   public void setObservers(
@@ -132,13 +135,12 @@ public final class GroupState {
       MemberList list = MemberList.readFrom(lists);
       transactions.addMembers(list.transactionId(), list.members(), list.isComplete());
     }
-    for (int deliveryIndex = 0; deliveryIndex < commands.getDeliveriesCount(); deliveryIndex++) {
-      Delivery delivery = commands.getDeliveries(deliveryIndex);
-      applyDelivery(delivery, commands.getFormatVersion());
-    }
+    applyDeliveries(commands);
     applyHomeCommands(commands, callbacks);
     applyResourceCommands(commands, callbacks);
-    callbacks.completions().forEach(Runnable::run);
+    for (int callbackIndex = 0; callbackIndex < callbacks.completions().size(); callbackIndex++) {
+      callbacks.completions().get(callbackIndex).run();
+    }
   }
 
   /**
@@ -291,7 +293,30 @@ public final class GroupState {
     }
   }
 
-  private void applyDelivery(Delivery delivery, int entryFormatVersion) {
+  private void applyDeliveries(CommandBatch commands) {
+    List<Resolve> outcomes = new ArrayList<>();
+    int[] outcomeEnds = new int[commands.getDeliveriesCount()];
+    for (int index = 0; index < outcomeEnds.length; index++) {
+      WordReader resolves = new WordReader(commands.getDeliveries(index).getResolves());
+      while (resolves.hasNext()) {
+        outcomes.add(Resolve.readFrom(resolves));
+      }
+      outcomeEnds[index] = outcomes.size();
+    }
+    prefetcher.prefetchTransactions(commands);
+    prefetcher.prefetchParticipations(commands, outcomes);
+    int outcomeIndex = 0;
+    for (int index = 0; index < outcomeEnds.length; index++) {
+      Delivery delivery = commands.getDeliveries(index);
+      applyMemberCommands(delivery);
+      while (outcomeIndex < outcomeEnds[index]) {
+        applyOutcome(outcomes.get(outcomeIndex++), commands.getFormatVersion());
+      }
+      deliveryObserver.onDeliveryApplied(delivery);
+    }
+  }
+
+  private void applyMemberCommands(Delivery delivery) {
     WordReader enlistments = new WordReader(delivery.getEnlistments());
     for (int index = 0; enlistments.hasNext(); index++) {
       Enlistment enlistment = Enlistment.readFrom(enlistments);
@@ -312,11 +337,6 @@ public final class GroupState {
         deliveryObserver.onLateVote(index);
       }
     }
-    WordReader resolves = new WordReader(delivery.getResolves());
-    while (resolves.hasNext()) {
-      applyOutcome(Resolve.readFrom(resolves), entryFormatVersion);
-    }
-    deliveryObserver.onDeliveryApplied(delivery);
   }
 
   private void applyOutcome(Resolve outcome, int entryFormatVersion) {
@@ -438,12 +458,16 @@ public final class GroupState {
       DeclarationChange change = commands.getDeclarationChanges(changeIndex);
       getResource(change.getResourceId()).changeDeclarations(change);
     }
-    WordReader acquires = new WordReader(commands.getAcquires());
-    for (int index = 0; acquires.hasNext(); index++) {
+    List<Acquire> acquires = new ArrayList<>();
+    for (WordReader words = new WordReader(commands.getAcquires()); words.hasNext(); ) {
+      acquires.add(Acquire.readFrom(words));
+    }
+    prefetcher.prefetchLocks(acquires);
+    for (int index = 0; index < acquires.size(); index++) {
       reportResult(
           callbacks.acquires(),
           index,
-          applyAcquire(Acquire.readFrom(acquires), commands.getFormatVersion()));
+          applyAcquire(acquires.get(index), commands.getFormatVersion()));
     }
   }
 

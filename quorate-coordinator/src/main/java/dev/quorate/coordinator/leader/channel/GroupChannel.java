@@ -3,6 +3,7 @@ package dev.quorate.coordinator.leader.channel;
 import static dev.quorate.coordinator.admission.LoopAdmission.MAX_TARGET_DELAY_MS;
 
 import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.collection.Prefetchable;
 import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.command.Resolve;
@@ -58,6 +59,10 @@ public final class GroupChannel {
   private long nextReportMs;
   private long targetTerm;
   private boolean isActive;
+
+  @SuppressWarnings("UnusedVariable") // See Prefetchable.
+  private long prefetchChecksum;
+
   private boolean isMessageUrgent;
 
   public enum VoteResult {
@@ -261,7 +266,8 @@ public final class GroupChannel {
     }
   }
 
-  private static void runCallbacks(Batch batch, Acknowledgement acknowledgement) {
+  private void runCallbacks(Batch batch, Acknowledgement acknowledgement) {
+    prefetchChecksum = Prefetchable.prefetchAll(batch.enlistmentCallbacks);
     if (!batch.enlistmentCallbacks.isEmpty()) {
       runEnlistmentCallbacks(batch, acknowledgement);
     }

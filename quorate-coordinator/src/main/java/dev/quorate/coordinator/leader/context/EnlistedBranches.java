@@ -1,7 +1,10 @@
 package dev.quorate.coordinator.leader.context;
 
+import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.command.Resolve;
+import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +19,7 @@ public final class EnlistedBranches {
   private static final long ENTRY_BYTES = 112;
 
   /** One branch of each transaction, which links to the others. */
-  private final Long2ObjectOpenHashMap<Entry> entriesByTransactionId =
-      new Long2ObjectOpenHashMap<>(256);
+  private final EntryMap entriesByTransactionId = new EntryMap();
 
   private int entryCount;
   private int chargedEntryCount;
@@ -29,20 +31,71 @@ public final class EnlistedBranches {
     public final long branchId;
     public boolean isAccepted;
 
-    /** A vote PREPARED_IMPLIED that is neither answered nor relayed. */
-    public @Nullable Request heldVote;
+    /** When this leader first saw the transaction, for diagnoses. */
+    public final long firstSeenMs;
 
-    /** When {@link #heldVote} is relayed. */
+    /** The sender of a vote PREPARED_IMPLIED that is neither answered nor relayed. */
+    private @Nullable ClientSession voteSession;
+
+    private long voteRequestId;
+
+    /** When the held vote is relayed. */
     public long relayMs;
 
     private @Nullable Entry next;
 
-    private Entry(long resourceId, long transactionId, long branchId, @Nullable Entry next) {
+    private Entry(
+        long resourceId, long transactionId, long branchId, long nowMs, @Nullable Entry next) {
       this.resourceId = resourceId;
       this.transactionId = transactionId;
       this.branchId = branchId;
+      this.firstSeenMs = next == null ? nowMs : next.firstSeenMs;
       this.next = next;
     }
+
+    public Enlistment toEnlistment() {
+      return new Enlistment(resourceId, transactionId, branchId);
+    }
+
+    public boolean hasHeldVote() {
+      return voteSession != null;
+    }
+
+    public void holdVote(Request vote) {
+      voteSession = vote.session();
+      voteRequestId = vote.id();
+    }
+
+    public @Nullable Request takeHeldVote() {
+      Request vote = voteSession == null ? null : new Request(voteSession, voteRequestId);
+      voteSession = null;
+      return vote;
+    }
+  }
+
+  @SuppressWarnings("serial") // It is never serialized.
+  private static final class EntryMap extends Long2ObjectOpenHashMap<Entry> {
+    EntryMap() {
+      super(256, FAST_LOAD_FACTOR);
+    }
+
+    long prefetchSlot(long transactionId) {
+      int slot = (int) HashCommon.mix(transactionId) & mask;
+      Object[] entries = value;
+      return key[slot] + (entries[slot] == null ? 0 : 1);
+    }
+  }
+
+  /** Loads the table's cache lines for {@code transactionId}, and returns an arbitrary value. */
+  public long prefetchSlot(long transactionId) {
+    return entriesByTransactionId.prefetchSlot(transactionId);
+  }
+
+  /** Follows {@link #prefetchSlot}, and loads an entry of the transaction. */
+  public long prefetchEntry(long transactionId) {
+    return entriesByTransactionId.get(transactionId) instanceof Entry entry
+        ? entry.resourceId + (entry.voteSession == null ? 0 : entry.voteSession.prefetchReplies())
+        : 0;
   }
 
   public @Nullable Entry findBranch(long resourceId, long transactionId, long branchId) {
@@ -50,11 +103,11 @@ public final class EnlistedBranches {
   }
 
   /** Returns the branch's entry, which is not accepted if it is new. */
-  public Entry findOrAddBranch(long resourceId, long transactionId, long branchId) {
+  public Entry findOrAddBranch(long resourceId, long transactionId, long branchId, long nowMs) {
     Entry first = entriesByTransactionId.get(transactionId);
     Entry entry = findBranch(first, resourceId, branchId);
     if (entry == null) {
-      entry = new Entry(resourceId, transactionId, branchId, first);
+      entry = new Entry(resourceId, transactionId, branchId, nowMs, first);
       entriesByTransactionId.put(transactionId, entry);
       entryCount++;
     }
@@ -86,8 +139,7 @@ public final class EnlistedBranches {
     for (Entry entry = removeEntries(resourceId, transactionId, /* soleEntry= */ null);
         entry != null;
         entry = entry.next) {
-      if (entry.heldVote instanceof Request vote) {
-        entry.heldVote = null;
+      if (entry.takeHeldVote() instanceof Request vote) {
         vote.session().addDeferredSuccess(vote.id());
       }
     }
@@ -103,8 +155,7 @@ public final class EnlistedBranches {
             removeEntries(rollback.resourceId(), rollback.transactionId(), /* soleEntry= */ null);
         entry != null;
         entry = entry.next) {
-      if (entry.heldVote instanceof Request vote) {
-        entry.heldVote = null;
+      if (entry.takeHeldVote() instanceof Request vote) {
         includedVotes.add(vote);
         amended = amended.withPreparedBranch(entry.branchId);
       }

@@ -31,6 +31,9 @@ public final class LeaderContext {
   /** The group time, read once per batch of work. */
   public long nowMs;
 
+  /** Receives the results of prefetches, whose loads the compiler would otherwise remove. */
+  public long prefetchChecksum;
+
   /** What every leader of one replica is created with. */
   public record Environment(
       int groupId,

@@ -106,6 +106,9 @@ public final class MemoryAdmission {
   public boolean checkAcquire(
       Request acquire, Resource resource, long transactionId, long addedBytes) {
     long freeBytes = computeFreeBytes(BEGIN_SHARE);
+    if (freeBytes - addedBytes > budget.getLimitBytes() / 2) {
+      return true; // No resource can be near a limit below, and its size takes long to estimate.
+    }
     long maxBacklogBytes = Math.max(MAX_BACKLOG_PER_FREE_BYTE * freeBytes, computeMinShareBytes());
     // Any lock can become backlog, which stays for as long as its database is unreachable.
     long sizeBytes = resource.estimateSizeBytes() + addedBytes;

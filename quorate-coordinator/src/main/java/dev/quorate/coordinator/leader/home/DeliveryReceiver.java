@@ -27,16 +27,24 @@ public final class DeliveryReceiver implements DeliveryObserver {
     if (!context.channels.get(delivery.getSourceGroupId()).receiveDelivery(delivery)) {
       return;
     }
-    List<Resolve> outcomes = new ArrayList<>(0);
-    List<Request> includedVotes = new ArrayList<>(0);
+    if (delivery.getResolves().isEmpty()) {
+      context.proposals.addDelivery(delivery);
+      return;
+    }
+    List<Resolve> outcomes = new ArrayList<>();
     for (WordReader resolves = new WordReader(delivery.getResolves()); resolves.hasNext(); ) {
-      Resolve outcome = Resolve.readFrom(resolves);
+      outcomes.add(Resolve.readFrom(resolves));
+    }
+    prefetchBranches(outcomes);
+    List<Request> includedVotes = new ArrayList<>(0);
+    for (int index = 0; index < outcomes.size(); index++) {
+      Resolve outcome = outcomes.get(index);
       if (outcome.isCommitted()) {
         context.enlistedBranches.removeCommittedBranches(
             outcome.resourceId(), outcome.transactionId());
-        outcomes.add(outcome);
       } else {
-        outcomes.add(context.enlistedBranches.removeRolledBackBranches(outcome, includedVotes));
+        outcomes.set(
+            index, context.enlistedBranches.removeRolledBackBranches(outcome, includedVotes));
       }
     }
     if (includedVotes.isEmpty()) {
@@ -76,5 +84,16 @@ public final class DeliveryReceiver implements DeliveryObserver {
         .get(delivery.getSourceGroupId())
         .sendAcknowledgement(delivery, acknowledgement.build());
     acknowledgement.clear();
+  }
+
+  private void prefetchBranches(List<Resolve> outcomes) {
+    long sum = 0;
+    for (int index = 0; index < outcomes.size(); index++) {
+      sum += context.enlistedBranches.prefetchSlot(outcomes.get(index).transactionId());
+    }
+    for (int index = 0; index < outcomes.size(); index++) {
+      sum += context.enlistedBranches.prefetchEntry(outcomes.get(index).transactionId());
+    }
+    context.prefetchChecksum = sum;
   }
 }

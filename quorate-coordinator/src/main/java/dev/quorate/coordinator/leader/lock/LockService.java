@@ -2,6 +2,7 @@ package dev.quorate.coordinator.leader.lock;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.collection.Prefetchable;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.home.EnlistmentResult;
@@ -22,6 +23,7 @@ import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves lock requests: admits or refuses them, appends them, and matches the results to them. */
@@ -41,6 +43,19 @@ public final class LockService {
     this.resources = resources;
     this.waitMonitor = waitMonitor;
     this.priorityQueries = priorityQueries;
+  }
+
+  /** Loads what {@code acquire} will look up, and returns an arbitrary value. */
+  public long prefetchAcquire(AcquireRequest acquire) {
+    long sum = context.enlistedBranches.prefetchSlot(acquire.getTransactionId());
+    if (acquire.getWriteKeysCount() > 0
+        && context.state.findResource(acquire.getResourceId()) instanceof Resource resource) {
+      LockTable locks = resource.getLocks();
+      sum +=
+          locks.prefetchSlotIndex(acquire.getTransactionId())
+              + locks.prefetchKey(KeyHashes.hash(acquire.getWriteKeys(0)));
+    }
+    return sum;
   }
 
   public void handleAcquire(ClientSession session, AcquireRequest acquire) {
@@ -149,10 +164,10 @@ public final class LockService {
     Acquire prioritized = command.withPriority(pending.priority);
     if (context.state.enlistsLocally(
         command.transactionId(), context.proposals.getFormatVersion())) {
-      context.proposals.addAcquire(prioritized, outcome -> handleLocalOutcome(pending, outcome));
+      context.proposals.addAcquire(prioritized, new OutcomeCallback(pending, /* isLocal= */ true));
       return;
     }
-    context.proposals.addAcquire(prioritized, outcome -> handleOutcome(pending, outcome));
+    context.proposals.addAcquire(prioritized, new OutcomeCallback(pending, /* isLocal= */ false));
     // The enlistment leaves after the append and does not wait for the commit. Any outcome that
     // follows its acceptance therefore comes later in this log than the branch does (R1).
     enlistBranch(pending);
@@ -162,7 +177,10 @@ public final class LockService {
     if (!(outcome instanceof AcquireOutcome.NotEnlisted)) {
       AcquireRequest acquire = pending.message;
       context.enlistedBranches.findOrAddBranch(
-                  acquire.getResourceId(), acquire.getTransactionId(), acquire.getBranchId())
+                  acquire.getResourceId(),
+                  acquire.getTransactionId(),
+                  acquire.getBranchId(),
+                  context.nowMs)
               .isAccepted =
           true;
       handleAcceptance(pending);
@@ -174,26 +192,17 @@ public final class LockService {
     AcquireRequest acquire = pending.message;
     EnlistedBranches.Entry branch =
         context.enlistedBranches.findOrAddBranch(
-            acquire.getResourceId(), acquire.getTransactionId(), acquire.getBranchId());
+            acquire.getResourceId(),
+            acquire.getTransactionId(),
+            acquire.getBranchId(),
+            context.nowMs);
     if (branch.isAccepted) {
       handleAcceptance(pending);
       return;
     }
-    Enlistment enlistment =
-        new Enlistment(branch.resourceId, branch.transactionId, branch.branchId);
     context
         .getHomeChannel(branch.transactionId)
-        .sendEnlistment(
-            enlistment,
-            result -> {
-              if (result == EnlistmentResult.ACCEPTED) {
-                branch.isAccepted = true;
-                handleAcceptance(pending);
-              } else {
-                context.enlistedBranches.removeRefusedBranch(branch);
-                handleRefusal(pending, enlistment, result);
-              }
-            });
+        .sendEnlistment(branch.toEnlistment(), new EnlistmentCallback(pending, branch));
   }
 
   private void handleOutcome(PendingAcquire pending, AcquireOutcome outcome) {
@@ -348,5 +357,58 @@ public final class LockService {
       }
     }
     return null;
+  }
+
+  private final class OutcomeCallback implements Consumer<AcquireOutcome>, Prefetchable {
+    private final PendingAcquire pending;
+    private final boolean isLocal;
+
+    OutcomeCallback(PendingAcquire pending, boolean isLocal) {
+      this.pending = pending;
+      this.isLocal = isLocal;
+    }
+
+    @Override
+    public long prefetchFields() {
+      return pending.prefetchFields()
+          + (isLocal
+              ? context.enlistedBranches.prefetchSlot(pending.message.getTransactionId())
+              : 0);
+    }
+
+    @Override
+    public void accept(AcquireOutcome outcome) {
+      if (isLocal) {
+        handleLocalOutcome(pending, outcome);
+      } else {
+        handleOutcome(pending, outcome);
+      }
+    }
+  }
+
+  private final class EnlistmentCallback implements Consumer<EnlistmentResult>, Prefetchable {
+    private final PendingAcquire pending;
+    private final EnlistedBranches.Entry branch;
+
+    EnlistmentCallback(PendingAcquire pending, EnlistedBranches.Entry branch) {
+      this.pending = pending;
+      this.branch = branch;
+    }
+
+    @Override
+    public long prefetchFields() {
+      return pending.prefetchFields() + branch.branchId;
+    }
+
+    @Override
+    public void accept(EnlistmentResult result) {
+      if (result == EnlistmentResult.ACCEPTED) {
+        branch.isAccepted = true;
+        handleAcceptance(pending);
+      } else {
+        context.enlistedBranches.removeRefusedBranch(branch);
+        handleRefusal(pending, branch.toEnlistment(), result);
+      }
+    }
   }
 }

@@ -121,6 +121,14 @@ public final class PendingAcquire {
     return true;
   }
 
+  /** See {@link dev.quorate.coordinator.collection.Prefetchable}. */
+  long prefetchFields() {
+    return id
+        + (isAnswered ? 1 : 0)
+        + (waiter == null ? 0 : 1)
+        + request.session().prefetchReplies();
+  }
+
   long getDeadlineMs() {
     return arrivalMs + Integer.toUnsignedLong(message.getWaitMs());
   }

@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.leader.member;
 
 import dev.quorate.coordinator.command.BranchVote;
+import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.format.Branch;
 import dev.quorate.coordinator.leader.channel.GroupChannel;
 import dev.quorate.coordinator.leader.context.EnlistedBranches;
@@ -17,6 +18,7 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import dev.quorate.protocol.wire.VoteRequest;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes votes on to their home groups. Only the home group logs a vote; the outcome tells this
@@ -52,6 +54,9 @@ public final class VoteRelay {
       request.refuse(Status.INVALID_REQUEST, "The vote or its transaction id is not valid");
       return;
     }
+    EnlistedBranches.Entry branch =
+        context.enlistedBranches.findBranch(
+            vote.getResourceId(), vote.getTransactionId(), vote.getBranchId());
     if (vote.getVote() == Vote.FAILED) {
       context.diagnostics.recordFailure(
           vote.getTransactionId(),
@@ -60,6 +65,7 @@ public final class VoteRelay {
           vote.getResourceId(),
           /* reason= */ "");
     } else if (vote.getVote() == Vote.PREPARED_IMPLIED
+        && (branch == null || context.nowMs - branch.firstSeenMs >= DiagnosticLog.LATE_STEP_MS)
         && resource.state.find(vote.getTransactionId()) instanceof Participation.Open holder) {
       context.diagnostics.recordImpliedVote(vote.getResourceId(), holder, context.nowMs);
     }
@@ -67,7 +73,7 @@ public final class VoteRelay {
         new BranchVote(vote.getTransactionId(), vote.getBranchId(), convertVote(vote.getVote()));
     if (relayed.vote() == Vote.COVERED) {
       endBranch(request, vote.getResourceId(), relayed);
-    } else if (relayed.vote() != Vote.PREPARED_IMPLIED || !tryHoldVote(request, vote)) {
+    } else if (relayed.vote() != Vote.PREPARED_IMPLIED || !tryHoldVote(request, branch)) {
       relayVote(request, vote.getResourceId(), relayed);
     }
   }
@@ -82,10 +88,9 @@ public final class VoteRelay {
   /** Relays the held votes that no outcome has ended in time. */
   public void flush() {
     while (holdingBranches.peek() instanceof EnlistedBranches.Entry branch
-        && (branch.heldVote == null || branch.relayMs <= context.nowMs)) {
+        && (!branch.hasHeldVote() || branch.relayMs <= context.nowMs)) {
       holdingBranches.remove();
-      if (branch.heldVote instanceof Request request) {
-        branch.heldVote = null;
+      if (branch.takeHeldVote() instanceof Request request) {
         relayVote(
             request,
             branch.resourceId,
@@ -95,14 +100,11 @@ public final class VoteRelay {
   }
 
   /** Holds a vote only if this leader will append the first outcome of its branch. */
-  private boolean tryHoldVote(Request request, VoteRequest vote) {
-    EnlistedBranches.Entry branch =
-        context.enlistedBranches.findBranch(
-            vote.getResourceId(), vote.getTransactionId(), vote.getBranchId());
-    if (branch == null || !branch.isAccepted || branch.heldVote != null) {
+  private boolean tryHoldVote(Request request, EnlistedBranches.@Nullable Entry branch) {
+    if (branch == null || !branch.isAccepted || branch.hasHeldVote()) {
       return false;
     }
-    branch.heldVote = request;
+    branch.holdVote(request);
     branch.relayMs = context.nowMs + MAX_HOLD_MS;
     holdingBranches.add(branch);
     return true;

@@ -11,7 +11,9 @@ import dev.quorate.protocol.wire.RequestBatch;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client connection at the leader: the resources it attached, and its unsent replies. Under
@@ -23,12 +25,25 @@ public final class ClientSession {
 
   private static final int MAX_ORDER_BYTES_PER_FRAME = 1 << 20;
 
+  private static final int INITIAL_ID_CAPACITY = 16;
+  private static final int MAX_RETAINED_ID_CAPACITY = 256;
+
   public final ClientConnection connection;
   public final LongSet resourceIds = new LongLinkedOpenHashSet(2);
 
   private final ClientSessions sessions;
   private final List<AwaitedReplies> incompleteBatches = new ArrayList<>();
-  private ReplyBatch.Builder replies = ReplyBatch.newBuilder();
+  private ReplyBatch.@Nullable Builder replies;
+
+  /** Most replies are these. In the builder, each would cost three cache misses. */
+  private long[] succeededIds = new long[INITIAL_ID_CAPACITY];
+
+  private int succeededCount;
+
+  /** The last arguments of {@link #putMinCheckpoint} for the next frame, or 0. */
+  private long checkpointResourceId;
+
+  private long minCheckpoint;
   private int replyCount;
   private int orderBytes;
   private int queueDelayMs;
@@ -45,21 +60,27 @@ public final class ClientSession {
     return sessions.getPosition();
   }
 
+  /** Loads what a reply reads, and returns an arbitrary value. */
+  public long prefetchReplies() {
+    return replyCount
+        + incompleteBatches.size()
+        + succeededIds[succeededCount & (INITIAL_ID_CAPACITY - 1)];
+  }
+
   /** Returns how long the latest request batch waited for the event loop. */
   public int getQueueDelayMs() {
     return queueDelayMs;
   }
 
   void add(Reply reply) {
-    replies.addReplies(reply);
+    getReplies().addReplies(reply);
     orderBytes += reply.hasOrders() ? reply.getSerializedSize() : 0;
     countReply();
     stopAwaitingReply(reply.getRequestId());
   }
 
   void addSuccess(long requestId) {
-    replies.addSucceededRequestIds(requestId);
-    countReply();
+    addDeferredSuccess(requestId);
     stopAwaitingReply(requestId);
   }
 
@@ -67,7 +88,10 @@ public final class ClientSession {
    * Adds a success that no caller waits for, to the next frame. A quiet client's ping causes one.
    */
   public void addDeferredSuccess(long requestId) {
-    replies.addSucceededRequestIds(requestId);
+    if (succeededCount == succeededIds.length) {
+      succeededIds = Arrays.copyOf(succeededIds, 2 * succeededCount);
+    }
+    succeededIds[succeededCount++] = requestId;
     countReply();
   }
 
@@ -75,25 +99,29 @@ public final class ClientSession {
    * Tells the client that a request waits, so that it holds back no other request for its reply.
    */
   public void reportWait(long requestId) {
-    replies.addWaitingRequestIds(requestId);
+    getReplies().addWaitingRequestIds(requestId);
     countReply();
     stopAwaitingReply(requestId);
   }
 
   public void reportArrivalIndex(long requestId, long index) {
-    replies.putArrivalIndexes(requestId, index);
+    getReplies().putArrivalIndexes(requestId, index);
     countReply();
     sendRepliesIfAny();
   }
 
   /** Tells the client, in the next frame, which checkpoint a resource's database has stored. */
   public void putMinCheckpoint(long resourceId, long checkpoint) {
-    replies.putMinCheckpoints(resourceId, checkpoint);
+    if (resourceId != checkpointResourceId || checkpoint != minCheckpoint) {
+      checkpointResourceId = resourceId;
+      minCheckpoint = checkpoint;
+      getReplies().putMinCheckpoints(resourceId, checkpoint);
+    }
   }
 
   /** Sends a resource's declarations, no later than any reply that is added afterwards (D2). */
   public void sendDeclarations(long resourceId, DeclarationSet declarations) {
-    replies.putDeclarationSets(resourceId, declarations);
+    getReplies().putDeclarationSets(resourceId, declarations);
     orderBytes += declarations.getSerializedSize();
     countReply();
     scheduleSend();
@@ -168,13 +196,27 @@ public final class ClientSession {
     }
   }
 
+  private ReplyBatch.Builder getReplies() {
+    if (replies == null) {
+      replies = ReplyBatch.newBuilder();
+    }
+    return replies;
+  }
+
   private void send(LogPosition position) {
+    ReplyBatch.Builder frame = replies == null ? ReplyBatch.newBuilder() : replies;
+    for (int index = 0; index < succeededCount; index++) {
+      frame.addSucceededRequestIds(succeededIds[index]);
+    }
+    if (succeededIds.length > MAX_RETAINED_ID_CAPACITY) {
+      succeededIds = new long[INITIAL_ID_CAPACITY];
+    }
     int batchLevel = sessions.getBatchLevel();
     if (batchLevel < Batching.FULL_LEVEL) {
-      replies.setBatchLevel(batchLevel);
+      frame.setBatchLevel(batchLevel);
     }
     ReplyBatch batch =
-        replies
+        frame
             .setPosition(position)
             .setQueueDelayMs(queueDelayMs)
             .setClusterFormatVersion(
@@ -182,7 +224,9 @@ public final class ClientSession {
             .setSlowLogLatencyMs(sessions.getSlowLogLatencyMs())
             .addAllUrgentTransactionIds(sessions.getUrgentTransactionIds())
             .build();
-    replies = ReplyBatch.newBuilder();
+    replies = null;
+    succeededCount = 0;
+    checkpointResourceId = 0;
     replyCount = 0;
     orderBytes = 0;
     connection.send(batch);

@@ -1,0 +1,5 @@
+# Prefetching
+
+Status: current.
+
+The measurements are in [the coordinators' CPU](../../measurements/state-machine-cpu.md).
