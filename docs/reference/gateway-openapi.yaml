@@ -136,6 +136,80 @@ paths:
                 properties:
                   receipt: { type: string }
         default: { $ref: "#/components/responses/Error" }
+  /v1/prepared/begin:
+    post:
+      operationId: beginPreparedBranch
+      summary: Registers a branch that the service runs on its own connection to PostgreSQL. It is a call, so its header needs a new call id, and it belongs in `calls`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [header]
+              properties:
+                header: { $ref: "#/components/schemas/Header" }
+      responses:
+        "200":
+          description: The branch's scripts. Send each as one simple query.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [beginSql, writeCheckSql, readOnlyEndSql, prepareSql]
+                properties:
+                  beginSql: { type: string, description: "Precedes the service's statements. Roll back unless is_only_execution and is_bound_server of its last result are true." }
+                  writeCheckSql: { type: string, description: Optional. Returns has_written. }
+                  readOnlyEndSql: { type: string, description: Replaces prepareSql if has_written is false. }
+                  prepareSql: { type: string, description: Follows the service's statements. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/prepared/end:
+    post:
+      operationId: endPreparedBranch
+      summary: Verifies the branch in the database and votes. Send it once, to the gateway of the begin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [header, result]
+              properties:
+                header: { $ref: "#/components/schemas/Header" }
+                result:
+                  enum: [PREPARED, READ_ONLY, FAILED, UNKNOWN]
+                  description: FAILED promises that the branch is not prepared and never will be. If prepareSql has no reply from the server, report UNKNOWN.
+      responses:
+        "200":
+          description: The call's receipt, which is "failed" unless the branch is prepared or read-only.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [receipt]
+                properties:
+                  receipt: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/prepared/status:
+    post:
+      operationId: getPreparedStatus
+      summary: Returns for how long the oldest branch has been prepared, for an alert.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+      responses:
+        "200":
+          description: The age is 0 without a prepared branch.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [oldestPreparedAgeMs]
+                properties:
+                  oldestPreparedAgeMs: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
   /v1/actions/{name}/try:
     post:
       operationId: executeTry
@@ -208,6 +282,9 @@ components:
             required: [outcome]
             properties:
               outcome: { enum: [COMMITTED, ROLLED_BACK, UNDECIDED, EXPIRED] }
+              hasInvisibleWrites:
+                const: true
+                description: Present after a commit that a database in prepared mode has not applied in time. Its writes appear later.
     Error:
       description: |
         400 INVALID_REQUEST; 403 PERMISSION_DENIED; 404 NOT_FOUND; 400 or 413 LIMIT_EXCEEDED;

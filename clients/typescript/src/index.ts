@@ -1,4 +1,5 @@
 export { type Action, createActionListener } from "./actions.js";
+export type { Database, DatabaseClient } from "./database.js";
 export { OutcomeUnknownError, QuorateError, RolledBackError, TryRejectedError } from "./errors.js";
 export type { Middleware } from "./middleware.js";
 export { type Outcome, Quorate, type QuorateOptions } from "./quorate.js";

@@ -46,21 +46,34 @@ export function attachReceipt(context: TransactionContext, response: ServerRespo
     const hasFailed =
       isFailureStatus(response.statusCode) ||
       (response.statusCode >= 400 && context.calls.length > 0);
-    const reason =
-      context.close() ??
-      (hasFailed
-        ? `a participant responded with status ${String(response.statusCode)}`
-        : undefined);
-    response.setHeader("Cache-Control", "no-store");
-    response.setHeader(
-      RECEIPT_HEADER,
-      reason === undefined ? context.formatReceipt() : FAILURE_RECEIPT,
-    );
-    if (reason !== undefined) {
-      response.setHeader(ROLLBACK_ONLY_HEADER, "true");
-      context.markRollbackOnly(reason);
+    const reason = hasFailed
+      ? `a participant responded with status ${String(response.statusCode)}`
+      : undefined;
+    if (context.branches.size === 0) {
+      setReceipt(context, response, reason);
+      return undefined;
     }
+    return context.finishBranches(hasFailed).then(() => {
+      setReceipt(context, response, reason);
+    });
   });
+}
+
+function setReceipt(
+  context: TransactionContext,
+  response: ServerResponse,
+  statusReason: string | undefined,
+): void {
+  const reason = context.close() ?? statusReason;
+  response.setHeader("Cache-Control", "no-store");
+  response.setHeader(
+    RECEIPT_HEADER,
+    reason === undefined ? context.formatReceipt() : FAILURE_RECEIPT,
+  );
+  if (reason !== undefined) {
+    response.setHeader(ROLLBACK_ONLY_HEADER, "true");
+    context.markRollbackOnly(reason);
+  }
 }
 
 /** Answers a call that could not join. */

@@ -3,6 +3,7 @@ import type { IncomingMessage } from "node:http";
 import type { AgentOptions } from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Action } from "./actions.js";
+import { createDatabase, type Database } from "./database.js";
 import { OutcomeUnknownError, QuorateError, RolledBackError } from "./errors.js";
 import { fetchInTransaction, type Hosts } from "./fetch.js";
 import { Gateway } from "./gateway.js";
@@ -13,6 +14,7 @@ import {
   refuseCall,
   verifyTarget,
 } from "./middleware.js";
+import type { PostgresPool } from "./prepared.js";
 import { type Transaction, TRANSACTION_HEADER, TransactionContext } from "./transaction.js";
 
 const DEFAULT_GATEWAY_URL = "http://127.0.0.1:7460";
@@ -70,9 +72,11 @@ export class Quorate {
     try {
       result = await this.#contexts.run(context, work, context);
     } catch (failure) {
+      await context.finishBranches(true);
       await this.#requestRollback(context, context.close() ?? "an error in the initiator");
       throw failure;
     }
+    await context.finishBranches(false);
     const reason = context.close();
     if (reason !== undefined) {
       await this.#requestRollback(context, reason);
@@ -120,6 +124,14 @@ export class Quorate {
       );
       return { receipt, value: result };
     });
+  }
+
+  /**
+   * Makes the queries of a `pg` pool part of the current transaction, as a prepared branch. The
+   * gateway's `[prepared]` resource must be the pool's database.
+   */
+  wrapPool<Pool extends PostgresPool>(pool: Pool): Database<Pool> {
+    return createDatabase(pool, this.#gateway, () => this.#contexts.getStore());
   }
 
   /** Returns a middleware that runs each request in its caller's transaction. Add it after authentication. */
@@ -172,11 +184,12 @@ export class Quorate {
     const retryEndMs = performance.now() + (this.#options.commitRetryMs ?? DEFAULT_COMMIT_RETRY_MS);
     for (;;) {
       try {
-        await this.#gateway.postJson("commit", {
+        const result = await this.#gateway.postJson<{ hasInvisibleWrites?: true }>("commit", {
           header: context.formatHeader(),
           commitToken,
           calls: context.calls,
         });
+        context.hasInvisibleWrites = result.hasInvisibleWrites ?? false;
         return;
       } catch (failure) {
         if (failure instanceof QuorateError && failure.code === "ROLLED_BACK") {

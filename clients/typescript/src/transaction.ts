@@ -15,6 +15,8 @@ const RECEIPT_SYNTAX = /^([\da-f]{16})-(\d{1,6})(?::([\da-f]{16}))?((?:;[\w.-]+)
 export interface Transaction {
   /** The id that the command line and the console show. */
   readonly id: string;
+  /** After a commit: whether a prepared database has not applied it in time, so that reads there may miss it. */
+  readonly hasInvisibleWrites: boolean;
   /** Once it is zero, the transaction can no longer commit. */
   getRemainingMs(): number;
   /** Prevents the commit. Operators see `reason`, so it must not contain customers' data. */
@@ -26,10 +28,18 @@ export interface Transaction {
   runCall<T>(send: (header: string) => Promise<{ receipt: string | null; value: T }>): Promise<T>;
 }
 
+/** Work that stays open until the response or the commit request. */
+export interface OpenBranch {
+  /** Prepares the work, or rolls it back if `isFailed`. It never rejects, and acts only once. */
+  finishBranch(isFailed: boolean): Promise<void>;
+}
+
 /** Records the calls of a transaction's initiator, or of one request that has joined it. */
 export class TransactionContext implements Transaction {
   readonly id: string;
   readonly calls: { header: string; receipt: string | null }[] = [];
+  readonly branches = new Map<object, OpenBranch>();
+  hasInvisibleWrites = false;
   readonly #signature: string;
   readonly #callId: string;
   readonly #deadlineMs: number;
@@ -104,6 +114,18 @@ export class TransactionContext implements Transaction {
       this.markRollbackOnly("a call to a participant failed");
       throw failure;
     }
+  }
+
+  getRollbackReason(): string | undefined {
+    return this.#rollbackReason;
+  }
+
+  /** Precedes `close`. */
+  async finishBranches(isFailed: boolean): Promise<void> {
+    const branches = [...this.branches.values()];
+    await Promise.all(
+      branches.map((branch) => branch.finishBranch(isFailed || this.#rollbackReason !== undefined)),
+    );
   }
 
   /** Refuses further calls, and returns why the transaction must roll back, if it must. */

@@ -8,8 +8,11 @@ import { fileURLToPath } from "node:url";
 const QUORATE_PATH = fileURLToPath(new URL("../../../bin/quorate", import.meta.url));
 const TIMEOUT_MS = 600_000;
 
-export async function waitUntil(condition: () => boolean, timeoutMs = 60_000): Promise<void> {
-  for (const endMs = Date.now() + timeoutMs; !condition(); await sleep(20)) {
+export async function waitUntil(
+  condition: () => boolean | Promise<boolean>,
+  timeoutMs = 60_000,
+): Promise<void> {
+  for (const endMs = Date.now() + timeoutMs; !(await condition()); await sleep(20)) {
     if (Date.now() > endMs) {
       throw new Error(`Timed out waiting for ${condition}`);
     }

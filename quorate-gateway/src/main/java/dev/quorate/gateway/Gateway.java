@@ -10,7 +10,10 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.internal.core.ClientCore;
 import dev.quorate.client.tcc.TccOptions;
 import dev.quorate.client.tcc.TccParticipant;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.prepared.PreparedResource;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
+import dev.quorate.protocol.ResourceName;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.URI;
@@ -54,6 +57,12 @@ final class Gateway implements AutoCloseable {
         HikariDataSource pool = openPool(config.database());
         closeActions.push(pool::close);
         startActions(config, client, pool, router, closeActions);
+        if (config.preparedResourceName() instanceof ResourceName name) {
+          PreparedResource resource =
+              PreparedResource.openResource(client, name, pool, DataSourceOptions.DEFAULTS);
+          closeActions.push(resource::close);
+          new PreparedEndpoints(resource).addRoutes(router);
+        }
       }
       HttpServer server = createServer(config);
       server.createContext("/", router);

@@ -2,6 +2,7 @@ package dev.quorate.gateway;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.ResourceName;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,10 +22,15 @@ record GatewayConfig(
     ClientConfig client,
     @Nullable MutualTls tls,
     @Nullable Database database,
-    @Nullable Actions actions) {
+    @Nullable Actions actions,
+    @Nullable ResourceName preparedResourceName) {
   private static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7460";
   private static final int DEFAULT_POOL_SIZE = 16;
   private static final int MAX_POOL_SIZE = 1_000;
+
+  /** Phase two uses up to four connections, and votes need another. */
+  private static final int MIN_PREPARED_POOL_SIZE = 5;
+
   private static final int MAX_PORT = 65_535;
 
   /** The service's database. The password comes from the environment. */
@@ -39,17 +45,20 @@ record GatewayConfig(
   }
 
   private static GatewayConfig parseTable(TomlTable table, Path file) {
-    table.checkFields("listen", "client_file", "tls", "database", "actions");
+    table.checkFields("listen", "client_file", "tls", "database", "actions", "prepared");
     MutualTls tls = table.hasField("tls") ? parseTls(table.getTable("tls"), file) : null;
-    if (table.hasField("actions") && !table.hasField("database")) {
-      throw table.createError("actions", "needs a [database] that stores their branches");
+    for (String field : List.of("actions", "prepared")) {
+      if (table.hasField(field) && !table.hasField("database")) {
+        throw table.createError(field, "needs a [database] that stores their branches");
+      }
     }
     return new GatewayConfig(
         parseListenAddress(table, tls != null),
         ClientConfig.load(file.resolveSibling(table.getString("client_file"))),
         tls,
         table.hasField("database") ? parseDatabase(table.getTable("database")) : null,
-        table.hasField("actions") ? parseActions(table.getTable("actions"), tls != null) : null);
+        table.hasField("actions") ? parseActions(table.getTable("actions"), tls != null) : null,
+        table.hasField("prepared") ? parsePrepared(table) : null);
   }
 
   private static InetSocketAddress parseListenAddress(TomlTable table, boolean hasTls) {
@@ -107,6 +116,19 @@ record GatewayConfig(
           "must list at least one name of up to 128 letters, digits and _.-, which starts with neither . nor -");
     }
     return new Actions(table.getString("resource_name"), url, names);
+  }
+
+  private static ResourceName parsePrepared(TomlTable file) {
+    TomlTable table = file.getTable("prepared");
+    table.checkFields("resource_name");
+    String name = table.getString("resource_name");
+    if (file.hasField("actions")
+        && name.equals(file.getTable("actions").getString("resource_name"))) {
+      throw table.createError("resource_name", "must differ from that of [actions]");
+    } else if (parseDatabase(file.getTable("database")).poolSize() < MIN_PREPARED_POOL_SIZE) {
+      throw file.createError("prepared", "needs a pool_size of at least " + MIN_PREPARED_POOL_SIZE);
+    }
+    return new ResourceName(name);
   }
 
   private static URI parseUri(TomlTable table, String field, String text) {

@@ -1,6 +1,7 @@
 package dev.quorate.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateException;
@@ -75,7 +76,8 @@ final class TransactionEndpoints {
         client.resumeTransaction(getHeader(body), HexFormat.fromHexDigitsToLong(token));
     addReceipts(transaction.getContext(), body);
     transaction.commit();
-    return formatOutcome(Outcome.COMMITTED);
+    ObjectNode result = formatOutcome(Outcome.COMMITTED);
+    return transaction.hasInvisibleWrites() ? result.put("hasInvisibleWrites", true) : result;
   }
 
   private JsonNode rollBackTransaction(JsonNode body) {
@@ -138,7 +140,7 @@ final class TransactionEndpoints {
     }
   }
 
-  private static JsonNode formatOutcome(Outcome outcome) {
+  private static ObjectNode formatOutcome(Outcome outcome) {
     return Json.createObject().put("outcome", outcome.name());
   }
 }

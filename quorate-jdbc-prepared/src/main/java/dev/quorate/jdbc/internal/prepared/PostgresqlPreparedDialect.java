@@ -117,9 +117,8 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
    * {@code is_only_execution} and {@code is_bound_server}.
    */
   String formatBeginSql(BranchStart start, String serverDescription) {
-    return "BEGIN%s; %s; %s, %s = pg_catalog.convert_from(pg_catalog.decode('%s', 'hex'), 'UTF8') AS is_bound_server"
+    return "BEGIN; %s; %s, %s = pg_catalog.convert_from(pg_catalog.decode('%s', 'hex'), 'UTF8') AS is_bound_server"
         .formatted(
-            start.isolation() == null ? "" : " ISOLATION LEVEL " + start.isolation(),
             GUARD_SQL,
             START_SQL.formatted(
                 "CAST('" + computeLockKey(start.transactionId()) + "' AS bigint)",

@@ -42,6 +42,9 @@ public final class PreparedDatabase {
   final boolean isReadOnlyDefault;
   final int defaultIsolation;
 
+  /** That of the latest server that the coordinator has accepted. */
+  volatile String serverDescription = "";
+
   private PreparedDatabase(
       QuorateClient client, ResourceName name, Connection connection, boolean isAutoCommitDefault)
       throws SQLException {
@@ -64,7 +67,7 @@ public final class PreparedDatabase {
             WitnessTable.NAME,
             core,
             connection.getMetaData(),
-            recoveredBranches::recordServerChange);
+            this::recordServerChange);
   }
 
   static PreparedDatabase openDatabase(
@@ -127,6 +130,14 @@ public final class PreparedDatabase {
       throw new IllegalArgumentException(
           "In prepared mode, a resource name has at most " + MAX_NAME_LENGTH + " characters");
     }
+  }
+
+  private void recordServerChange(Connection connection) throws SQLException {
+    recoveredBranches.recordServerChange(connection);
+    serverDescription =
+        DatabaseProduct.findProduct(connection.getMetaData())
+            .getServerInspector()
+            .describeServer(connection);
   }
 
   private void prepareSchema(Connection connection, ResourceName name, DataSourceOptions options)

@@ -6,8 +6,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Refuses SQL that starts with a keyword that would end a branch's transaction. The database itself
- * refuses a commit elsewhere in a script, and a rollback there makes the prepare fail.
+ * Refuses SQL that would end a branch's transaction, by its first keyword. The database itself
+ * refuses a commit later in a script, but would commit what follows a rollback there.
  */
 final class TransactionStatements {
   private static final Pattern START =
@@ -16,12 +16,19 @@ final class TransactionStatements {
               + "(BEGIN|START|COMMIT|END|ABORT|XA|PREPARE\\s++TRANSACTION|ROLLBACK(?!\\s++(?:(?:WORK|TRANSACTION)\\s++)?TO\\b))\\b",
           Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
+  private static final Pattern ROLLBACK_IN_SCRIPT =
+      Pattern.compile(
+          ";(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+(ROLLBACK|ABORT)"
+              + "(?:\\s++(?:WORK|TRANSACTION|AND|NO|CHAIN))*+\\s*+(?:;|--|/\\*|$)",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
   private TransactionStatements() {}
 
   static void checkStatement(Target target, String sql) throws SQLException {
     if (target instanceof BranchTarget branch) {
       Matcher keyword = START.matcher(sql);
-      if (keyword.lookingAt()) {
+      if (keyword.lookingAt()
+          || (sql.indexOf(';') >= 0 && keyword.usePattern(ROLLBACK_IN_SCRIPT).find(0))) {
         throw branch.refuse(
             "the statement %s in a global transaction. Use the connection's commit and rollback methods"
                 .formatted(keyword.group(1).toUpperCase(Locale.ROOT)));

@@ -232,7 +232,14 @@ class PreparedBranchTest extends PreparedEngineTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"COMMIT", " /* text */ rollback", "-- text\nBEGIN", "XA END 'x'"})
+  @ValueSource(
+      strings = {
+        "COMMIT",
+        " /* text */ rollback",
+        "-- text\nBEGIN",
+        "XA END 'x'",
+        "SELECT 1; ROLLBACK; DELETE FROM stock"
+      })
   void transactionStatementIsRefused(String sql) throws Exception {
     GlobalTransaction transaction = instance.beginTransaction();
     assertThatThrownBy(() -> instance.execute(transaction.getContext(), DEBIT_SQL, sql))

@@ -1,0 +1,222 @@
+import { QuorateError } from "./errors.js";
+import type { Gateway } from "./gateway.js";
+import type { OpenBranch, TransactionContext } from "./transaction.js";
+
+/** A lock timeout, a serialization failure and a deadlock. */
+const CONFLICT_CODES = ["55P03", "40001", "40P01"];
+
+/** The part of `pg.Pool` that Quorate uses. */
+export interface PostgresPool {
+  connect(): Promise<PostgresClient>;
+  query(text: string): Promise<unknown>;
+}
+
+/** The part of `pg.PoolClient` that Quorate uses. */
+export interface PostgresClient {
+  query(query: unknown, values?: unknown): Promise<unknown>;
+  release(isDestroyed?: boolean): void;
+  on(event: "error", listener: () => void): unknown;
+  off(event: "error", listener: () => void): unknown;
+}
+
+interface Scripts {
+  beginSql: string;
+  writeCheckSql: string;
+  readOnlyEndSql: string;
+  prepareSql: string;
+}
+
+interface QueryResult {
+  command: string;
+  rows: Record<string, unknown>[];
+}
+
+type BranchResult = "PREPARED" | "READ_ONLY" | "FAILED" | "UNKNOWN";
+
+/** All queries of one context, in one database transaction. To the context it is a call. */
+export class PreparedBranch implements OpenBranch {
+  readonly #context: TransactionContext;
+  readonly #ending: Promise<void>;
+  /** Settles after the latest query. It rejects only if the branch could not begin. */
+  #queue: Promise<unknown>;
+  #client: PostgresClient | undefined;
+  #requestFinish: (isFailed: boolean) => void = ignoreValue;
+  #isFinishing = false;
+  #hasWritten = false;
+
+  constructor(context: TransactionContext, pool: PostgresPool, gateway: Gateway) {
+    this.#context = context;
+    const finishRequest = new Promise<boolean>((resolve) => (this.#requestFinish = resolve));
+    let reportBegin: (begin: Promise<unknown>) => void = ignoreValue;
+    this.#queue = new Promise((resolve) => (reportBegin = resolve));
+    this.#queue.catch(ignoreValue);
+    const call = context.runCall(async (header) => {
+      const timer = setTimeout(() => {
+        context.markRollbackOnly("the transaction's timeout");
+        this.#releaseClient(true);
+        void this.finishBranch(true);
+      }, context.getRemainingMs());
+      try {
+        const registration = gateway.postJson<Scripts>("prepared/begin", { header });
+        const begin = this.#beginTransaction(pool, registration);
+        reportBegin(begin);
+        const isFailed = await begin.then(
+          () => finishRequest,
+          () => true,
+        );
+        await this.#queue.catch(ignoreValue);
+        const result = await this.#endTransaction(await registration, isFailed);
+        const { receipt } = await gateway.postJson<{ receipt: string }>("prepared/end", {
+          header,
+          result,
+        });
+        return { receipt, value: undefined };
+      } finally {
+        clearTimeout(timer);
+        this.#releaseClient(true);
+      }
+    });
+    this.#ending = call.catch(() => {
+      reportBegin(call);
+    });
+  }
+
+  /** Runs the query after all earlier ones. */
+  async runQuery(query: unknown, values?: unknown): Promise<unknown> {
+    if (this.#isFinishing) {
+      this.#context.markRollbackOnly("a query began after the end of its branch");
+      throw this.#createClosedError();
+    }
+    const previous = this.#queue;
+    const result = previous.then(() => this.#sendQuery(query, values));
+    this.#queue = result.then(ignoreValue, () => previous);
+    this.#queue.catch(ignoreValue);
+    return result;
+  }
+
+  finishBranch(isFailed: boolean): Promise<void> {
+    this.#isFinishing = true;
+    this.#requestFinish(isFailed);
+    return this.#ending;
+  }
+
+  async #beginTransaction(pool: PostgresPool, registration: Promise<Scripts>): Promise<void> {
+    // Both must settle, or a connection that arrives later would stay borrowed.
+    const [connection, scripts] = await Promise.allSettled([pool.connect(), registration]);
+    if (connection.status === "fulfilled") {
+      this.#client = connection.value;
+      // Without a listener, a lost connection would end the process.
+      this.#client.on("error", ignoreValue);
+    }
+    if (scripts.status === "rejected") {
+      this.#releaseClient(false);
+      throw scripts.reason;
+    }
+    if (connection.status === "rejected") {
+      throw connection.reason;
+    }
+    const results = (await this.#getClient().query(scripts.value.beginSql)) as QueryResult[];
+    const row = results.at(-1)?.rows[0];
+    if (!isTrue(row?.is_bound_server)) {
+      throw new QuorateError(
+        "WRONG_DATABASE",
+        "The pool does not reach the database server that the gateway has confirmed. After a restart of that server, this ends within seconds",
+      );
+    }
+    if (!isTrue(row?.is_only_execution)) {
+      throw new QuorateError(
+        "INVALID_REQUEST",
+        `Another call of transaction ${this.#context.id} has used this database, and its writes are invisible to this one. Combine the calls`,
+      );
+    }
+  }
+
+  async #sendQuery(query: unknown, values: unknown): Promise<unknown> {
+    if (this.#context.getRollbackReason() !== undefined) {
+      throw this.#createClosedError();
+    }
+    try {
+      const result = await this.#getClient().query(query, values);
+      this.#hasWritten ||=
+        (result as Partial<QueryResult>).command?.match(
+          /^(SELECT|SHOW|SAVEPOINT|RELEASE|ROLLBACK)$/,
+        ) == null;
+      return result;
+    } catch (failure) {
+      const { code = "" } = failure as { code?: string };
+      if (CONFLICT_CODES.includes(code)) {
+        this.#context.markRollbackOnly(`a query failed with SQLSTATE ${code}`);
+        void this.finishBranch(true);
+      }
+      throw failure;
+    }
+  }
+
+  async #endTransaction(scripts: Scripts, isFailed: boolean): Promise<BranchResult> {
+    let result: BranchResult = "FAILED";
+    try {
+      const client = this.#getClient();
+      if (isFailed || this.#context.getRollbackReason() !== undefined) {
+        await client.query("ROLLBACK");
+      } else if (
+        this.#hasWritten ||
+        isTrue(((await client.query(scripts.writeCheckSql)) as QueryResult).rows[0]?.has_written)
+      ) {
+        result = "UNKNOWN";
+        await client.query(scripts.prepareSql);
+        result = "PREPARED";
+      } else {
+        await client.query(scripts.readOnlyEndSql);
+        result = "READ_ONLY";
+      }
+      this.#releaseClient(false);
+    } catch (failure) {
+      const { code = "no SQLSTATE" } = failure as { code?: string };
+      this.#context.markRollbackOnly(`a branch could not be prepared (${code})`);
+      // The server has refused the prepare only if the session still answers.
+      const isRefused =
+        (failure as { severity?: string }).severity !== undefined &&
+        (await this.#client?.query("ROLLBACK").then(
+          () => true,
+          () => false,
+        )) === true;
+      this.#releaseClient(!isRefused);
+      result = isRefused ? "FAILED" : result;
+    }
+    return result;
+  }
+
+  #getClient(): PostgresClient {
+    if (this.#client === undefined) {
+      throw this.#createClosedError();
+    }
+    return this.#client;
+  }
+
+  /** Destroying the connection rolls back whatever is open on it. */
+  #releaseClient(isDestroyed: boolean): void {
+    const client = this.#client;
+    this.#client = undefined;
+    client?.release(isDestroyed);
+    if (!isDestroyed) {
+      client?.off("error", ignoreValue);
+    }
+  }
+
+  #createClosedError(): QuorateError {
+    const reason = this.#context.getRollbackReason() ?? "its response or commit";
+    return new QuorateError(
+      "TRANSACTION_CLOSED",
+      `This service's part in transaction ${this.#context.id} has ended because of ${reason}`,
+    );
+  }
+}
+
+/** An application may have replaced the parser of booleans. */
+function isTrue(value: unknown): boolean {
+  return value === true || value === "t";
+}
+
+function ignoreValue(): void {
+  // The failure reaches the caller of a query, or the context.
+}

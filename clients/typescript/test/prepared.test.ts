@@ -1,0 +1,288 @@
+import assert from "node:assert/strict";
+import type { ChildProcess } from "node:child_process";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import type { Server } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, afterEach, before, test } from "node:test";
+import express from "express";
+import pg from "pg";
+import { type Database, Quorate, RolledBackError } from "../src/index.js";
+import { startPostgresql } from "./postgresql.js";
+import { startQuorate, startServer, stopProcess, waitUntil } from "./processes.js";
+
+const OPTIONS = { timeoutMs: 120_000 };
+let directory: string;
+let postgresql: ChildProcess;
+let cluster: ChildProcess;
+let gateway: ChildProcess;
+let gatewayUrl = "http://127.0.0.1:0";
+let account: { host: string; port: number; user: string; password: string };
+let pool: pg.Pool;
+let database: Database<pg.Pool>;
+let quorate: Quorate;
+let service: Server;
+let serviceUrl: string;
+
+/** A restart uses the previous port. */
+async function startGateway(): Promise<void> {
+  const file = join(directory, "gateway.toml");
+  await writeFile(
+    file,
+    `listen = "${new URL(gatewayUrl).host}"
+     client_file = "cluster/client.toml"
+     database = { jdbc_url = "jdbc:postgresql://127.0.0.1:${account.port}/postgres?user=postgres&password=${account.password}" }
+     prepared = { resource_name = "shipping" }`,
+  );
+  [gateway, gatewayUrl] = await startQuorate(
+    ["gateway", "--config", file],
+    /http:\/\/[\d.]+:\d+(?=\.)/,
+  );
+}
+
+function insertParcel(name: string, target: { query: pg.Pool["query"] } = database) {
+  return target.query("INSERT INTO parcel VALUES ($1)", [name]);
+}
+
+async function listParcels(): Promise<string[]> {
+  return (await pool.query<{ name: string }>("SELECT name FROM parcel ORDER BY name")).rows.map(
+    (row) => row.name,
+  );
+}
+
+async function countPrepared(): Promise<number | null> {
+  return (await pool.query("SELECT FROM pg_prepared_xacts")).rowCount;
+}
+
+async function postGateway(path: string, body: object): Promise<Record<string, string>> {
+  const response = await fetch(`${gatewayUrl}/v1/${path}`, {
+    method: "POST",
+    body: JSON.stringify(body),
+  });
+  return (await response.json()) as Record<string, string>;
+}
+
+function callService(path: string): Promise<Response> {
+  return quorate.fetch(serviceUrl + path, { method: "POST" });
+}
+
+async function assertRollsBack(work: () => Promise<unknown>): Promise<void> {
+  await assert.rejects(quorate.runTransaction(OPTIONS, work), RolledBackError);
+  await waitUntil(async () => (await countPrepared()) === 0);
+  assert.deepEqual(await listParcels(), []);
+}
+
+before(async () => {
+  directory = await mkdtemp(join(tmpdir(), "quorate-prepared-"));
+  const [[server, port, password], [nodes]] = await Promise.all([
+    startPostgresql(directory),
+    startQuorate(
+      ["dev", "--nodes=1", "--port=0", "--directory", join(directory, "cluster")],
+      /client\.toml/,
+    ),
+  ]);
+  [postgresql, cluster] = [server, nodes];
+  account = { host: "127.0.0.1", port, user: "postgres", password };
+  pool = new pg.Pool(account);
+  await pool.query("CREATE TABLE parcel (name text PRIMARY KEY)");
+  await startGateway();
+  quorate = new Quorate({ gatewayUrl, participantHosts: ["127.0.0.1"] });
+  database = quorate.wrapPool(pool);
+  const application = express().set("env", "test").use(quorate.createMiddleware());
+  application.post("/count", async (_, response) => {
+    response.json((await database.query("SELECT FROM parcel")).rowCount);
+  });
+  application.post("/ship/:name/:status", async (request, response) => {
+    await insertParcel(request.params.name);
+    response.status(Number(request.params.status)).json("shipped");
+  });
+  application.post("/forward", async (_, response) => {
+    await callService("/ship/forwarded/200");
+    response.end();
+  });
+  application.post("/late-error", async (_, response) => {
+    await insertParcel("late error");
+    response.end();
+    throw new Error("Expected failure");
+  });
+  [service, serviceUrl] = await startServer(application);
+});
+
+afterEach(async () => {
+  await waitUntil(async () => (await countPrepared()) === 0);
+  await waitUntil(() => pool.idleCount === pool.totalCount);
+  await pool.query("DELETE FROM parcel");
+});
+
+after(async () => {
+  service.closeAllConnections();
+  service.close();
+  quorate.close();
+  await pool.end();
+  await Promise.all([
+    stopProcess(gateway),
+    stopProcess(cluster),
+    stopProcess(postgresql, "SIGQUIT"),
+  ]);
+  await rm(directory, { recursive: true });
+});
+
+test("a participant's write is prepared, and visible when the commit returns", async () => {
+  const transaction = await quorate.runTransaction(OPTIONS, async (current) => {
+    assert.equal(await (await callService("/ship/vase/201")).json(), "shipped");
+    assert.equal(await countPrepared(), 1);
+    assert.deepEqual(await listParcels(), []);
+    return current;
+  });
+  assert.deepEqual(await listParcels(), ["vase"]);
+  assert.equal(transaction.hasInvisibleWrites, false);
+});
+
+test("a receipt names the prepared resources of its callees", async () => {
+  await quorate.runTransaction(OPTIONS, async () => {
+    assert.match(
+      (await callService("/forward")).headers.get("Quorate-Receipt") ?? "",
+      /-1;shipping$/,
+    );
+  });
+  assert.deepEqual(await listParcels(), ["forwarded"]);
+});
+
+test("an initiator sees its own writes, also of a query that writes", async () => {
+  await quorate.runTransaction(OPTIONS, async () => {
+    await database.query(
+      "WITH new AS (INSERT INTO parcel VALUES ('cup') RETURNING name) SELECT * FROM new",
+    );
+    assert.equal((await database.query("SELECT FROM parcel")).rowCount, 1);
+  });
+  assert.deepEqual(await listParcels(), ["cup"]);
+});
+
+test("an error of the initiator rolls back a prepared and an open branch", async () => {
+  for (const work of [() => callService("/ship/vase/200"), () => insertParcel("cup")]) {
+    await assert.rejects(
+      quorate.runTransaction(OPTIONS, async () => {
+        await work();
+        throw new Error("Expected failure");
+      }),
+      /Expected failure/,
+    );
+    await waitUntil(async () => (await countPrepared()) === 0);
+  }
+  assert.deepEqual(await listParcels(), []);
+});
+
+for (const path of ["/ship/vase/409", "/ship/vase/500", "/late-error"]) {
+  test(`the handler of ${path} rolls back`, async () => {
+    await assertRollsBack(() => callService(path).catch(() => undefined));
+  });
+}
+
+test("a call that only reads may precede one that writes, and may not follow it", async () => {
+  await assertRollsBack(async () => {
+    assert.equal((await callService("/count")).status, 200);
+    assert.equal(await countPrepared(), 0);
+    assert.equal((await callService("/ship/vase/200")).status, 200);
+    assert.match(await (await callService("/count")).text(), /Combine the calls/);
+  });
+});
+
+test("local transactions become savepoints", async () => {
+  await quorate.runTransaction(OPTIONS, async () => {
+    const client = await database.connect();
+    for (const ending of ["COMMIT", "ROLLBACK"]) {
+      await client.query("BEGIN");
+      await insertParcel(ending, client);
+      await client.query(ending);
+    }
+    await client.query("begin;");
+    await assert.rejects(insertParcel("COMMIT", client), /duplicate key/);
+    await client.query("rollback");
+    client.release();
+    assert.deepEqual(await listParcels(), []);
+  });
+  assert.deepEqual(await listParcels(), ["COMMIT"]);
+});
+
+for (const sql of [
+  "COMMIT",
+  "SELECT 1; COMMIT",
+  "SELECT 1; ROLLBACK; INSERT INTO parcel VALUES ('cup')",
+  "SELECT 1 / 0",
+  "/* text */ ROLLBACK",
+]) {
+  test(`ignoring the failure of ${sql} commits nothing`, async () => {
+    await assertRollsBack(async () => {
+      await insertParcel("vase");
+      await assert.rejects(database.query(sql));
+    });
+  });
+}
+
+test("a prepare that the server refuses leaves no barrier", async () => {
+  await assertRollsBack(() => database.query("NOTIFY parcels"));
+  await waitUntil(async () => (await pool.query("SELECT FROM quorate_prepared")).rowCount === 0);
+});
+
+test("an unfinished local transaction rolls back", async () => {
+  await assertRollsBack(async () => {
+    const client = await database.connect();
+    await client.query("BEGIN");
+    await insertParcel("vase", client);
+    client.release();
+  });
+});
+
+test("a lost connection rolls back, and does not end the process", async () => {
+  await assertRollsBack(async () => {
+    await insertParcel("vase");
+    const { rows } = await database.query<{ pid: number }>("SELECT pg_backend_pid() AS pid");
+    await pool.query("SELECT pg_terminate_backend($1, 60000)", [rows[0]?.pid]);
+  });
+});
+
+test("the timeout frees the connection of a branch", async () => {
+  await assert.rejects(
+    quorate.runTransaction({ timeoutMs: 1_000 }, async () => {
+      await insertParcel("vase");
+      await waitUntil(() => pool.idleCount === pool.totalCount);
+    }),
+  );
+  assert.deepEqual(await listParcels(), []);
+});
+
+test("a query outside a transaction needs runLocal", async () => {
+  await assert.rejects(insertParcel("lost"), /runLocal/);
+  await assert.rejects(database.connect(), /runLocal/);
+  await database.runLocal(() => insertParcel("local"));
+  assert.deepEqual(await listParcels(), ["local"]);
+});
+
+test("a pool of another database is refused", async () => {
+  const otherPool = new pg.Pool({ ...account, database: "template1" });
+  await assertRollsBack(() =>
+    assert.rejects(quorate.wrapPool(otherPool).query("SELECT 1"), { code: "WRONG_DATABASE" }),
+  );
+  await otherPool.end();
+});
+
+test("the gateway verifies a reported prepare", async () => {
+  await assertRollsBack(async () => {
+    await quorate.findTransaction()?.runCall(async (header) => {
+      await postGateway("prepared/begin", { header });
+      assert.equal((await postGateway("prepared/begin", { header })).code, "INVALID_REQUEST");
+      const { receipt } = await postGateway("prepared/end", { header, result: "PREPARED" });
+      assert.equal(receipt, "failed");
+      return { receipt, value: undefined };
+    });
+  });
+  assert.equal(typeof (await postGateway("prepared/status", {})).oldestPreparedAgeMs, "number");
+});
+
+test("a branch that is prepared after its gateway was killed rolls back", async () => {
+  await assertRollsBack(async () => {
+    await insertParcel("vase");
+    await stopProcess(gateway, "SIGKILL");
+    await startGateway();
+  });
+});
