@@ -21,13 +21,15 @@ record Coordinators(List<ProcessHandle> processes, List<String> serviceOptions) 
     return switch (mode) {
       case NONE ->
           new Coordinators(List.of(), List.of("-cp", EXAMPLE_JAR, "-Dquorate.enabled=false"));
-      case QUORATE -> startQuorate(workspace);
+      case QUORATE -> startQuorate(workspace, "undo");
+      case PREPARED -> startQuorate(workspace, "prepared");
       case SEATA -> startSeata(workspace);
     };
   }
 
   /** Starts the cluster of {@code quorate dev}. */
-  private static Coordinators startQuorate(Workspace workspace) throws IOException {
+  private static Coordinators startQuorate(Workspace workspace, String branchMode)
+      throws IOException {
     int nodeCount = ClusterConfig.DEFAULT_REPLICAS_PER_GROUP;
     var addresses =
         Stream.generate(() -> Ports.allocateAddress(Ports.LOOPBACK_HOST)).limit(nodeCount).toList();
@@ -39,7 +41,11 @@ record Coordinators(List<ProcessHandle> processes, List<String> serviceOptions) 
         cluster.nodes().stream()
             .map(node -> node.getProcess().findPid().flatMap(ProcessHandle::of).orElseThrow())
             .toList(),
-        List.of("-cp", EXAMPLE_JAR, "-Dquorate.seeds=" + addresses.getFirst()));
+        List.of(
+            "-cp",
+            EXAMPLE_JAR,
+            "-Dquorate.seeds=" + addresses.getFirst(),
+            "-Dquorate.data-source.mode=" + branchMode));
   }
 
   /** Uses the settings that journal/measurements/seata-comparison.md found fastest with databases. */

@@ -74,11 +74,18 @@ record Databases(
     wallet.executeStatements("VACUUM ANALYZE", "CHECKPOINT");
   }
 
-  /** Returns whether no undo record remains. Both coordinators retain their barrier rows. */
+  /** Returns whether no undo record or prepared branch remains. Both coordinators retain their barrier rows. */
   boolean isPhaseTwoComplete(Mode mode) {
     return switch (mode) {
       case NONE -> true;
       case QUORATE -> hasNoRow("quorate_undo WHERE length(payload) > 0");
+      case PREPARED ->
+          hasNoRow("quorate_prepared WHERE NOT is_barrier")
+              && orders.queryAmounts("SELECT 1, 1 FROM pg_prepared_xacts LIMIT 1").isEmpty()
+              && stock
+                  .queryAmounts(
+                      "SELECT 1, 1 FROM information_schema.innodb_trx WHERE trx_mysql_thread_id = 0 AND trx_rows_modified > 0 LIMIT 1")
+                  .isEmpty();
       case SEATA -> hasNoRow("undo_log WHERE log_status = 0");
     };
   }

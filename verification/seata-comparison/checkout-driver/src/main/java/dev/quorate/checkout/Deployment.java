@@ -64,7 +64,9 @@ record Deployment(
         Stream.of(COMMON_OPTIONS, coordinators.serviceOptions(), extraOptions)
             .flatMap(List::stream)
             .toList();
-    String stockProfile = scenario == Scenario.FLASH_SALE ? "flash-sale" : "stock";
+    // Prepared mode has no reservable columns, so its buyers queue for the row.
+    String stockProfile =
+        scenario == Scenario.FLASH_SALE && mode != Mode.PREPARED ? "flash-sale" : "stock";
     Service stock =
         Service.start(
             workspace, "stock", stockUrl, options, "--spring.profiles.active=" + stockProfile);

@@ -86,7 +86,10 @@ final class Measurement {
 
   /** The declined payments give Quorate's audit undos to check. */
   private void runWarmup(List<Part> parts) {
-    double declinedShare = deployment.mode() == Mode.QUORATE ? WARMUP_DECLINED_SHARE : 0;
+    double declinedShare =
+        deployment.mode() == Mode.QUORATE || deployment.mode() == Mode.PREPARED
+            ? WARMUP_DECLINED_SHARE
+            : 0;
     load.runStep(createStep(0.1, OVERLOAD_PER_S, 1));
     double durationS = parts.contains(Part.RATE) || parts.contains(Part.OVERLOAD) ? MAX_WARMUP_S : 10;
     for (double elapsedS = 0;

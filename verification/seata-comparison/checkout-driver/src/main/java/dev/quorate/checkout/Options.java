@@ -18,7 +18,7 @@ final class Options {
       names = "--modes",
       split = ",",
       paramLabel = "MODE",
-      defaultValue = "${sys:checkout.modes:-none,quorate,seata}",
+      defaultValue = "${sys:checkout.modes:-none,quorate,prepared,seata}",
       description = "The coordinators to compare.")
   Set<Mode> modes = EnumSet.allOf(Mode.class);
 

@@ -19,6 +19,10 @@ enum Part {
 
   boolean isMeasuredIn(Scenario candidate, Mode mode) {
     return scenario == candidate
-        && (mode != Mode.SEATA || this == RATE || this == CPU || this == COUNTS);
+        && switch (mode) {
+          case NONE, QUORATE -> true;
+          case PREPARED -> this == RATE || this == CPU || this == COUNTS || this == FLASH_SALE;
+          case SEATA -> this == RATE || this == CPU || this == COUNTS;
+        };
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The figures of all runs. A ratio is computed within each repeat, whose runs are adjacent. */
 final class Report {
-  private static final String ROW_FORMAT = "%-23s %-14s %-14s %-14s %s";
+  private static final String ROW_FORMAT = "%-23s %-14s %-14s %-14s %-14s %-14s %s";
   private static final MathContext PRECISION = new MathContext(3);
 
   private record Key(Figure figure, Mode mode) {}
@@ -34,12 +34,15 @@ final class Report {
   /** Returns the number of violations in the runs without Seata. */
   int countViolations() {
     return violationCounts.getOrDefault(Mode.NONE, 0)
-        + violationCounts.getOrDefault(Mode.QUORATE, 0);
+        + violationCounts.getOrDefault(Mode.QUORATE, 0)
+        + violationCounts.getOrDefault(Mode.PREPARED, 0);
   }
 
   String formatTable() {
     StringJoiner table = new StringJoiner("\n");
-    table.add(ROW_FORMAT.formatted("Median (worst)", "None", "Quorate", "Seata", "Quorate/none"));
+    table.add(
+        ROW_FORMAT.formatted(
+            "Median (worst)", "None", "Quorate", "Prepared", "Seata", "Quorate/none", "Prepared/none"));
     for (Figure figure : Figure.values()) {
       if (Stream.of(Mode.values()).anyMatch(mode -> !getValues(figure, mode).isEmpty())) {
         table.add(
@@ -47,13 +50,17 @@ final class Report {
                 figure.getLabel(),
                 formatCell(figure, getValues(figure, Mode.NONE)),
                 formatCell(figure, getValues(figure, Mode.QUORATE)),
+                formatCell(figure, getValues(figure, Mode.PREPARED)),
                 formatCell(figure, getValues(figure, Mode.SEATA)),
-                formatCell(figure, computeRatios(figure, Mode.NONE))));
+                formatCell(figure, computeRatios(figure, Mode.NONE)),
+                formatCell(figure, computeRatios(figure, Mode.PREPARED, Mode.NONE))));
       }
     }
     table.add(
         "Highest rate over Seata's: "
-            + formatCell(Figure.RATE, computeRatios(Figure.RATE, Mode.SEATA)));
+            + formatCell(Figure.RATE, computeRatios(Figure.RATE, Mode.SEATA))
+            + "; in prepared mode: "
+            + formatCell(Figure.RATE, computeRatios(Figure.RATE, Mode.PREPARED, Mode.SEATA)));
     return table.toString();
   }
 
@@ -86,6 +93,14 @@ final class Report {
     summary.put("floor_ms", computeMedian(getValues(Figure.WAIT_FLOOR, Mode.QUORATE)));
     summary.put(
         "create_view_stall_ms", computeMedian(getValues(Figure.CREATE_VIEW_STALL, Mode.QUORATE)));
+    for (Figure figure : List.of(Figure.POSTGRESQL_CPU, Figure.MYSQL_CPU)) {
+      summary.put(
+          "prepared_" + figure.name().toLowerCase(Locale.ROOT) + "_ratio",
+          computeMedian(computeRatios(figure, Mode.PREPARED, Mode.NONE)));
+    }
+    summary.put(
+        "prepared_rate_over_seata",
+        computeMedian(computeRatios(Figure.RATE, Mode.PREPARED, Mode.SEATA)));
     summary.put("violation_count", countViolations());
     summary.put("seata_violation_count", violationCounts.get(Mode.SEATA));
     return Json.formatValue(summary);
@@ -101,7 +116,11 @@ final class Report {
   }
 
   private List<Double> computeRatios(Figure figure, Mode baseline) {
-    List<Double> dividends = getValues(figure, Mode.QUORATE);
+    return computeRatios(figure, Mode.QUORATE, baseline);
+  }
+
+  private List<Double> computeRatios(Figure figure, Mode mode, Mode baseline) {
+    List<Double> dividends = getValues(figure, mode);
     List<Double> divisors = getValues(figure, baseline);
     return IntStream.range(0, Math.min(dividends.size(), divisors.size()))
         .mapToObj(index -> dividends.get(index) / divisors.get(index))
