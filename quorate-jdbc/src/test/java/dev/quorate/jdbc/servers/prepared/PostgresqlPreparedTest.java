@@ -90,7 +90,7 @@ class PostgresqlPreparedTest {
         transaction.getContext(),
         connection -> {
           Connection driverConnection = connection.unwrap(PgConnection.class);
-          catchThrowable(() -> Queries.executeSql(driverConnection, sql));
+          var unused = catchThrowable(() -> Queries.executeSql(driverConnection, sql));
         });
     assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
     assertThat(readQuantity()).isEqualTo("10");
@@ -105,7 +105,8 @@ class PostgresqlPreparedTest {
         connection -> {
           connection.setAutoCommit(false);
           Queries.executeSql(connection, DEBIT_SQL);
-          catchThrowable(() -> Queries.executeSql(connection, "SELECT 1 / 0"));
+          assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT 1 / 0"))
+              .isInstanceOf(SQLException.class);
           assertThatThrownBy(connection::commit).hasMessageContaining("aborted");
         });
     transaction.commit();

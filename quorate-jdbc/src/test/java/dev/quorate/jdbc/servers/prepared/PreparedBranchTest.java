@@ -279,7 +279,8 @@ class PreparedBranchTest extends PreparedEngineTest {
         TransactionContext.fromHeader(
             new TransactionHeader(
                 context.getTransactionId(), context.getSignature(), Duration.ofSeconds(1), 1));
-    catchThrowable(() -> instance.execute(callee, DEBIT_SQL)); // On a busy machine, it is late.
+    // On a busy machine, the statement itself is late.
+    var unused = catchThrowable(() -> instance.execute(callee, DEBIT_SQL));
     createWait().until(() -> instance.pool.getHikariPoolMXBean().getActiveConnections() == 1);
     createWait()
         .until(() -> instance.client.queryOutcome(transaction.getId()) == Outcome.ROLLED_BACK);
