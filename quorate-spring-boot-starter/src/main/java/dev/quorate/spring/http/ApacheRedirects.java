@@ -1,10 +1,10 @@
 package dev.quorate.spring.http;
 
+import static dev.quorate.spring.http.TransportMembers.findOptionalField;
 import static dev.quorate.spring.http.TransportMembers.invokeMethod;
 
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
-import org.springframework.util.ReflectionUtils;
 
 /** Apache's client uses one whole {@code RequestConfig}, so a request needs a modified copy. */
 final class ApacheRedirects {
@@ -52,11 +52,5 @@ final class ApacheRedirects {
       config = invokeMethod(context, "getAttribute", CONFIG_ATTRIBUTE);
     }
     return configClass.isInstance(config) ? config : null;
-  }
-
-  private static @Nullable Object findOptionalField(Object target, String fieldName) {
-    return ReflectionUtils.findField(target.getClass(), fieldName) == null
-        ? null
-        : TransportMembers.getNullableField(target, fieldName);
   }
 }

@@ -31,6 +31,7 @@ final class RequestTargets {
             || originalMethod.equals(request.getMethod())
             || (originalMethod.equals("HEAD") && request.getMethod().equals("GET")))
         && (originalPath == null
+            || originalPath.equals(request.getRequestURI())
             || isSamePath(normalizePath(originalPath), normalizePath(request.getRequestURI())));
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.MethodInvoker;
@@ -27,7 +28,21 @@ final class TransportMembers {
         }
       };
 
+  /** A search compares the names of all fields of the class and its superclasses. */
+  private static final ClassValue<Map<String, Optional<Field>>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Optional<Field>> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
   private TransportMembers() {}
+
+  /** Like {@link #getNullableField}, and also returns null if there is no such field. */
+  static @Nullable Object findOptionalField(Object target, String fieldName) {
+    return findField(target, fieldName).isEmpty() ? null : getNullableField(target, fieldName);
+  }
 
   static Object getField(Object target, String fieldName) {
     return requireNonNull(getNullableField(target, fieldName), fieldName);
@@ -71,12 +86,21 @@ final class TransportMembers {
   }
 
   private static Field openField(Object target, String fieldName) {
-    Field field = ReflectionUtils.findField(target.getClass(), fieldName);
-    if (field == null) {
-      throw new IllegalStateException(formatFailure(target, fieldName));
-    }
-    ReflectionUtils.makeAccessible(field);
-    return field;
+    return findField(target, fieldName)
+        .orElseThrow(() -> new IllegalStateException(formatFailure(target, fieldName)));
+  }
+
+  private static Optional<Field> findField(Object target, String fieldName) {
+    Class<?> type = target.getClass();
+    return FIELDS
+        .get(type)
+        .computeIfAbsent(
+            fieldName,
+            name -> {
+              Optional<Field> field = Optional.ofNullable(ReflectionUtils.findField(type, name));
+              field.ifPresent(ReflectionUtils::makeAccessible);
+              return field;
+            });
   }
 
   private static String formatFailure(Object target, String memberName) {

@@ -123,11 +123,13 @@ final class InsertPlan implements Plan.Write {
   @Override
   public List<WriteResult> executeBatch(
       Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
+    if (entries.size() == 1) {
+      return List.of(execute(capture, entries.get(0), keyRequest));
+    }
     Session session = capture.getSession();
     InsertBatch batch = new InsertBatch(this, statement, table, dialect);
     boolean isOneStatement =
-        entries.size() > 1
-            && sourceQuery == null
+        sourceQuery == null
             && !keyRequest.isRequested()
             && InsertedRowFinder.findCounterColumn(table) >= 0
             && dialect.sendsInsertBatchInBulk(session.getConnectionForSettings());
@@ -160,8 +162,9 @@ final class InsertPlan implements Plan.Write {
       return List.of();
     }
     List<Long> values = new ArrayList<>(images.size());
-    for (ProposedRow row : rows.listProposedRows(parameters)) {
-      if (row.findSource(columnIndex) != ProposedRow.Source.AUTO_INCREMENT
+    for (InsertRow row : statement.rows()) {
+      if (rows.findSource(rows.getOperand(row, columnIndex), columnIndex, parameters)
+              != ProposedRow.Source.AUTO_INCREMENT
           || !(images.get(values.size()).getValue(columnIndex) instanceof Long value)) {
         return List.of();
       }

@@ -281,8 +281,12 @@ public final class CallInspector {
 
   /** An implicit call counts, because it is refused unless its function is safe. */
   public boolean callsSafeFunction(UsedNames names) {
-    return !listImplicitCalls(names).isEmpty()
-        || names.calls().stream().anyMatch(call -> declarations.isSafeFunction(foldName(call)));
+    for (Call call : names.calls()) {
+      if (declarations.isSafeFunction(foldName(call))) {
+        return true;
+      }
+    }
+    return !listImplicitCalls(names).isEmpty();
   }
 
   private List<ImplicitCall> listImplicitCalls(UsedNames names) {

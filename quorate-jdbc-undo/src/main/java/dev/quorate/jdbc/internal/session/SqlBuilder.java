@@ -5,28 +5,34 @@ import dev.quorate.jdbc.internal.sql.SqlFragment;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Composes a statement and its bindings. Values are always bound, never written into the text. */
 public final class SqlBuilder {
-  private final List<Binding> bindings = new ArrayList<>();
-  private final String initialText;
+  private static final int INITIAL_PART_COUNT = 12;
 
-  /** Null until the first append, so that a constant statement keeps its cached hash code. */
-  private @Nullable StringBuilder text;
+  private final List<Binding> bindings = new ArrayList<>();
+
+  /** Its concatenation is the text. It is copied once, and a single part keeps its hash code. */
+  private String[] parts = new String[INITIAL_PART_COUNT];
+
+  private int partCount;
 
   private boolean hasApplicationWrite;
 
   public SqlBuilder(String initialText) {
-    this.initialText = initialText;
+    appendText(initialText);
   }
 
   public SqlBuilder appendText(String sql) {
-    if (text == null) {
-      text = new StringBuilder(initialText.length() + 128).append(initialText);
+    if (!sql.isEmpty()) {
+      if (partCount == parts.length) {
+        parts = Arrays.copyOf(parts, 2 * partCount);
+      }
+      parts[partCount++] = sql;
     }
-    text.append(sql);
     return this;
   }
 
@@ -82,7 +88,11 @@ public final class SqlBuilder {
   }
 
   public String getText() {
-    return text == null ? initialText : text.toString();
+    if (partCount > 1) {
+      parts[0] = String.join("", Arrays.copyOf(parts, partCount));
+      partCount = 1;
+    }
+    return partCount == 0 ? "" : parts[0];
   }
 
   public void bindAll(PreparedStatement statement) throws SQLException {

@@ -11,28 +11,52 @@ import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advisory locks of the database server. While a {@link MigrationLock} holds one, no branch that
  * checks it commits an undo record. Unlike a table lock, it lets phase two proceed.
  */
 public final class MigrationKeys {
+  /** A null {@code table} stands for all tables. */
+  private record Subject(String homeSchema, @Nullable TableName table) {}
+
+  private static final int MAX_CACHED_KEY_COUNT = 10_000;
+
+  /** Each commit needs the keys of its tables, and each key takes a digest. */
+  private static final Map<Subject, Long> KEYS_BY_SUBJECT = new ConcurrentHashMap<>();
+
   private final Dialect dialect;
   private final SortedSet<Long> keys = new TreeSet<>();
 
   /** {@code includesAnyTable} adds the key that stands for all tables of the resource. */
   public MigrationKeys(Dialect dialect, Collection<TableName> tables, boolean includesAnyTable) {
     this.dialect = dialect;
-    String prefix = "quorate_migration/" + dialect.getHomeSchema();
     for (TableName table : tables) {
-      keys.add(Digests.computeHash(prefix + "/" + table.schema() + "/" + table.name()) >>> 1);
+      keys.add(getKey(new Subject(dialect.getHomeSchema(), table)));
     }
     if (includesAnyTable) {
-      keys.add(Digests.computeHash(prefix) >>> 1);
+      keys.add(getKey(new Subject(dialect.getHomeSchema(), null)));
     }
+  }
+
+  private static Long getKey(Subject subject) {
+    Long key = KEYS_BY_SUBJECT.get(subject);
+    if (key == null) {
+      TableName table = subject.table;
+      String suffix = table == null ? "" : "/" + table.schema() + "/" + table.name();
+      key = Digests.computeHash("quorate_migration/" + subject.homeSchema + suffix) >>> 1;
+      if (KEYS_BY_SUBJECT.size() >= MAX_CACHED_KEY_COUNT) {
+        KEYS_BY_SUBJECT.clear();
+      }
+      KEYS_BY_SUBJECT.put(subject, key);
+    }
+    return key;
   }
 
   public static MigrationKeys createEmpty(Dialect dialect) {

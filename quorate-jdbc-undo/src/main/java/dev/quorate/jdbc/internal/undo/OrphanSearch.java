@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +66,7 @@ final class OrphanSearch {
   }
 
   List<Change> findOrphanedValues() throws SQLException {
-    List<Lookup> lookups = listLookups();
+    List<Lookup> lookups = mayNeedLookups() ? listLookups() : List.of();
     List<Change> orphans = new ArrayList<>(0);
     for (int start = 0; start < lookups.size(); start += MAX_LOOKUPS_PER_QUERY) {
       List<Lookup> chunk =
@@ -77,6 +79,43 @@ final class OrphanSearch {
       }
     }
     return orphans;
+  }
+
+  /**
+   * Returns false for the usual branch, without analyzing its values: it changes no foreign-key
+   * value of an existing row, and inserts only parents with generated keys that no orphan awaits.
+   */
+  private boolean mayNeedLookups() {
+    for (WrittenRow row : rows) {
+      Table table = row.table();
+      for (ForeignKey key : table.getMetadata().foreignKeys()) {
+        boolean isParent = key.parentTable().equals(table.getName());
+        if (row.change().before() != null
+            ? (isParent && changesValue(row, key.parentColumns()))
+                || (key.childTable().equals(table.getName())
+                    && changesValue(row, key.childColumns()))
+            : isParent && mayAdoptOrphans(table, key)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean changesValue(WrittenRow row, List<String> columns) {
+    return !Objects.equals(
+        row.findValues(row.change().before(), columns),
+        row.findValues(row.change().after(), columns));
+  }
+
+  private boolean mayAdoptOrphans(Table parent, ForeignKey key) {
+    int columnIndex = parent.findColumn(new Identifier(key.parentColumns().get(0), true));
+    KeySample sample = SAMPLES.getIfPresent(key);
+    return sample == null
+        || sample.hasOrphans()
+        || assignedKeyTables.contains(key.parentTable())
+        || columnIndex < 0
+        || !parent.getColumn(columnIndex).hasTrait(Trait.AUTO_INCREMENT);
   }
 
   private List<Lookup> listLookups() throws SQLException {

@@ -35,8 +35,12 @@ final class UpdateTimes {
     if (session.getDialect().supportsReturning(WriteKind.UPDATE)) {
       return;
     }
+    List<WrittenRow> writtenRows = WrittenRow.listRows(session, schema, record);
+    if (!hasUnreadTime(writtenRows)) {
+      return;
+    }
     Map<Table, Map<Tuple, WrittenRow>> lastChanges = new LinkedHashMap<>();
-    for (WrittenRow row : WrittenRow.listRows(session, schema, record)) {
+    for (WrittenRow row : writtenRows) {
       lastChanges
           .computeIfAbsent(row.table(), table -> new LinkedHashMap<>())
           .put(row.change().getKey(), row);
@@ -71,6 +75,15 @@ final class UpdateTimes {
                       .map(change -> corrections.getOrDefault(change, change))
                       .toList());
     }
+  }
+
+  private static boolean hasUnreadTime(List<WrittenRow> rows) {
+    for (WrittenRow row : rows) {
+      if (!listUnreadPositions(row).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static List<Integer> listUnreadPositions(WrittenRow row) {

@@ -135,6 +135,8 @@ final class PostgresqlCodeGuard implements CodeGuard {
           "(?is)(?:\\s++|--[^\\r\\n]*+|/\\*(?>(?:[^*/]++|\\*(?!/)|/(?!\\*))*)\\*/)*+"
               + "(?:(WITH\\s++(?:RECURSIVE\\s)?+)(?![-/])|(?=(?:SELECT|INSERT|UPDATE|DELETE|VALUES)\\b))");
 
+  private static final int VERB_LENGTH = "SELECT ".length();
+
   private final String expressions;
   private final String assertion;
   private final boolean readsOnlyWrittenTable;
@@ -236,6 +238,9 @@ final class PostgresqlCodeGuard implements CodeGuard {
 
   @Override
   public @Nullable String addCheck(String sql) {
+    if (startsWithVerb(sql)) {
+      return "WITH " + expressions + " " + sql;
+    }
     Matcher start = STATEMENT_START.matcher(sql);
     if (!start.lookingAt()) {
       return null;
@@ -245,6 +250,14 @@ final class PostgresqlCodeGuard implements CodeGuard {
     return start.start(1) < 0
         ? head + "WITH " + expressions + " " + tail
         : head + expressions + ", " + tail;
+  }
+
+  /** Recognizes the usual matches of {@link #STATEMENT_START} at a fraction of its cost. */
+  private static boolean startsWithVerb(String sql) {
+    int startIndex = sql.startsWith(" ") ? 1 : 0;
+    return sql.regionMatches(true, startIndex, "SELECT ", 0, VERB_LENGTH)
+        || sql.regionMatches(true, startIndex, "INSERT ", 0, VERB_LENGTH)
+        || sql.regionMatches(true, startIndex, "UPDATE ", 0, VERB_LENGTH);
   }
 
   @Override

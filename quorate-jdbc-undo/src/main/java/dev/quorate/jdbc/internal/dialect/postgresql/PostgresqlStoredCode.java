@@ -302,7 +302,9 @@ final class PostgresqlStoredCode implements StoredCode {
 
   @Override
   public boolean mayCallImplicitly(String sql) {
-    return !WITHOUT_OPERATOR_OR_CAST.matcher(sql).matches();
+    // No match starts like INSERT, UPDATE or DELETE, which spares writes the pattern.
+    return (!sql.isEmpty() && "IiUuDd".indexOf(sql.charAt(0)) >= 0)
+        || !WITHOUT_OPERATOR_OR_CAST.matcher(sql).matches();
   }
 
   @Override
