@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A branch of a global transaction: the locks that it holds and the record that undoes it. */
@@ -136,24 +137,30 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public AcquireResult awaitLocks(
       LockSet missing, List<ReadSet> reads, long declarationsVersion, Duration timeout) {
-    return acquireLocks(missing, reads, declarationsVersion, timeout, () -> {});
+    return acquireLocks(
+        missing, reads, declarationsVersion, request -> branch.acquire(request, timeout));
   }
 
-  /** Like {@link #awaitLocks}, and runs {@code concurrentWork} while the request is under way. */
-  AcquireResult acquireLocks(
+  /** Requests {@code missing} without queueing, and runs {@code work} during the request. */
+  AcquireResult confirmLocksDuring(LockSet missing, long declarationsVersion, Runnable work) {
+    return acquireLocks(
+        missing,
+        List.of(),
+        declarationsVersion,
+        request -> branch.acquire(request, Duration.ZERO, work));
+  }
+
+  private AcquireResult acquireLocks(
       LockSet missing,
       List<ReadSet> reads,
       long declarationsVersion,
-      Duration timeout,
-      Runnable concurrentWork) {
+      Function<LockRequest, AcquireResult> sender) {
     earlyMarks.recordReads(reads);
     AcquireResult result;
     try {
       result =
-          branch.acquire(
-              GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)),
-              timeout,
-              concurrentWork);
+          sender.apply(
+              GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)));
     } catch (QuorateException refusal) {
       if (refusal.getCode() == ErrorCode.DEADLOCK_VICTIM) {
         earlyMarks.recordDeadlock();

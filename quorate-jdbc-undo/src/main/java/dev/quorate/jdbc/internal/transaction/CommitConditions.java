@@ -150,9 +150,7 @@ final class CommitConditions {
       work.run();
       return false;
     }
-    return recordResult(
-        List.of(),
-        branch.acquireLocks(missing, List.of(), agreement.version(), Duration.ZERO, work));
+    return recordResult(List.of(), branch.confirmLocksDuring(missing, agreement.version(), work));
   }
 
   /** Like {@link #tryConfirm}, but waits. The caller must hold no database locks. */
