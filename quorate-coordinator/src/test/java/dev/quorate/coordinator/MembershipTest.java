@@ -152,6 +152,45 @@ class MembershipTest {
   }
 
   @Test
+  void undoCoversAGrantThatPrecedesTheRollbackInOneTurn() {
+    long transactionId = cluster.begin();
+    stock.lock(transactionId, 1);
+    stock.group.isPaused = true;
+    Call second = stock.lock(transactionId, 2);
+    cluster.rollBack(transactionId);
+
+    stock.group.isPaused = false;
+    cluster.runUntilIdle();
+
+    assertThat(second.getStatus()).isEqualTo(Status.OK);
+    assertThat(stock.getStatistics().lockedKeyCount()).isEqualTo(2);
+    assertThat(stock.applyOrders().getUndosCount()).isEqualTo(1);
+    assertThat(stock.getStatistics().lockedKeyCount()).isZero();
+  }
+
+  @Test
+  void waiterThatPrecedesTheRollbackInOneTurnIsNeverGranted() {
+    long holderId = stock.prepare(1);
+    long transactionId = cluster.begin();
+    stock.acquire(
+        stock
+            .createAcquire(transactionId)
+            .addAllWriteKeys(TestInstance.createKeys(1))
+            .setWaitMs(0));
+    stock.group.isPaused = true;
+    Call waiting = stock.reserve(transactionId, 1);
+    cluster.rollBack(transactionId);
+
+    stock.group.isPaused = false;
+    cluster.runUntilIdle();
+    cluster.commit(holderId);
+    cluster.runFor(10);
+
+    assertThat(waiting.getStatus()).isEqualTo(Status.TRANSACTION_CLOSED);
+    assertThat(stock.getStatistics().lockedKeyCount()).isZero();
+  }
+
+  @Test
   void acceptanceThatTheOutcomeHasOvertakenIsNotReused() {
     long transactionId = cluster.begin();
     cluster.unreachableGroupIds = Set.of(1);

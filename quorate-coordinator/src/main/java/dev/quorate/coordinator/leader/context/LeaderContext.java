@@ -74,7 +74,7 @@ public final class LeaderContext {
   /** Frees what the transaction holds in a resource that no outcome will reach (R5). */
   public void discardBranches(Enlistment nonMember) {
     enlistedBranches.removeDiscardedBranches(nonMember.resourceId(), nonMember.transactionId());
-    proposals.add().addDiscardedBranches(nonMember.toBranch());
+    proposals.addDiscardedBranch(nonMember.toBranch());
   }
 
   public GroupChannel getHomeChannel(long transactionId) {

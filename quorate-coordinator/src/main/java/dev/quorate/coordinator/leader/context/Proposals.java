@@ -100,9 +100,17 @@ public final class Proposals {
   }
 
   public void addDelivery(Delivery delivery) {
+    if (!delivery.getResolves().isEmpty()) {
+      flushAcquires();
+    }
     int sizeBytes = delivery.getSerializedSize();
     (delivery.getEnlistments().isEmpty() ? addDeferrable(sizeBytes) : add(sizeBytes))
         .addDeliveries(delivery);
+  }
+
+  public void addDiscardedBranch(Branch branch) {
+    flushAcquires();
+    add().addDiscardedBranches(branch);
   }
 
   public void addBegin(int timeoutMs, long initiatorToken, Consumer<Transaction> onResult) {
@@ -208,6 +216,16 @@ public final class Proposals {
   /** Returns whether the group should refuse even the work of transactions in progress. */
   public boolean isFull() {
     return unappliedBytes >= MAX_UNAPPLIED_BYTES;
+  }
+
+  /**
+   * Precedes a command that closes a participation. An entry applies its acquires last, but one
+   * that has reused an acceptance must be applied before every later outcome (R1).
+   */
+  private void flushAcquires() {
+    if (!callbacks.acquires().isEmpty()) {
+      flush();
+    }
   }
 
   private void reserveBytes(int sizeBytes) {
