@@ -37,6 +37,9 @@ public final class BatchExecution<R> {
   /** After this time, a failure leaves the orders behind it to a later batch. */
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** Fewer undos save less than a failed attempt to combine them can cost. */
+  private static final int MIN_COMBINED_UNDO_COUNT = 8;
+
   private sealed interface Order {
     List<Long> listTransactionIds();
   }
@@ -45,6 +48,14 @@ public final class BatchExecution<R> {
     @Override
     public List<Long> listTransactionIds() {
       return List.of(undo.transactionId());
+    }
+  }
+
+  /** Precedes the rollbacks of {@code transactionIds}; see {@link BranchStore#combineUndos}. */
+  private record Combination(List<Long> transactionIds) implements Order {
+    @Override
+    public List<Long> listTransactionIds() {
+      return transactionIds;
     }
   }
 
@@ -113,7 +124,10 @@ public final class BatchExecution<R> {
       if (!barriers.isEmpty()) {
         applyOrders(barriers);
       }
-      applyOrders(listOrders());
+      List<Order> orders = listOrders();
+      if (!tryCommitCombined(orders)) {
+        applyOrders(orders);
+      }
     } catch (BranchStoreException failure) {
       return FailureDescriptions.reportFailure(failure);
     }
@@ -136,6 +150,22 @@ public final class BatchExecution<R> {
               batch.cleanupTransactionIds(), batch.endedBranches(), batch.verifications()));
     }
     return orders;
+  }
+
+  /** Returns false, and changes nothing, if each order must be applied by itself. */
+  private boolean tryCommitCombined(List<Order> orders) {
+    List<Long> transactionIds = new ArrayList<>();
+    for (Order order : orders) {
+      if (order instanceof Rollback rollback && rollback.undo.mode() == UndoMode.VERIFY) {
+        transactionIds.add(rollback.undo.transactionId());
+      }
+    }
+    if (transactionIds.size() < MIN_COMBINED_UNDO_COUNT || !store.canCombineUndos()) {
+      return false;
+    }
+    List<Order> combined = new ArrayList<>(orders);
+    combined.add(0, new Combination(transactionIds));
+    return tryCommit(combined, /* isLastAttempt= */ false) == null;
   }
 
   private void applyOrders(List<Order> orders) {
@@ -227,6 +257,8 @@ public final class BatchExecution<R> {
       for (long branchId : barriers.undo.unvotedBranchIds()) {
         store.insertBarrier(barriers.undo.transactionId(), branchId);
       }
+    } else if (order instanceof Combination combination) {
+      store.combineUndos(combination.transactionIds);
     } else if (order instanceof Rollback rollback) {
       applyUndo(rollback.undo, results);
     } else if (order instanceof Confirm confirm) {

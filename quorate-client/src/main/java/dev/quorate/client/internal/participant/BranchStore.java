@@ -71,6 +71,19 @@ public interface BranchStore<R> {
     return foundIds;
   }
 
+  /** Returns whether {@link #combineUndos} is supported. */
+  default boolean canCombineUndos() {
+    return false;
+  }
+
+  /**
+   * Precedes the claims of {@code transactionIds}, and lets the open local transaction apply their
+   * undos together, as late as its commit. A failure then belongs to no particular transaction.
+   */
+  default void combineUndos(List<Long> transactionIds) {
+    throw new UnsupportedOperationException("This store applies each undo by itself");
+  }
+
   /** Deletes records and no barrier. */
   void deleteRecords(List<Long> transactionIds);
 

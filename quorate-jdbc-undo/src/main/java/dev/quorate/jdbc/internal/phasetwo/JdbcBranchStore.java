@@ -22,7 +22,9 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +64,12 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   private boolean isLastAttempt;
   private @Nullable OrderApplier applier;
 
+  /** Null unless the open transaction combines undos. */
+  private @Nullable UndoCombiner combiner;
+
+  /** What {@link #combineUndos} has claimed, by transaction id, until its own claim takes it. */
+  private final Map<Long, List<StoredBranch<byte[]>>> claimedBranches = new HashMap<>();
+
   JdbcBranchStore(
       PhaseTwoSession owner,
       DatabaseGuard guard,
@@ -88,6 +96,8 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     this.term = term;
     this.isLastAttempt = isLastAttempt;
     applier = null;
+    combiner = null;
+    claimedBranches.clear();
     appliedIds.clear();
     appliedRecordCount = 0;
     if (isLastAttempt) {
@@ -108,6 +118,11 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   public void commitTransaction() {
     runAction(
         () -> {
+          if (combiner != null) {
+            for (UndoRecord record : combiner.getMergedRecords()) {
+              getApplier().undoMergedRecord(record);
+            }
+          }
           if (undoTable.replaceRecordsByBarriers(session, appliedIds) > appliedRecordCount) {
             throw new SQLTransientException(
                 "A branch committed while its transaction's records were claimed", "40001");
@@ -129,7 +144,25 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   }
 
   @Override
+  public boolean canCombineUndos() {
+    return true;
+  }
+
+  @Override
+  public void combineUndos(List<Long> transactionIds) {
+    if (backgroundUndo != null && transactionIds.stream().anyMatch(backgroundUndo::isRunning)) {
+      throw createDeferral();
+    }
+    claimedBranches.putAll(runCall(() -> undoTable.claimSmallBranches(session, transactionIds)));
+    combiner = new UndoCombiner();
+  }
+
+  @Override
   public List<StoredBranch<byte[]>> claimBranches(long transactionId) {
+    List<StoredBranch<byte[]>> claimed = claimedBranches.remove(transactionId);
+    if (claimed != null) {
+      return claimed;
+    }
     if (backgroundUndo != null && backgroundUndo.isRunning(transactionId)) {
       throw createDeferral();
     }
@@ -143,6 +176,23 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   @Override
   public void undoRecords(Undo undo, List<byte[]> payloads) {
     List<UndoRecord> records = runCall(() -> decodeRecords(payloads));
+    if (!tryCombineUndo(undo, payloads, records)) {
+      undoSeparately(undo, records);
+    }
+    appliedIds.add(undo.transactionId());
+    appliedRecordCount += payloads.size();
+  }
+
+  private boolean tryCombineUndo(Undo undo, List<byte[]> payloads, List<UndoRecord> records) {
+    UndoCombiner current = combiner;
+    return current != null
+        && undo.mode() == UndoMode.VERIFY
+        && payloads.stream()
+            .allMatch(payload -> payload.length <= UndoTable.MAX_SMALL_PAYLOAD_BYTES)
+        && runCall(() -> getApplier().tryCombineUndo(current, records));
+  }
+
+  private void undoSeparately(Undo undo, List<UndoRecord> records) {
     int changeCount =
         records.stream().flatMap(record -> record.statements().stream()).mapToInt(List::size).sum();
     if (backgroundUndo != null
@@ -162,8 +212,6 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
                             records,
                             undo.mode() == UndoMode.RESTORE,
                             undo.conflictFingerprint())));
-    appliedIds.add(undo.transactionId());
-    appliedRecordCount += payloads.size();
   }
 
   @Override

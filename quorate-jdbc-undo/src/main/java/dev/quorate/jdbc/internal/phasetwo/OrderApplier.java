@@ -55,11 +55,30 @@ final class OrderApplier {
     if (!plan.report().isEmpty()) {
       checkReport(transactionId, record, plan.report(), restoresReportedRows, fingerprint);
     }
-    applyPlan(session, plan, reordersRows, /* verifiesRows= */ !restoresReportedRows);
-    plan.restoredRows().restoreTriggerTimes(session, plan.timeZone());
-    session.getWrittenTables().verifyDefinitions(null, null);
+    executePlan(plan, /* verifiesRows= */ !restoresReportedRows);
     LargeObjects.deleteCreatedObjects(session, record);
     EventRows.deleteRecordedEvents(session, transactionId, record);
+  }
+
+  /** See {@link UndoCombiner#tryAddRecord}. */
+  boolean tryCombineUndo(UndoCombiner combiner, List<UndoRecord> records) throws SQLException {
+    return combiner.tryAddRecord(session, schema, UndoRecord.combineRecords(records));
+  }
+
+  /** Undoes one of {@link UndoCombiner#getMergedRecords}. */
+  void undoMergedRecord(UndoRecord record) throws SQLException {
+    UndoPlanner.UndoPlan plan =
+        UndoPlanner.planUndo(session, schema, record, /* skipsMissingCounters= */ false);
+    if (!plan.report().isEmpty()) {
+      throw new UndoConflictException("One of the combined undos has a conflict");
+    }
+    executePlan(plan, /* verifiesRows= */ true);
+  }
+
+  private void executePlan(UndoPlanner.UndoPlan plan, boolean verifiesRows) throws SQLException {
+    applyPlan(session, plan, reordersRows, verifiesRows);
+    plan.restoredRows().restoreTriggerTimes(session, plan.timeZone());
+    session.getWrittenTables().verifyDefinitions(null, null);
   }
 
   void applyCredits(List<UndoRecord> records) throws SQLException {

@@ -21,8 +21,10 @@ import java.sql.ResultSet;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ public final class UndoTable {
 
   /** Lists of ids are padded to a power of two, so that few distinct statements are prepared. */
   private static final int MAX_LIST_EXPONENT = 9;
+
+  /** A batch has up to 8,192 branches, so its small records take at most 32 MiB. */
+  public static final int MAX_SMALL_PAYLOAD_BYTES = 4_096;
 
   /** A branch's record. {@code hashes} is null before format version 4. */
   public record Row(
@@ -68,7 +73,7 @@ public final class UndoTable {
     listPredicates =
         IntStream.rangeClosed(0, MAX_LIST_EXPONENT)
             .mapToObj(exponent -> "?" + ", ?".repeat((1 << exponent) - 1))
-            .map(list -> " WHERE transaction_id IN (" + list + ") AND payload IS NOT NULL")
+            .map(list -> " WHERE transaction_id IN (" + list + ")")
             .toList();
   }
 
@@ -243,6 +248,37 @@ public final class UndoTable {
         });
   }
 
+  /**
+   * Like {@link #claimBranches}, for many transactions. It omits those with a large record, which
+   * bounds the memory.
+   */
+  public Map<Long, List<StoredBranch<byte[]>>> claimSmallBranches(
+      Session session, List<Long> transactionIds) throws SQLException {
+    Map<Long, List<StoredBranch<byte[]>>> branchesById = new HashMap<>();
+    transactionIds.forEach(id -> branchesById.put(id, new ArrayList<>(1)));
+    String prefix =
+        "SELECT transaction_id, branch_id, length(payload), CASE WHEN length(payload) <= %s THEN payload END FROM %s"
+            .formatted(MAX_SMALL_PAYLOAD_BYTES, sqlName);
+    for (List<Long> chunk : splitIds(transactionIds)) {
+      session.executeQuery(
+          createIdStatement(prefix, chunk)
+              .appendText(" ORDER BY sequence_number" + dialect.getLockingClause(null)),
+          rows -> {
+            while (rows.next()) {
+              long transactionId = rows.getLong(1);
+              List<StoredBranch<byte[]>> branches = branchesById.get(transactionId);
+              if (rows.getLong(3) > MAX_SMALL_PAYLOAD_BYTES) {
+                branchesById.remove(transactionId);
+              } else if (branches != null) {
+                branches.add(new StoredBranch<>(rows.getLong(2), rows.getBytes(4)));
+              }
+            }
+            return true;
+          });
+    }
+    return branchesById;
+  }
+
   /** Returns the number of replaced records. */
   public long replaceRecordsByBarriers(Session session, List<Long> transactionIds)
       throws SQLException {
@@ -336,7 +372,12 @@ public final class UndoTable {
     };
   }
 
+  /** Matches the records of {@code ids}, and no barrier. */
   private SqlBuilder createListStatement(String prefix, List<Long> ids) {
+    return createIdStatement(prefix, ids).appendText(" AND payload IS NOT NULL");
+  }
+
+  private SqlBuilder createIdStatement(String prefix, List<Long> ids) {
     int exponent = Integer.SIZE - Integer.numberOfLeadingZeros(ids.size() - 1);
     SqlBuilder sql = new SqlBuilder(prefix + listPredicates.get(exponent));
     for (int index = 0; index < 1 << exponent; index++) {
