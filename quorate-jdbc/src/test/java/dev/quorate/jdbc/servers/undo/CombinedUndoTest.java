@@ -69,8 +69,8 @@ final class CombinedUndoTest {
           .allMatch(QuorateSchema.UndoEntry::isBarrier);
     }
 
-    // Separate undos would take seven statements each.
-    assertThat(statementCounts.get(2) - statementCounts.get(1)).isLessThan(2 * TRANSACTION_COUNT);
+    // Separate undos would take nine to eleven statements each.
+    assertThat(statementCounts.get(2) - statementCounts.get(1)).isLessThan(4 * TRANSACTION_COUNT);
   }
 
   @ParameterizedTest
