@@ -23,7 +23,7 @@ undo's trigger writes to the row of another, where separate undos report a confl
 
 ## Results
 
-`CombinedUndoTest`: 20 transactions of four branches in two tables, in statements per batch.
+The transactions of `CombinedUndoTest`, 20 with four branches in two tables, in statements per batch.
 
 | | Separate | Combined |
 |---|---|---|

@@ -20,6 +20,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,10 @@ final class CombinedUndoTest {
   private static final int TRANSACTION_COUNT = 10;
   private static final List<String> TABLES = List.of("stock", "purchase");
 
+  /** Leaves out the queries of the catalog, which a refresh can repeat at any time. */
+  private static final Pattern CLAIM_OR_WRITE =
+      Pattern.compile("payload( END)? FROM|(UPDATE|DELETE FROM|INSERT INTO) \\S*(stock|purchase)");
+
   private final AtomicInteger statementCount = new AtomicInteger();
   private final List<Undo> undos = new ArrayList<>();
   private ScratchDatabase database;
@@ -47,30 +52,23 @@ final class CombinedUndoTest {
 
   @ParameterizedTest
   @MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
-  void numberOfStatementsDoesNotGrowWithTheUndos(Engine engine) throws Exception {
+  void undosShareTheirClaimAndTheirWrites(Engine engine) throws Exception {
     startDatabase(engine, DataSourceOptions.builder());
     List<List<String>> initialRows = database.dumpTables(TABLES);
-    List<Integer> statementCounts = new ArrayList<>();
-    int nextId = 0;
-
-    // The first batch raises the term.
-    for (int transactionCount : List.of(1, TRANSACTION_COUNT, 2 * TRANSACTION_COUNT)) {
-      undos.clear();
-      for (int count = 0; count < transactionCount; count++) {
-        writeRows(nextId++);
-      }
-      statementCount.set(0);
-      PhaseTwoReport.Applied report = applyUndos();
-      statementCounts.add(statementCount.get());
-
-      assertThat(report.appliedBranches()).hasSize(4 * transactionCount);
-      assertThat(database.dumpTables(TABLES)).isEqualTo(initialRows);
-      assertThat(QuorateSchema.listUndoRecords(database.getConnection()))
-          .allMatch(QuorateSchema.UndoEntry::isBarrier);
+    for (int id = 0; id < TRANSACTION_COUNT; id++) {
+      writeRows(id);
     }
+    statementCount.set(0);
 
-    // Separate undos would take nine to eleven statements each.
-    assertThat(statementCounts.get(2) - statementCounts.get(1)).isLessThan(4 * TRANSACTION_COUNT);
+    PhaseTwoReport.Applied report = applyUndos();
+
+    assertThat(statementCount)
+        .as("one claim, and one write for each branch's statement")
+        .hasValue(5);
+    assertThat(report.appliedBranches()).hasSize(4 * TRANSACTION_COUNT);
+    assertThat(database.dumpTables(TABLES)).isEqualTo(initialRows);
+    assertThat(QuorateSchema.listUndoRecords(database.getConnection()))
+        .allMatch(QuorateSchema.UndoEntry::isBarrier);
   }
 
   @ParameterizedTest
@@ -153,12 +151,12 @@ final class CombinedUndoTest {
     database.execute(
         "CREATE TABLE stock (id INTEGER PRIMARY KEY, quantity INT)",
         "CREATE TABLE purchase (id INTEGER PRIMARY KEY, note TEXT)");
-    for (int id = 0; id <= 3 * TRANSACTION_COUNT; id++) {
+    for (int id = 0; id < TRANSACTION_COUNT; id++) {
       database.execute(
           "INSERT INTO stock VALUES (%s, %s)".formatted(id, 100 + id),
           "INSERT INTO purchase VALUES (%1$s, 'note %1$s')".formatted(id));
     }
-    DataSource driver = countStatements(DataSource.class, database.createDataSource(""));
+    DataSource driver = countStatements(DataSource.class, database.createDataSource(""), "");
     wrapped = new WrappedDatabase(database, pool -> pool.setDataSource(driver), options);
     wrapped.getInstance().stopClusterDeliveries();
   }
@@ -180,12 +178,12 @@ final class CombinedUndoTest {
     return (PhaseTwoReport.Applied) wrapped.getInstance().applyBatch(batch).join();
   }
 
-  private <T> T countStatements(Class<T> type, Object target) {
+  private <T> T countStatements(Class<T> type, Object target, String sql) {
     return Interceptors.createProxy(
         type,
         type.cast(target),
         (method, arguments, invocation) -> {
-          if (method.getName().startsWith("execute")) {
+          if (method.getName().startsWith("execute") && CLAIM_OR_WRITE.matcher(sql).find()) {
             statementCount.incrementAndGet();
           }
           Object result = invocation.call();
@@ -194,7 +192,12 @@ final class CombinedUndoTest {
               type == DataSource.class
                   ? resultType == Connection.class
                   : Statement.class.isAssignableFrom(resultType);
-          return isObserved ? countStatements(resultType, result) : result;
+          return isObserved
+              ? countStatements(
+                  resultType,
+                  result,
+                  method.getName().equals("prepareStatement") ? (String) arguments[0] : "")
+              : result;
         });
   }
 }
