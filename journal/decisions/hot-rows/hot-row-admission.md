@@ -66,6 +66,22 @@ without that attempt, which lost its burst and was refused behind 13 waiters. A 
 The client's default lock wait is now 10 s too. With 2 s, a request for a row of an abandoned transaction failed before that one's timeout of 5 s. Few requests do, but they wait so long that they were 1% of the
 transactions in flight at any failover: `mixed_faults.toml` with `memory` committed 0.9904, 0.9913 and 0.9893 of those, against a bound of 0.99. With 10 s it committed all.
 
+## The transaction's timeout
+
+The burst was half of the lock wait, so 5 s by default, also for transactions with a timeout of 2 s, as in the flash sale. For the first 5 s of an overload, the row then went to waiters
+that were about to time out, and each needed an undo. The home group now reports the remaining time with the priority, and the shorter of the two counts.
+
+One exclusive row, followed by an insert, with a timeout of 2 s and cold processes. These are single runs on ten busy cores, with fsync and on loopback. The later build also has other changes that shorten a wait.
+
+| Commits/s | First 5 s at 1,000/s offered | Next 5 s | Warm, 300/s offered | Warm, 3,000/s offered |
+|---|---|---|---|---|
+| `memory`, before | 15 | 55 | 238, 201 | 125 |
+| `memory`, after | 81 | 163 | 287, 291 | 277 |
+| PostgreSQL, before | 4 | 3 | 59, 55 | 42 |
+| PostgreSQL, after | 18 | 43 | 124, 136 | 117 |
+
+What remains of the loss at ten times the load is probably the latency of a busy log: each refused transaction still logs its begin and its rollback.
+
 ## Real runs
 
 Memory participants, `--scale 0.05`, phases of 8 to 20 s, fsync, loopback, 10 cores of a shared machine. The deadlock storm exited with 0 in

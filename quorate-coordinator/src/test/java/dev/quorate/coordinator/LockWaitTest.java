@@ -198,6 +198,28 @@ class LockWaitTest {
                 + " has 20 waiters and is held for 8 ms on average, so the wait would exceed 100 ms, which is the limit of a queue that has not emptied for half of the lock wait timeout");
   }
 
+  /** The lock wait alone would admit 625 waiters, of which most time out before their turn. */
+  @Test
+  void burstIsLimitedByTheTimeoutOfItsTransactions() {
+    stock.prepare(1);
+    List<Call> calls =
+        IntStream.range(0, 100)
+            .mapToObj(_ -> cluster.connectToHome().begin(1_000).getReply().getTransactionId())
+            .map(
+                id ->
+                    stock.acquire(
+                        stock
+                            .createAcquire(id)
+                            .addAllWriteKeys(TestInstance.createKeys(1))
+                            .setWaitMs(10_000)))
+            .toList();
+
+    assertThat(calls.subList(0, 50)).noneMatch(Call::isAnswered);
+    assertThat(calls.subList(64, 100)).allMatch(Call::isAnswered);
+    assertThat(calls.getLast().getReply().getDetail())
+        .endsWith("which is half of the transaction's remaining time");
+  }
+
   @Test
   void waitAndRefusalOfAnAdditionNameItsColumn() {
     stock.prepare(1);

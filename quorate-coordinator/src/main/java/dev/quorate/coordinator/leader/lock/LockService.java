@@ -139,20 +139,21 @@ public final class LockService {
       priorityQueries.findPriority(
           acquire.getTransactionId(),
           /* ignoredBranchId= */ holdsKeys ? 0 : acquire.getBranchId(),
-          priority -> handlePriority(pending, command, priority));
+          (priority, remainingMs) -> handlePriority(pending, command, priority, remainingMs));
     } else {
       submitAcquire(pending, command);
     }
   }
 
-  private void handlePriority(PendingAcquire pending, Acquire command, int priority) {
+  private void handlePriority(
+      PendingAcquire pending, Acquire command, int priority, long remainingMs) {
     if (pending.isAnswered()) {
       return; // Its wait for dependencies has timed out.
     }
     pending.priority = priority;
     if (!pending.isSessionAttached()) {
       pending.refuse(Status.PERMISSION_DENIED, "The connection was closed or superseded");
-    } else if (joinQueues(pending, command.writeKeys()) instanceof String refusal) {
+    } else if (joinQueues(pending, command.writeKeys(), remainingMs) instanceof String refusal) {
       context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);
       pending.refuse(Status.LOCK_QUEUE_FULL, refusal + pending.formatRemedy());
     } else {
@@ -337,15 +338,18 @@ public final class LockService {
     return false;
   }
 
-  /** Returns why a queue refuses the request, or null. */
-  private @Nullable String joinQueues(PendingAcquire pending, long[] writeKeys) {
+  /** Returns why a queue refuses the request, or null. Its transaction has {@code remainingMs}. */
+  private @Nullable String joinQueues(PendingAcquire pending, long[] writeKeys, long remainingMs) {
     AttachedResource resource = pending.resource;
     for (long key : writeKeys) {
       HotKey hotKey = resource.admission.find(key);
       if (hotKey != null
           && !resource.state.getLocks().isHeldBy(key, pending.message.getTransactionId())) {
         if (hotKey.findRefusal(
-                pending.priority, pending.getDeadlineMs() - context.nowMs, context.nowMs)
+                pending.priority,
+                pending.getDeadlineMs() - context.nowMs,
+                remainingMs,
+                context.nowMs)
             instanceof String refusal) {
           pending.recordQueueRefusal(hotKey);
           return refusal;

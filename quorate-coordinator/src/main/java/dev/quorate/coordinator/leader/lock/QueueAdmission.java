@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * long is refused before it costs a log entry. All state belongs to one key and ends with its
  * queue.
  *
- * <p>A burst may queue for half of the caller's lock wait. A queue that has outlasted that serves
- * no more requests by being long, so it is kept short. See
- * journal/decisions/hot-rows/hot-row-admission.md.
+ * <p>A burst may queue for half of the caller's lock wait, or of what remains of its transaction's
+ * timeout, after which a grant would be wasted. A queue that has outlasted that serves no more
+ * requests by being long, so it is kept short. See journal/decisions/hot-rows/hot-row-admission.md.
  */
 public final class QueueAdmission {
   private static final double BURST_WAIT_SHARE = 0.5;
@@ -48,10 +48,11 @@ public final class QueueAdmission {
     }
 
     /**
-     * Returns null if one more request, prepared to wait {@code waitMs}, may queue, and otherwise
-     * why not.
+     * Returns null if one more request, prepared to wait {@code lockWaitMs}, may queue, and
+     * otherwise why not. Its transaction times out in {@code remainingMs}.
      */
-    @Nullable String findRefusal(int priority, long waitMs, long nowMs) {
+    @Nullable String findRefusal(int priority, long lockWaitMs, long remainingMs, long nowMs) {
+      long waitMs = Math.min(lockWaitMs, remainingMs);
       // The prediction omits the later requests that will pass one of a lower priority.
       boolean mayBurst =
           nowMs - queuedSinceMs <= BURST_WAIT_SHARE * waitMs && priority >= maxPriority;
@@ -63,12 +64,16 @@ public final class QueueAdmission {
         return null;
       }
       refusalCount++;
+      String burstLimit =
+          remainingMs < lockWaitMs
+              ? "half of the transaction's remaining time"
+              : "half of the lock wait timeout";
       String limit =
           limitMs < STANDING_WAIT_MS || mayBurst
-              ? "half of the lock wait timeout"
+              ? burstLimit
               : priority < maxPriority
                   ? "the limit behind transactions with more branches"
-                  : "the limit of a queue that has not emptied for half of the lock wait timeout";
+                  : "the limit of a queue that has not emptied for " + burstLimit;
       return "row "
           + new LockKey(key)
           + " has "
