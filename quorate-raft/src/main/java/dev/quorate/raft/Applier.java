@@ -8,12 +8,16 @@ import dev.quorate.raft.storage.SnapshotDescriptor;
 final class Applier {
   static final byte[] EMPTY_PAYLOAD = new byte[0];
 
+  /** Takes about 0.2 ms to apply. */
+  private static final int MIN_FOLLOWER_SLICE_BYTES = 32 << 10;
+
   private final RaftSettings settings;
   private final GroupStorage storage;
   private final RaftLog log;
   private final TimeoutClock clock;
   private final StateMachine stateMachine;
   private long appliedIndex;
+  private long lastBatchMs = TimeoutClock.NEVER;
   private long nextBatchMs = TimeoutClock.NEVER;
   private long bytesSinceSnapshot;
   private long peakStateBytes;
@@ -47,17 +51,30 @@ final class Applier {
     return hasApplicableEntries() && (isLeader || clock.getNowMs() >= nextBatchMs);
   }
 
-  /** Applies one slice, so that a large backlog does not delay heartbeats. */
-  void applyEntries() {
+  void shortenBatchInterval() {
+    nextBatchMs = Math.min(nextBatchMs, lastBatchMs + settings.getShortBatchIntervalMs());
+  }
+
+  /**
+   * Applies one slice, so that a large backlog does not delay heartbeats. A follower's batch takes
+   * several slices, between which the leaders on its thread have their turns.
+   */
+  void applyEntries(boolean isLeader) {
+    long sliceBytes = settings.maxBatchBytes();
+    if (!isLeader) {
+      long backlogBytes = log.countBytes(appliedIndex, log.getCommitIndex());
+      sliceBytes = Math.min(sliceBytes, Math.max(MIN_FOLLOWER_SLICE_BYTES, backlogBytes / 4));
+    }
     long appliedBytes = 0;
-    while (hasApplicableEntries() && appliedBytes < settings.maxBatchBytes()) {
+    while (hasApplicableEntries() && appliedBytes < sliceBytes) {
       LogEntry entry = log.getEntry(++appliedIndex);
       byte[] payload = entry.type() == RaftLog.COMMAND_TYPE ? entry.payload() : EMPTY_PAYLOAD;
       stateMachine.apply(entry.index(), entry.term(), entry.timeMs(), payload);
       appliedBytes += EntryBuffer.getSizeBytes(entry);
     }
     if (!hasApplicableEntries()) {
-      nextBatchMs = clock.getNowMs() + settings.getFollowerBatchIntervalMs();
+      lastBatchMs = clock.getNowMs();
+      nextBatchMs = lastBatchMs + settings.getFollowerBatchIntervalMs();
     }
     bytesSinceSnapshot += appliedBytes;
     // A large state is saved less often, so snapshots never write more than the log does.

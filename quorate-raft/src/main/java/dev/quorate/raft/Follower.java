@@ -72,6 +72,9 @@ final class Follower {
     round = Math.max(round, request.round());
     context.groupClock().adoptLeaderOffset(request.clockOffset());
     hasReachedLeader |= context.groupClock().isForThisClock(request.clockOffset());
+    if (request.entries().isEmpty()) {
+      applier.shortenBatchInterval();
+    }
     LogPosition previous = request.previous();
     if (log.containsEntry(previous.index(), previous.term())) {
       appendEntries(request);

@@ -170,7 +170,7 @@ final class Leader {
     long readRound = pendingReads.isEmpty() ? 0 : pendingReads.getLast().round();
     for (Replicator replicator : replicators.getReplicators()) {
       replicator.sendRequests(round, readRound, releasableIndex);
-      if (transfer.isProbeDue(replicator)) {
+      if (transfer.tryStartProbe(replicator)) {
         replicator.sendHeartbeat(round, releasableIndex);
       }
     }

@@ -17,6 +17,7 @@ final class LeadershipTransfer {
   private long requiredAppliedIndex;
   private long startRound;
   private long startMs;
+  private long nextProbeMs = TimeoutClock.NEVER;
 
   LeadershipTransfer(ReplicaContext context, ReplicatorSet replicators) {
     this.context = context;
@@ -28,10 +29,16 @@ final class LeadershipTransfer {
   }
 
   /**
-   * Returns whether {@code replicator} is the target, and only a new request shows its progress.
+   * Returns whether {@code replicator} is the target, and needs a request without entries. That
+   * shows its progress if it is idle, and makes it apply sooner.
    */
-  boolean isProbeDue(Replicator replicator) {
-    return replicator.equals(target) && replicator.isIdle();
+  boolean tryStartProbe(Replicator replicator) {
+    if (!replicator.equals(target)
+        || !(replicator.isIdle() || context.clock().getNowMs() >= nextProbeMs)) {
+      return false;
+    }
+    nextProbeMs = context.clock().getNowMs() + context.getSettings().getShortBatchIntervalMs() / 2;
+    return true;
   }
 
   /** See {@link Replica#transferLeadership}. */

@@ -77,7 +77,7 @@ final class RaftReplica implements Replica {
       leader.advanceCommitIndex();
     }
     if (applier.hasDueEntries(leader != null)) {
-      applier.applyEntries();
+      applier.applyEntries(leader != null);
     }
     if (leader != null) {
       leader.startServingIfReady();

@@ -59,6 +59,11 @@ public record RaftSettings(
 
   /** Returns how long a follower lets committed entries accumulate before it applies them. */
   long getFollowerBatchIntervalMs() {
+    return heartbeatIntervalMs / 2;
+  }
+
+  /** Returns that interval after a request without entries, which may probe for a transfer. */
+  long getShortBatchIntervalMs() {
     return heartbeatIntervalMs / 5;
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.collection;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +20,11 @@ public final class LongQueue {
   private static final int GROWTH_FACTOR = 4;
 
   private final List<long[]> chunks = new ArrayList<>();
+
+  /** The last of {@link #chunks}, or empty, and the position of its first element. */
+  private long[] lastChunk = LongArrays.EMPTY_ARRAY;
+
+  private long lastChunkPosition;
   private long firstChunkPosition;
   private long startPosition;
   private long endPosition;
@@ -54,13 +60,10 @@ public final class LongQueue {
   }
 
   public void add(long element) {
-    int index = (int) ((endPosition++ - firstChunkPosition) % CHUNK_LENGTH);
-    if (index == 0) {
-      chunks.add(new long[chunks.isEmpty() ? INITIAL_CHUNK_LENGTH : CHUNK_LENGTH]);
-    } else if (index == chunks.getLast().length) {
-      chunks.set(0, Arrays.copyOf(chunks.getFirst(), GROWTH_FACTOR * index));
+    if (lastChunk.length == 0 || endPosition - lastChunkPosition == lastChunk.length) {
+      addCapacity();
     }
-    chunks.getLast()[index] = element;
+    lastChunk[(int) (endPosition++ - lastChunkPosition)] = element;
   }
 
   /** Returns a copy that another thread may read, and nobody may add to. */
@@ -89,7 +92,19 @@ public final class LongQueue {
     firstChunkPosition += (long) emptyChunkCount * CHUNK_LENGTH;
     if (startPosition == endPosition) {
       chunks.clear();
+      lastChunk = LongArrays.EMPTY_ARRAY;
       firstChunkPosition = startPosition;
+    }
+  }
+
+  private void addCapacity() {
+    if (lastChunk.length == 0 || lastChunk.length == CHUNK_LENGTH) {
+      lastChunk = new long[chunks.isEmpty() ? INITIAL_CHUNK_LENGTH : CHUNK_LENGTH];
+      lastChunkPosition = endPosition;
+      chunks.add(lastChunk);
+    } else {
+      lastChunk = Arrays.copyOf(lastChunk, GROWTH_FACTOR * lastChunk.length);
+      chunks.set(0, lastChunk);
     }
   }
 }

@@ -12,8 +12,11 @@ public final class LongTable {
 
   private static final int MIN_LENGTH = 32;
 
-  /** Up to this length, the table is at most half full, and does not shrink with a short lull. */
-  private static final int MAX_SPARSE_LENGTH = 512;
+  /** A table does not shrink below this length, which it would regain after each short lull. */
+  private static final int MAX_RETAINED_LENGTH = 512;
+
+  /** Up to this length, a table is at most half full, which keeps its branches predictable. */
+  private static final int MAX_SPARSE_LENGTH = 16_384;
 
   /** Pairs of a key and a value, with linear probing. */
   private long[] words = new long[MIN_LENGTH];
@@ -51,7 +54,8 @@ public final class LongTable {
     long previous = words[offset + 1];
     if (previous != ABSENT) {
       shiftPairs(offset);
-      if (--size < words.length / 12 && words.length > MAX_SPARSE_LENGTH) {
+      if (--size < words.length / (words.length <= MAX_SPARSE_LENGTH ? 32 : 12)
+          && words.length > MAX_RETAINED_LENGTH) {
         resizeTable(words.length / 2);
       }
     }

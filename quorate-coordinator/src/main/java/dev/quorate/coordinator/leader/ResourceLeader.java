@@ -27,6 +27,7 @@ import dev.quorate.protocol.wire.LeaderCheckRequest;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.PollRequest;
 import dev.quorate.protocol.wire.Status;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The leader in its resource role. It routes requests and events to the part that owns them. */
@@ -63,7 +64,7 @@ final class ResourceLeader implements ResourceObserver {
   void handlePoll(ClientSession session, PollRequest poll) {
     Request request = new Request(session, poll.getRequestId());
     if (resources.authorize(request, poll.getResourceId()) instanceof AttachedResource resource) {
-      resource.dispatcher.handlePoll(request);
+      resources.markActive(resource).dispatcher.handlePoll(request);
     }
   }
 
@@ -71,7 +72,7 @@ final class ResourceLeader implements ResourceObserver {
     Request request = new Request(session, declare.getRequestId());
     if (resources.authorize(request, declare.getResourceId()) instanceof AttachedResource resource
         && resource.binder.checkServer(request)) {
-      resource.declarations.handleDeclare(request, declare);
+      resources.markActive(resource).declarations.handleDeclare(request, declare);
     }
   }
 
@@ -83,7 +84,7 @@ final class ResourceLeader implements ResourceObserver {
   void handleReport(ClientSession session, OrderReport report) {
     if (resources.findAttached(session, report.getResourceId())
         instanceof AttachedResource resource) {
-      resource.dispatcher.handleReport(session, report);
+      resources.markActive(resource).dispatcher.handleReport(session, report);
     }
   }
 
@@ -116,7 +117,8 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   void flush() {
-    for (AttachedResource resource : resources.getAll()) {
+    List<AttachedResource> dueResources = resources.listDueResources();
+    for (AttachedResource resource : dueResources) {
       resource.declarations.flush(locks);
       resource.dependencies.flush(context.nowMs);
     }
@@ -128,7 +130,7 @@ final class ResourceLeader implements ResourceObserver {
     phaseTwoWaits.flush();
     context.enlistedBranches.chargeMemory(context.memory);
     orphanSweep.flush();
-    for (AttachedResource resource : resources.getAll()) {
+    for (AttachedResource resource : dueResources) {
       resource.dispatcher.flush();
     }
   }
@@ -175,7 +177,7 @@ final class ResourceLeader implements ResourceObserver {
   @Override
   public void onOrderPending(Resource state, long transactionId) {
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
-      resource.dispatcher.onOrderPending(transactionId);
+      resources.markActive(resource).dispatcher.onOrderPending(transactionId);
     }
   }
 
@@ -183,14 +185,14 @@ final class ResourceLeader implements ResourceObserver {
   public void onPhaseTwoDone(Resource state, PhaseTwoDone result) {
     phaseTwoWaits.onPhaseTwoDone(result);
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
-      resource.dispatcher.onApplied(result);
+      resources.markActive(resource).dispatcher.onApplied(result);
     }
   }
 
   @Override
   public void onDeclarationsChanged(Resource state) {
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
-      resource.declarations.publishDeclarations();
+      resources.markActive(resource).declarations.publishDeclarations();
     }
   }
 }

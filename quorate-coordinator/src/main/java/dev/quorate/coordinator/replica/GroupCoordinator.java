@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.replica;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.coordinator.Counter;
@@ -145,9 +146,9 @@ public final class GroupCoordinator {
   public void handleGroupMessage(byte[] message) {
     try {
       if (leader != null) {
-        leader.handleGroupMessage(GroupMessage.parseFrom(message));
+        leader.handleGroupMessage(GroupMessage.parseFrom(createAliasingInput(message)));
       }
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       LOG.warn("Group {} dropped a malformed message of {} bytes", groupId, message.length, e);
     }
   }
@@ -252,10 +253,17 @@ public final class GroupCoordinator {
 
   private CommandBatch parseCommands(long index, byte[] payload) {
     try {
-      return CommandBatch.parseFrom(payload);
-    } catch (InvalidProtocolBufferException e) {
+      return CommandBatch.parseFrom(createAliasingInput(payload));
+    } catch (IOException e) {
       throw new IllegalStateException(
           "Entry " + index + " of group " + groupId + " is malformed", e);
     }
+  }
+
+  /** Lets the parsed {@code bytes} fields share {@code encoded}, which nobody modifies. */
+  private static CodedInputStream createAliasingInput(byte[] encoded) {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(encoded).newCodedInput();
+    input.enableAliasing(true);
+    return input;
   }
 }

@@ -63,7 +63,7 @@ final class CompactParticipations {
   }
 
   long estimateUnusedBytes() {
-    return (long) Long.BYTES * (words.length - SLOT_LENGTH * getCount());
+    return Long.BYTES * (words.length - (long) SLOT_LENGTH * getCount());
   }
 
   int findSlot(long transactionId) {
@@ -138,10 +138,11 @@ final class CompactParticipations {
         words[end++] = mark;
       }
     }
-    words[grant] = (index << COUNT_BITS | newWriteKeys.length) << COUNT_BITS | (end - marksOffset);
-    words[slot + USED_LENGTH] = end - slot;
-    markCount += end - marksOffset;
-    return end - marksOffset == marks.length ? marks : copyWords(marksOffset, end);
+    int newMarkCount = end - marksOffset;
+    words[grant] = (((index << COUNT_BITS) | newWriteKeys.length) << COUNT_BITS) | newMarkCount;
+    words[slot + USED_LENGTH] = (long) end - slot;
+    markCount += newMarkCount;
+    return newMarkCount == marks.length ? marks : copyWords(marksOffset, end);
   }
 
   boolean hasMark(int slot, long mark) {
@@ -239,7 +240,7 @@ final class CompactParticipations {
   }
 
   private int getMarksOffset(int grant) {
-    return grant + GRANT_HEADER_LENGTH + ((int) words[grant] >>> COUNT_BITS & COUNT_MASK);
+    return grant + GRANT_HEADER_LENGTH + (((int) words[grant] >>> COUNT_BITS) & COUNT_MASK);
   }
 
   /** Returns the offset after the grant at the offset {@code grant}. */

@@ -27,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import java.util.ArrayList;
@@ -692,7 +693,8 @@ public final class Resource {
   }
 
   private void completeVerifications(QueueProgress progress) {
-    LongSet requeuedIds = new LongOpenHashSet();
+    LongSet requeuedIds =
+        progress.getRequeuedElementsCount() == 0 ? LongSets.EMPTY_SET : new LongOpenHashSet();
     for (int index = 0; index < progress.getRequeuedElementsCount(); index += 2) {
       requeuedIds.add(progress.getRequeuedElements(index));
     }
@@ -700,8 +702,9 @@ public final class Resource {
     for (long position = verificationQueue.getStartPosition();
         position < endPosition;
         position += 2) {
-      if (!requeuedIds.contains(verificationQueue.get(position))) {
-        cleanupQueue.add(verificationQueue.get(position));
+      long transactionId = verificationQueue.get(position);
+      if (!requeuedIds.contains(transactionId)) {
+        cleanupQueue.add(transactionId);
       }
     }
     applyProgress(verificationQueue, progress);

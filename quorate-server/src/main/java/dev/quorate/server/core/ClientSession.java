@@ -25,6 +25,9 @@ public final class ClientSession implements ClientConnection {
   private final ClientLink link;
   private boolean isClosed;
 
+  /** Whether {@link GroupClients} lists it as served, which saves two lookups per frame. */
+  boolean isServed;
+
   /** Whether every frame so far was a ping that was answered with a redirect. */
   private boolean isProbe = true;
 

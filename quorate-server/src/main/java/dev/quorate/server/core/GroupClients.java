@@ -58,7 +58,7 @@ final class GroupClients {
   }
 
   void handleRequests(ClientSession session, RequestBatch batch, long queueDelayMs) {
-    if (!isLeader() || orphanedSessions.contains(session)) {
+    if (!isLeader() || (!orphanedSessions.isEmpty() && orphanedSessions.contains(session))) {
       session.redirect(createRedirect());
       if (session.isClosed()) {
         standbySessions.remove(session);
@@ -77,6 +77,7 @@ final class GroupClients {
     standbySessions.remove(session);
     heldBatches.removeIf(held -> held.session().equals(session));
     if (servedSessions.remove(session)) {
+      session.isServed = false;
       coordinator.handleConnectionClosed(session);
     }
   }
@@ -97,6 +98,7 @@ final class GroupClients {
 
   void handleLeadershipEnded() {
     orphanedSessions.addAll(servedSessions);
+    servedSessions.forEach(session -> session.isServed = false);
     servedSessions.clear();
   }
 
@@ -141,7 +143,10 @@ final class GroupClients {
   private void serveBatch(ClientSession session, RequestBatch batch, long queueDelayMs) {
     if (session.supportsFormatVersion(coordinator.getState().getFormatVersion())
         && checkWitnessedPositions(session, batch)) {
-      servedSessions.add(session);
+      if (!session.isServed) {
+        session.isServed = true;
+        servedSessions.add(session);
+      }
       coordinator.handleRequests(session, batch, queueDelayMs);
     } else {
       removeSession(session);
@@ -151,21 +156,22 @@ final class GroupClients {
 
   /** Returns false if the client or its database has seen a later leader or a longer log. */
   private boolean checkWitnessedPositions(ClientSession session, RequestBatch batch) {
-    if (!servedSessions.contains(session)
-        && !checkPosition(session, session.getWitnessedPosition())) {
+    if (!session.isServed && !checkPosition(session, session.getWitnessedPosition())) {
       return false;
     }
     if (batch.hasWitnessedPosition() && !checkPosition(session, batch.getWitnessedPosition())) {
       return false;
     }
-    for (AttachRequest attach : batch.getAttachesList()) {
+    for (int index = 0; index < batch.getAttachesCount(); index++) {
+      AttachRequest attach = batch.getAttaches(index);
       // An invalid signature is ignored, because only an accepted claim lets a batch replace it.
       LogPosition stored = attach.getClaim().getPosition();
       if (coordinator.hasValidSignature(stored) && !checkPosition(session, stored)) {
         return false;
       }
     }
-    for (OrderReport report : batch.getOrderReportsList()) {
+    for (int index = 0; index < batch.getOrderReportsCount(); index++) {
+      OrderReport report = batch.getOrderReports(index);
       if (report.getFencingTerm() > replica.getTerm()) {
         logRefusal(session, report.getFencingTerm());
         return false;

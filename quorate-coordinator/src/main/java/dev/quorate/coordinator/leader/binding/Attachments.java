@@ -2,10 +2,12 @@ package dev.quorate.coordinator.leader.binding;
 
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.protocol.wire.AttachRequest;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The connections that have attached one resource, and the database server of each. */
 public final class Attachments {
@@ -20,6 +22,14 @@ public final class Attachments {
 
   private final Map<ClientSession, Attachment> attachments = new LinkedHashMap<>();
   private final Long2LongLinkedOpenHashMap epochsByClientId = new Long2LongLinkedOpenHashMap();
+  private final Long2IntOpenHashMap sessionCountsByServerId = new Long2IntOpenHashMap(2);
+  private boolean hasCommonServer;
+  private long commonServerId;
+
+  /** Returns whether every session is on {@code serverId}, which saves a lookup per request. */
+  boolean areAllOnServer(long serverId) {
+    return hasCommonServer && commonServerId == serverId;
+  }
 
   public boolean hasSession(ClientSession session) {
     return attachments.containsKey(session);
@@ -39,7 +49,9 @@ public final class Attachments {
   }
 
   void setServerId(ClientSession session, long serverId) {
-    attachments.computeIfPresent(session, (_, found) -> new Attachment(found.clientId, serverId));
+    if (attachments.get(session) instanceof Attachment found) {
+      putAttachment(session, new Attachment(found.clientId, serverId));
+    }
   }
 
   List<ClientSession> listSessionsOnServer(long serverId) {
@@ -59,7 +71,7 @@ public final class Attachments {
         attach.hasClaim() || getServerId(session) != NO_SERVER
             ? getServerId(session)
             : attach.getServerId();
-    attachments.put(session, new Attachment(clientId, serverId));
+    putAttachment(session, new Attachment(clientId, serverId));
     if (clientId == NO_CLIENT) {
       return List.of();
     }
@@ -74,6 +86,22 @@ public final class Attachments {
   }
 
   void removeSession(ClientSession session) {
-    attachments.remove(session);
+    countSession(attachments.remove(session), -1);
+  }
+
+  private void putAttachment(ClientSession session, Attachment attachment) {
+    countSession(attachments.put(session, attachment), -1);
+    countSession(attachment, 1);
+  }
+
+  private void countSession(@Nullable Attachment attachment, int change) {
+    if (attachment != null) {
+      if (sessionCountsByServerId.addTo(attachment.serverId, change) + change == 0) {
+        sessionCountsByServerId.remove(attachment.serverId);
+      }
+      hasCommonServer = sessionCountsByServerId.size() == 1;
+      commonServerId =
+          hasCommonServer ? sessionCountsByServerId.keySet().iterator().nextLong() : NO_SERVER;
+    }
   }
 }

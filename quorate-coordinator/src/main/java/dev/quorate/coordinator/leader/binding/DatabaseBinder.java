@@ -105,13 +105,16 @@ public final class DatabaseBinder {
     return attachments.getServerId(session) == getServerId();
   }
 
-  /** Returns whether the session may start a branch, and otherwise refuses {@code request}. */
+  /**
+   * Returns whether an attached session may start a branch, and otherwise refuses {@code request}.
+   */
   public boolean checkServer(Request request) {
     if (lostEntriesRefusal != null) {
       request.refuse(Status.WRONG_DATABASE, lostEntriesRefusal);
       return false;
     }
-    boolean isAllowed = isOnBoundServer(request.session());
+    boolean isAllowed =
+        attachments.areAllOnServer(getServerId()) || isOnBoundServer(request.session());
     if (!isAllowed) {
       boolean hasServer = attachments.getServerId(request.session()) != NO_SERVER;
       request.refuse(

@@ -10,10 +10,18 @@ final class RecentDeliveries {
 
   private final @Nullable Receipt[] receipts = new Receipt[CAPACITY];
 
+  /** The highest term, and its highest sequence, among the recorded deliveries. */
+  private long lastTerm;
+
+  private long lastSequence;
+
   /** {@code acknowledgement} is null until the delivery is applied. */
   record Receipt(long sourceTerm, long sequence, @Nullable Acknowledgement acknowledgement) {}
 
   @Nullable Receipt findReceipt(Delivery delivery) {
+    if (delivery.getSourceTerm() == lastTerm && delivery.getSequence() > lastSequence) {
+      return null; // The usual case, in which the receipt that it replaces is not in the cache.
+    }
     Receipt receipt = receipts[Math.floorMod(delivery.getSequence(), CAPACITY)];
     return receipt != null
             && receipt.sourceTerm() == delivery.getSourceTerm()
@@ -23,6 +31,11 @@ final class RecentDeliveries {
   }
 
   void recordReceipt(Delivery delivery, @Nullable Acknowledgement acknowledgement) {
+    if (delivery.getSourceTerm() > lastTerm
+        || (delivery.getSourceTerm() == lastTerm && delivery.getSequence() > lastSequence)) {
+      lastTerm = delivery.getSourceTerm();
+      lastSequence = delivery.getSequence();
+    }
     receipts[Math.floorMod(delivery.getSequence(), CAPACITY)] =
         new Receipt(delivery.getSourceTerm(), delivery.getSequence(), acknowledgement);
   }

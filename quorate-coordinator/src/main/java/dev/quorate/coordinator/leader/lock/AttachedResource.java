@@ -31,6 +31,9 @@ public final class AttachedResource {
   /** When a connection of the resource last closed, which an election does to all of them. */
   long lastDisconnectMs;
 
+  /** See {@link AttachedResources#markActive}. */
+  boolean isActive;
+
   AttachedResource(LeaderContext context, Resource state) {
     this.lastDisconnectMs = context.nowMs;
     this.state = state;

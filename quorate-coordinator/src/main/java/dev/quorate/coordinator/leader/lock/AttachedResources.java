@@ -20,9 +20,14 @@ public final class AttachedResources {
   /** A running service has connected to a new leader, or after a lost connection, by then. */
   private static final long RECONNECT_TIMEOUT_MS = 3_000;
 
+  /** The timers of a resource are checked this often, however many turns there are. */
+  private static final long SCAN_INTERVAL_MS = 10;
+
   private final LeaderContext context;
   private final Long2ObjectMap<AttachedResource> resourcesById = new Long2ObjectOpenHashMap<>();
   private final List<AttachedResource> resources = new ArrayList<>();
+  private final List<AttachedResource> activeResources = new ArrayList<>();
+  private long lastScanMs = Long.MIN_VALUE;
 
   public AttachedResources(LeaderContext context) {
     this.context = context;
@@ -45,7 +50,7 @@ public final class AttachedResources {
   public void handleSessionClosed(ClientSession session) {
     for (long resourceId : session.resourceIds.toLongArray()) {
       if (find(resourceId) instanceof AttachedResource resource) {
-        resource.lastDisconnectMs = context.nowMs;
+        markActive(resource).lastDisconnectMs = context.nowMs;
         resource.dispatcher.handleSessionClosed(session);
       }
     }
@@ -58,6 +63,28 @@ public final class AttachedResources {
   /** Returns a live view, in the order of registration. */
   public List<AttachedResource> getAll() {
     return resources;
+  }
+
+  /** Follows an event that may give {@code resource} work, and returns it. */
+  public AttachedResource markActive(AttachedResource resource) {
+    if (!resource.isActive) {
+      resource.isActive = true;
+      activeResources.add(resource);
+    }
+    return resource;
+  }
+
+  /**
+   * Returns the resources to flush in this turn. Those are all in one millisecond of each interval,
+   * and otherwise the ones that have had an event since.
+   */
+  public List<AttachedResource> listDueResources() {
+    if (context.nowMs >= lastScanMs + SCAN_INTERVAL_MS) {
+      lastScanMs = context.nowMs;
+      activeResources.forEach(resource -> resource.isActive = resource.declarations.isChanging());
+      activeResources.removeIf(resource -> !resource.isActive);
+    }
+    return context.nowMs == lastScanMs ? resources : List.copyOf(activeResources);
   }
 
   /** Starts to remove a resource from the state. Returns why it must stay, or null. */
@@ -77,6 +104,7 @@ public final class AttachedResources {
     context.proposals.add().addRetiredResourceIds(resource.id);
     resourcesById.remove(resource.id);
     resources.remove(resource);
+    activeResources.remove(resource);
     context.alerts.raise(
         context.nowMs,
         "Resource %s is retired with %d pending orders"
@@ -130,6 +158,7 @@ public final class AttachedResources {
       resource.dispatcher.handleSessionClosed(superseded);
     }
     request.session().resourceIds.add(id);
+    markActive(resource);
     if (attach.getDeclarationsVersion() != resource.state.getDeclarations().getVersion()) {
       request.session().sendDeclarations(id, resource.state.getDeclarations());
     }

@@ -104,9 +104,13 @@ public final class DeclarationChanger {
     }
   }
 
+  boolean isChanging() {
+    return !proposals.isEmpty() || isPaused;
+  }
+
   /** Advances the change, and passes the acquires whose deferral has ended to {@code locks}. */
   public void flush(LockService locks) {
-    if (proposals.isEmpty() && !isPaused) {
+    if (!isChanging()) {
       return;
     }
     removeProposals(this::isObsolete);
