@@ -410,7 +410,7 @@ public final class Resource {
     Object[] openHolders = open.values().toArray(new Object[getOpenCount()]);
     int count = open.size();
     for (long transactionId : compact.copyTransactionIds()) {
-      openHolders[count++] = find(transactionId);
+      openHolders[count++] = compact.convertToOpen(transactionId, compact.findSlot(transactionId));
     }
     return List.of(openHolders, pending.values().toArray());
   }
