@@ -2,6 +2,7 @@ package dev.quorate.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.server.HeapPreToucher;
 import dev.quorate.server.NodeEnvironment;
 import dev.quorate.server.QuorateServer;
 import dev.quorate.server.config.NodeConfig;
@@ -27,6 +28,7 @@ final class ServerCommand extends Subcommand {
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = NodeConfigFile.read(requireNonNull(configFile));
     QuorateServer server = QuorateServer.start(config, NodeEnvironment.SYSTEM);
+    HeapPreToucher.startThread();
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "leadership-handover"));
     getOutput()
         .println("Node " + config.nodeId() + " listens on " + config.getListenAddress() + ".");

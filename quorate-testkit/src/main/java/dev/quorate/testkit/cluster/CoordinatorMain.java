@@ -1,5 +1,6 @@
 package dev.quorate.testkit.cluster;
 
+import dev.quorate.server.HeapPreToucher;
 import dev.quorate.server.NodeEnvironment;
 import dev.quorate.server.QuorateServer;
 import dev.quorate.server.config.NodeConfig;
@@ -37,6 +38,7 @@ public final class CoordinatorMain implements CoordinatorControl {
         QuorateServer.formatFoundingNode(config, environment);
       }
       QuorateServer server = QuorateServer.start(config, environment);
+      HeapPreToucher.startThread();
       Thread.ofPlatform().name("termination-watcher").start(() -> exitOnTermination(server));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
