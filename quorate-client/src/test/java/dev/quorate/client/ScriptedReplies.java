@@ -24,6 +24,7 @@ public final class ScriptedReplies {
 
   public volatile List<Long> urgentTransactionIds = List.of();
   public volatile int queueDelayMs;
+  public volatile int clusterFormatVersion;
   public volatile int batchLevel = Batching.FULL_LEVEL;
   public volatile boolean reportsOutcomeQueriesAsWaiting;
 
@@ -35,6 +36,7 @@ public final class ScriptedReplies {
     ReplyBatch.Builder batch =
         ReplyBatch.newBuilder().setPosition(LogPosition.newBuilder().setTerm(term).setIndex(7));
     batch.addAllUrgentTransactionIds(urgentTransactionIds).setQueueDelayMs(queueDelayMs);
+    batch.setClusterFormatVersion(clusterFormatVersion);
     if (batchLevel < Batching.FULL_LEVEL) {
       batch.setBatchLevel(batchLevel);
     }

@@ -50,6 +50,11 @@ abstract class Call implements Task {
     return false;
   }
 
+  /** Returns whether nothing waits for the call to arrive, so that it needs no frame of its own. */
+  boolean isDeferrable() {
+    return false;
+  }
+
   /** Returns whether the leader may leave the call unanswered indefinitely. */
   boolean isLongPoll() {
     return false;

@@ -1,5 +1,7 @@
 package dev.quorate.client.internal.core;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.quorate.protocol.Batching;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -19,6 +21,14 @@ final class FramePacer {
   /** The gain of TCP's smoothed round-trip time. */
   private static final double SMOOTHING_GAIN = 1.0 / 8;
 
+  /** A vote that waited longer would often arrive after its outcome, which costs more messages. */
+  private static final long MAX_DEFERRAL_NANOS = MILLISECONDS.toNanos(2);
+
+  /** On a sparser connection, most deferrals would cost a timer and save no frame. */
+  private static final long MAX_DEFERRING_GAP_NANOS = MILLISECONDS.toNanos(5);
+
+  private static final long MAX_GAP_SAMPLE_NANOS = 4 * MAX_DEFERRING_GAP_NANOS;
+
   private static final long NOT_OPEN = Long.MAX_VALUE;
 
   /** Only requests whose callers wait count; a frame without any gets no reply frame. */
@@ -32,7 +42,10 @@ final class FramePacer {
   private long openFirstRequestId;
   private int openRequestCount;
   private long openNanos = NOT_OPEN;
+  private double requiredFrameGapNanos = MAX_GAP_SAMPLE_NANOS;
+  private long requiredFrameNanos;
   private int batchLevel;
+  private boolean isRequired;
   private boolean isUrgent;
 
   FramePacer(long maxHoldNanos) {
@@ -42,6 +55,9 @@ final class FramePacer {
   /** Returns the time at which to send the open frame. Call it again after each reply. */
   long computeReleaseNanos(long nowNanos) {
     openNanos = Math.min(openNanos, nowNanos);
+    if (!isRequired && !isUrgent && requiredFrameGapNanos < MAX_DEFERRING_GAP_NANOS) {
+      return openNanos + Math.min(maxHoldNanos, MAX_DEFERRAL_NANOS);
+    }
     SentFrame oldest = unansweredFrames.peek();
     // A request waits for half of the limit on average.
     long limitNanos =
@@ -70,6 +86,11 @@ final class FramePacer {
     isUrgent = true;
   }
 
+  /** Records that the open frame has a request that is not {@link Call#isDeferrable deferrable}. */
+  void recordRequiredRequest() {
+    isRequired = true;
+  }
+
   /** Records that the open frame has a request whose caller waits for the reply. */
   void recordAwaitedRequest(long requestId) {
     if (openRequestCount++ == 0) {
@@ -81,7 +102,13 @@ final class FramePacer {
     if (openRequestCount > 0) {
       unansweredFrames.add(new SentFrame(openFirstRequestId, openRequestCount, nowNanos));
     }
+    if (isRequired) {
+      long gapNanos = Math.min(nowNanos - requiredFrameNanos, MAX_GAP_SAMPLE_NANOS);
+      requiredFrameGapNanos += SMOOTHING_GAIN * ((double) gapNanos - requiredFrameGapNanos);
+      requiredFrameNanos = nowNanos;
+    }
     openRequestCount = 0;
+    isRequired = false;
     openNanos = NOT_OPEN;
     isUrgent = false;
   }

@@ -358,6 +358,9 @@ final class GroupSession implements LeaderTracker.Listener {
           RequestBatch.ATTACHES_FIELD_NUMBER, createAttach(resource, attachId).build());
     }
     call.addTo(frame, sentCalls.addCall(call), nowNanos);
+    if (!call.isDeferrable()) {
+      pacer.recordRequiredRequest();
+    }
     if (call.isAwaited()) {
       pacer.recordAwaitedRequest(call.getRequestId());
     }

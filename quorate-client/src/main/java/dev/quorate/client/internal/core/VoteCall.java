@@ -50,6 +50,12 @@ final class VoteCall extends Call {
     return true;
   }
 
+  /** The commit request stands for an implied vote (M4). */
+  @Override
+  boolean isDeferrable() {
+    return vote == Vote.PREPARED_IMPLIED;
+  }
+
   @Override
   long getTransactionId() {
     return branch.getTransactionId();

@@ -2,10 +2,13 @@ package dev.quorate.client.internal.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.Resource;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.time.Duration;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FramePacingTest {
@@ -137,6 +141,44 @@ class FramePacingTest {
     client.startClose();
     cluster.runFor(1);
     assertThat(cluster.leaderFrames).contains(RequestBatch.getDefaultInstance());
+  }
+
+  @Test
+  void impliedVoteOfABusyConnectionSharesTheNextFrame() {
+    Branch branch = openGrantedBranch(/* frameGapMs= */ 1);
+
+    branch.vote(BranchVote.PREPARED);
+    cluster.runFor(1);
+    beginTransaction();
+
+    assertThat(cluster.leaderFrames)
+        .extracting(RequestBatch::getVotesCount, RequestBatch::getBeginsCount)
+        .containsExactly(tuple(1, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PREPARED, 1, 3", "PREPARED, 10, 1", "PREPARED_DEFERRED, 1, 1", "READ_ONLY, 1, 1"})
+  void onlyAnImpliedVoteOfABusyConnectionWaitsForALaterRequest(
+      BranchVote vote, int frameGapMs, int maxDelayMs) {
+    openGrantedBranch(frameGapMs).vote(vote);
+    cluster.runFor(maxDelayMs);
+
+    assertThat(cluster.leaderFrames).extracting(RequestBatch::getVotesCount).containsExactly(1);
+  }
+
+  private Branch openGrantedBranch(int frameGapMs) {
+    Arrays.stream(cluster.scripts)
+        .forEach(script -> script.clusterFormatVersion = FormatVersions.V4);
+    Resource resource =
+        client.openResource(new ResourceName("stock"), batch -> new CompletableFuture<>());
+    for (int count = 0; count < 50; count++) {
+      beginTransaction();
+      cluster.runFor(frameGapMs);
+    }
+    Branch branch = resource.openBranch(beginTransaction().getContext());
+    cluster.runUntilDone(branch.acquireAsync(List.of(), List.of())).join();
+    cluster.leaderFrames.clear();
+    return branch;
   }
 
   private long measureCommitBehindAFrameMs(GlobalTransaction transaction) {
