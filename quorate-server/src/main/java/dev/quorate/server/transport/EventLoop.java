@@ -7,6 +7,8 @@ import dev.quorate.protocol.Timeouts;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +36,7 @@ final class EventLoop implements Executor {
   /** After a longer wait, input is too sparse for a poll to meet any. So an idle loop sleeps. */
   private static final long MAX_WAIT_BEFORE_POLL_NANOS = 10 * POLL_NANOS;
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int SCRATCH_BYTES = 256 << 10;
 
   private static final long WAIT_FOR_INPUT = 0;
@@ -117,6 +120,11 @@ final class EventLoop implements Executor {
   /** Returns the total duration of all turns. Any thread may call it. */
   long getBusyNanos() {
     return busyNanos.get();
+  }
+
+  /** Returns the thread's processor time, or -1 if that is unknown. Any thread may call it. */
+  long getProcessorNanos() {
+    return THREADS.isThreadCpuTimeSupported() ? THREADS.getThreadCpuTime(thread.threadId()) : -1;
   }
 
   /** Returns the number of finished turns. Any thread may call it. */

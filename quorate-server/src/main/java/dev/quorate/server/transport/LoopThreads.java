@@ -14,6 +14,7 @@ final class LoopThreads {
   private final ThreadCountPolicy policy;
   private final LoadLevelMeter loadLevel;
   private final long[] sampledBusyNanos;
+  private final long[] sampledProcessorNanos;
   private final long[] sampledTurnCounts;
   private long sampleNanos = System.nanoTime();
 
@@ -26,6 +27,7 @@ final class LoopThreads {
     loadLevel = context.loadLevel();
     policy = new ThreadCountPolicy(loopCount);
     sampledBusyNanos = new long[loopCount];
+    sampledProcessorNanos = new long[loopCount];
     sampledTurnCounts = new long[loopCount];
   }
 
@@ -81,7 +83,14 @@ final class LoopThreads {
           1e9 * (double) (turnCount - sampledTurnCounts[index]) / (double) intervalNanos;
       sampledTurnCounts[index] = turnCount;
       long busyNanos = eventLoop.getBusyNanos();
-      utilizations[index] = (double) (busyNanos - sampledBusyNanos[index]) / intervalNanos;
+      long processorNanos = eventLoop.getProcessorNanos();
+      // The busy time includes preemption, and the processor time includes polling.
+      long workNanos = busyNanos - sampledBusyNanos[index];
+      if (processorNanos >= 0) {
+        workNanos = Math.min(workNanos, processorNanos - sampledProcessorNanos[index]);
+      }
+      utilizations[index] = (double) workNanos / intervalNanos;
+      sampledProcessorNanos[index] = processorNanos;
       sampledBusyNanos[index] = busyNanos;
     }
     // A failed peer's groups are about to arrive, and a congested link makes threads look idle.

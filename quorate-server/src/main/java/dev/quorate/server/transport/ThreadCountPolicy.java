@@ -12,10 +12,15 @@ final class ThreadCountPolicy {
   static final int INTERVAL_MS = 100;
 
   private static final double TARGET_UTILIZATION = 0.95;
-  private static final double MAX_UTILIZATION = 0.85;
 
-  /** A checkout passes about 40 turns in series, so slower turns would take 30 ms of it. */
-  private static final double MIN_TURNS_PER_S = 1_400;
+  /** Less busy threads have long turns only for their timers. */
+  private static final double MIN_SLOW_UTILIZATION = 0.5;
+
+  /**
+   * A checkout passes about 40 turns in series, so longer ones would take 30 ms of it. This is
+   * processor time: more threads do not help one that waits for a processor or a collection.
+   */
+  private static final double MAX_TURN_S = 700e-6;
 
   private static final double SMOOTHING_GAIN = 0.25;
 
@@ -28,8 +33,8 @@ final class ThreadCountPolicy {
   /** The smoothed share of a thread's time that each loop takes. */
   private final double[] loopUtilizations;
 
-  /** The smoothed turn rate of the thread that runs each loop. */
-  private final double[] loopTurnsPerS;
+  /** The smoothed processor time of a turn of the thread that runs each loop. */
+  private final double[] loopTurnTimesS;
 
   private int threadCount;
   private int underusedIntervalCount;
@@ -37,7 +42,7 @@ final class ThreadCountPolicy {
   /** Starts with a thread for each loop, because cold code needs them. */
   ThreadCountPolicy(int loopCount) {
     loopUtilizations = new double[loopCount];
-    loopTurnsPerS = new double[loopCount];
+    loopTurnTimesS = new double[loopCount];
     threadCount = loopCount;
   }
 
@@ -46,8 +51,8 @@ final class ThreadCountPolicy {
   }
 
   /**
-   * Returns the thread count, given the busy share and the turn rate of each thread in the last
-   * interval.
+   * Returns the thread count, given the share of the last interval in which each thread ran turns
+   * on a processor, and its turn rate.
    */
   int updateThreadCount(double[] threadUtilizations, double[] threadTurnsPerS) {
     int loopCount = loopUtilizations.length;
@@ -55,27 +60,27 @@ final class ThreadCountPolicy {
     for (int index = 0; index < loopCount; index++) {
       loopCounts[computeThreadIndex(index, loopCount, threadCount)]++;
     }
-    double slowestTurnsPerS = Double.POSITIVE_INFINITY;
+    double longestTurnS = 0;
     for (int index = 0; index < loopCount; index++) {
       int threadIndex = computeThreadIndex(index, loopCount, threadCount);
       double sample = threadUtilizations[threadIndex] / loopCounts[threadIndex];
       loopUtilizations[index] += SMOOTHING_GAIN * (sample - loopUtilizations[index]);
-      loopTurnsPerS[index] +=
-          SMOOTHING_GAIN * (threadTurnsPerS[threadIndex] - loopTurnsPerS[index]);
-      if (loopUtilizations[index] * loopCounts[threadIndex] > MAX_UTILIZATION
-          && loopTurnsPerS[index] < MIN_TURNS_PER_S) {
-        slowestTurnsPerS = Math.min(slowestTurnsPerS, threadTurnsPerS[threadIndex]);
+      double turnS = threadUtilizations[threadIndex] / Math.max(1, threadTurnsPerS[threadIndex]);
+      // The bound keeps one long turn from adding a thread.
+      loopTurnTimesS[index] +=
+          SMOOTHING_GAIN * (Math.min(turnS, 2 * MAX_TURN_S) - loopTurnTimesS[index]);
+      if (loopTurnTimesS[index] > MAX_TURN_S
+          && threadUtilizations[threadIndex] > MIN_SLOW_UTILIZATION) {
+        longestTurnS = Math.max(longestTurnS, turnS);
       }
     }
     boolean isUnderused =
         threadCount > 1
+            && longestTurnS <= MAX_TURN_S
             && SHARED_COST_RATIO * predictMaxUtilization(threadCount - 1) < TARGET_UTILIZATION;
     underusedIntervalCount = isUnderused ? underusedIntervalCount + 1 : 0;
-    if (slowestTurnsPerS < MIN_TURNS_PER_S) {
-      addThreads(
-          slowestTurnsPerS < MIN_TURNS_PER_S / 2
-              ? loopCount
-              : Math.min(2 * threadCount, loopCount));
+    if (longestTurnS > MAX_TURN_S && threadCount < loopCount) {
+      addThreads(longestTurnS > 2 * MAX_TURN_S ? loopCount : Math.min(2 * threadCount, loopCount));
     } else if (underusedIntervalCount == SHRINK_INTERVAL_COUNT) {
       threadCount--;
       Arrays.setAll(loopUtilizations, index -> SHARED_COST_RATIO * loopUtilizations[index]);
@@ -91,7 +96,7 @@ final class ThreadCountPolicy {
 
   private void addThreads(int newThreadCount) {
     threadCount = newThreadCount;
-    Arrays.fill(loopTurnsPerS, MIN_TURNS_PER_S);
+    Arrays.fill(loopTurnTimesS, 0);
     underusedIntervalCount = 0;
   }
 

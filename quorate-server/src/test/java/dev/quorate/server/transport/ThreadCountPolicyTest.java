@@ -27,6 +27,17 @@ class ThreadCountPolicyTest {
   }
 
   @Test
+  void threadThatWaitsForAProcessorKeepsItsLoops() {
+    runFor(10_000, 0.1, 0.1, 0.1, 0.1);
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(
+              policy.updateThreadCount(new double[] {0.6, 0, 0, 0}, new double[] {1_000, 0, 0, 0}))
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
   void threadWithLongTurnsIsSplitInTwo() {
     runFor(10_000, 0.1, 0.1, 0.1, 0.1);
 
