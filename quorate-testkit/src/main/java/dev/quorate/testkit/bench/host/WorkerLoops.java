@@ -13,7 +13,7 @@ import java.util.List;
 record WorkerLoops(HostContext context) {
   // About half of the transactions per second that saturate a loop.
   private static final int SQLITE_RATE_PER_LOOP = 1_000;
-  private static final int MEMORY_RATE_PER_LOOP = 7_000;
+  private static final int MEMORY_RATE_PER_LOOP = 4_000;
 
   private static final int MIN_HIGH_RATE_PER_S = 4_000;
 
