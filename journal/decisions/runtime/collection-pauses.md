@@ -20,7 +20,7 @@ them either, so the host had to supply each page. The old generation grows for a
 
 | Option | Verdict |
 |---|---|
-| `-XX:+AlwaysPreTouch` | Rejected: every node would touch 2.4 GB at each start, and [pause for seconds](../../measurements/load-process-cpu.md) if a larger heap grows |
+| `-XX:+AlwaysPreTouch` | Rejected: every node would touch 2.4 GB at each start, and [pause for seconds](../../measurements/coordinator-cpu.md) if a larger heap grows |
 | A concurrent collector | Not tried again. Shenandoah [cycled through the whole heap](../../measurements/latency-tail.md), and so touched all of it. ZGC has no compressed references, on which the memory budget relies |
 | `MADV_POPULATE_WRITE` on the heap | Rejected: Java does not tell the heap's address |
 | **A thread that allocates and drops arrays of one region** | Chosen. G1 places them where it will promote next, and frees them in the next young collection |
