@@ -89,9 +89,12 @@ public final class HeapPreToucher {
                 .getVMOption("G1HeapRegionSize")
                 .getValue());
     List<byte[]> arrays = new ArrayList<>();
-    for (long sizeBytes = regionBytes; sizeBytes <= totalBytes; sizeBytes += regionBytes) {
-      arrays.add(new byte[regionBytes - ARRAY_HEADER_BYTES]);
+    try {
+      for (long sizeBytes = regionBytes; sizeBytes <= totalBytes; sizeBytes += regionBytes) {
+        arrays.add(new byte[regionBytes - ARRAY_HEADER_BYTES]);
+      }
+    } finally {
+      Reference.reachabilityFence(arrays);
     }
-    Reference.reachabilityFence(arrays);
   }
 }
