@@ -16,6 +16,14 @@ public interface Connection {
   /** Closes the connection. Its listener is not called again. */
   void close();
 
+  /**
+   * Returns whether the Welcome is outstanding while the node completes other handshakes of this
+   * process. The node is then busy and not silent, and more connections would only slow it.
+   */
+  default boolean isDelayedByOtherHandshakes() {
+    return false;
+  }
+
   /** Receives the events of one connection. */
   interface Listener {
     void handleWelcome(Welcome welcome);

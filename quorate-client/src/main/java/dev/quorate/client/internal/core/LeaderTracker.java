@@ -107,7 +107,8 @@ final class LeaderTracker {
   boolean isFailing(long nowNanos) {
     return leader != null
         ? !isAvailable()
-        : hasProbeFailed || (roundCount > 0 && nowNanos - searchStartNanos >= SILENCE_NANOS);
+        : (hasProbeFailed || (roundCount > 0 && nowNanos - searchStartNanos >= SILENCE_NANOS))
+            && !isAnyProbeDelayed();
   }
 
   /** Returns the last node that led or was named as leader, or {@link ClusterView#NO_NODE}. */
@@ -156,6 +157,9 @@ final class LeaderTracker {
     if (leader != null && !isAvailable()) {
       view.suspectAddress(leader.address, nowNanos);
     }
+    if (roundCount > 0) {
+      preferPresumedLeader();
+    }
     for (int index = probes.size() - 1; index >= 0; index--) {
       probes.get(index).checkTimeouts(nowNanos);
     }
@@ -185,9 +189,14 @@ final class LeaderTracker {
       startProbe(presumedLeader, nowNanos);
       return;
     }
-    view.listReplicaAddresses(groupId).forEach(address -> startProbe(address, nowNanos));
+    List<ServerAddress> addresses = new ArrayList<>(view.listReplicaAddresses(groupId));
     if (nowNanos - searchStartNanos >= SILENCE_NANOS) {
-      startProbe(view.getAnyAddress(environment.nextRandomLong()), nowNanos);
+      addresses.add(view.getAnyAddress(environment.nextRandomLong()));
+    }
+    for (ServerAddress address : addresses) {
+      if (address.equals(presumedLeader) || hasStandby(address) || !isAnyProbeDelayed()) {
+        startProbe(address, nowNanos);
+      }
     }
   }
 
@@ -226,6 +235,33 @@ final class LeaderTracker {
       }
     }
     followers.forEach(address -> probes.add(new Link(address, nowNanos)));
+  }
+
+  private boolean isAnyProbeDelayed() {
+    return probes.stream().anyMatch(probe -> probe.connection.isDelayedByOtherHandshakes());
+  }
+
+  private boolean hasStandby(ServerAddress address) {
+    return probes.stream().anyMatch(probe -> probe.isRedirected && probe.address.equals(address));
+  }
+
+  /** A restarted cluster returns to its previous leaders, so one handshake usually suffices. */
+  private void preferPresumedLeader() {
+    ServerAddress address = view.findAddress(getPresumedLeaderNodeId());
+    if (address != null
+        && listHandshakes(address).stream()
+            .anyMatch(probe -> probe.connection.isDelayedByOtherHandshakes())) {
+      closeDelayedProbes(address);
+    }
+  }
+
+  /** Leaves the handshakes of a busy node to the clients that still have no leader. */
+  private void closeDelayedProbes(@Nullable ServerAddress retainedAddress) {
+    for (Link probe : List.copyOf(probes)) {
+      if (!probe.address.equals(retainedAddress) && probe.connection.isDelayedByOtherHandshakes()) {
+        probe.closeProbe();
+      }
+    }
   }
 
   private boolean isAwaitingPresumedLeader(long nowNanos) {
@@ -314,6 +350,7 @@ final class LeaderTracker {
 
   /** Keeps only the probes that can be standbys of a connected leader. */
   private void endSearch() {
+    closeDelayedProbes(/* retainedAddress= */ null);
     for (Link probe : List.copyOf(probes)) {
       if (leader == null || probe.relayAddress != null || probe.address.equals(leader.address)) {
         probe.closeProbe();
@@ -393,6 +430,9 @@ final class LeaderTracker {
     }
 
     void checkTimeouts(long nowNanos) {
+      if (connection.isDelayedByOtherHandshakes()) {
+        activeNanos = nowNanos;
+      }
       if (!isRedirected && nowNanos - activeNanos >= SILENCE_NANOS) {
         view.suspectAddress(address, nowNanos);
         // The oldest handshake is nearest to completion, however slow the node is.

@@ -39,6 +39,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private @Nullable Channel channel;
 
   private @Nullable SslHandler tlsHandler;
+  private HandshakeGate.@Nullable Handshake handshake;
   private boolean isWelcomed;
   private boolean hasFailed;
   private boolean isClosed;
@@ -65,6 +66,32 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     if (hasFailed || isClosed) {
       return;
     }
+    if (credentials == null) {
+      connect(bootstrap, resolvedAddress);
+    } else {
+      handshake =
+          credentials
+              .getGate(route == null ? address : route.relayAddress())
+              .requestHandshake(() -> eventLoop.execute(() -> connect(bootstrap, resolvedAddress)));
+    }
+  }
+
+  @Override
+  public boolean isDelayedByOtherHandshakes() {
+    return handshake != null && handshake.isDelayedByOthers();
+  }
+
+  private void endHandshake(boolean hasSucceeded) {
+    if (handshake != null) {
+      handshake.endHandshake(hasSucceeded);
+      handshake = null;
+    }
+  }
+
+  private void connect(Bootstrap bootstrap, InetSocketAddress resolvedAddress) {
+    if (isClosed) {
+      return;
+    }
     ChannelHandler handler = route == null ? this : new TunnelHandler(route, credentials, this);
     ChannelFuture connecting = bootstrap.clone().handler(handler).connect(resolvedAddress);
     channel = connecting.channel();
@@ -84,6 +111,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   @Override
   public void close() {
     isClosed = true;
+    endHandshake(/* hasSucceeded= */ false);
     if (channel != null && channel.isRegistered()) {
       // The node would report the alert that cancels a handshake as a TLS failure.
       ChannelHandlerContext tls =
@@ -107,12 +135,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
-    if (tlsHandler != null && event instanceof SslHandshakeCompletionEvent handshake) {
-      if (handshake.isSuccess()) {
+    if (tlsHandler != null && event instanceof SslHandshakeCompletionEvent result) {
+      if (result.isSuccess()) {
         TlsCredentials.verifyNodeRole(tlsHandler.engine().getSession());
         writeHello();
       } else {
-        fail("the TLS handshake failed: " + handshake.cause());
+        fail("the TLS handshake failed: " + result.cause());
       }
     }
   }
@@ -141,6 +169,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       listener.handleReplies(ReplyBatch.parseFrom(frame));
     } else {
       isWelcomed = true;
+      endHandshake(/* hasSucceeded= */ true);
       listener.handleWelcome(Welcome.parseFrom(frame));
     }
   }

@@ -1,5 +1,7 @@
 package dev.quorate.client.internal.netty;
 
+import dev.quorate.client.ServerAddress;
+import java.util.Map;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ClientRuntime;
 import dev.quorate.client.ErrorCode;
@@ -59,6 +61,8 @@ public final class NettyRuntime implements ClientRuntime {
 
   /** Runs the cryptography of TLS handshakes, which would delay the timeouts of a whole loop. */
   private final ThreadPoolExecutor handshakeExecutor;
+
+  private final Map<ServerAddress, HandshakeGate> handshakeGates = new ConcurrentHashMap<>();
 
   /** Makes close wait for connects in progress, which need the loops. */
   private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
@@ -187,7 +191,11 @@ public final class NettyRuntime implements ClientRuntime {
         bootstrap,
         resolver,
         lookup,
-        tls == null ? null : new TlsCredentials(tls, handshakeExecutor));
+        tls == null ? null : new TlsCredentials(tls, handshakeExecutor, this::getHandshakeGate));
+  }
+
+  private HandshakeGate getHandshakeGate(ServerAddress address) {
+    return handshakeGates.computeIfAbsent(address, absent -> new HandshakeGate(System::nanoTime));
   }
 
   private void startShutdown() {

@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.netty;
 
+import java.util.function.Function;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ServerAddress;
 import io.netty.buffer.ByteBufAllocator;
@@ -28,6 +29,7 @@ final class TlsCredentials {
 
   private final ClientConfig.Tls files;
   private final Executor handshakeExecutor;
+  private final Function<ServerAddress, HandshakeGate> gates;
 
   /** Those that the first certificate did not meet. This cluster may not have them. */
   private final Set<CertificateRequirement> ignoredRequirements;
@@ -37,12 +39,17 @@ final class TlsCredentials {
   private SslContext context;
 
   /** Throws {@link IllegalArgumentException} if a file is unreadable or invalid. */
-  TlsCredentials(ClientConfig.Tls files, Executor handshakeExecutor) {
+  TlsCredentials(ClientConfig.Tls files, Executor handshakeExecutor, Function<ServerAddress, HandshakeGate> gates) {
+    this.gates = gates;
     this.files = files;
     this.handshakeExecutor = handshakeExecutor;
     modificationTimesMs = readModificationTimes(files);
     context = createContext(files);
     ignoredRequirements = CertificateRequirement.findUnmetRequirements(files);
+  }
+
+  HandshakeGate getGate(ServerAddress address) {
+    return gates.apply(address);
   }
 
   SslHandler createHandler(ByteBufAllocator allocator, ServerAddress address) {
