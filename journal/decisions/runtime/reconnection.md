@@ -92,6 +92,16 @@ The test is 500 TLS clients, SQLite and three nodes on six cores, started cold a
 
 A limit per node across all groups would bound the handshakes further. I did not build it, because two handshakes that a split interrupts would then block every group until TCP retransmits.
 
+## 4,000 connections
+
+After a restart of three nodes with 1,334 clients in one process, on saturated cores, the search still did not converge. Every client probed all three replicas, added a second handshake to each after 1 s, and replaced that every 3 s.
+All of them shared the processors, so none completed in time: the process had 9,111 open connections where 1,334 were needed.
+
+A process now runs at most 32 handshakes with one node, and queues the rest. A queued one costs nothing to close. While that queue advances, its node counts as busy and not as silent: the client opens no other handshake, stays in its group, and prefers its previous leader.
+The limit that I had rejected above is safe because a stalled handshake gives up its permit after 1 s, and a queue that has not advanced for 500 ms delays no other probe.
+
+[The measurements](../../measurements/cluster-operations.md#reconnection) compare both. Clients in separate processes do not share a queue; they have their own processors, and the nodes' `HandshakeQueue` skips the closed ones.
+
 ## A new leader announces itself
 
 It answers the last ping of each standby connection again, and the client adopts any answer of a higher term. That needs no new message. In two alternating pairs of runs at 40,000/s with `memory`,

@@ -3,6 +3,7 @@ package dev.quorate.cli;
 import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.ClusterDescription;
+import dev.quorate.server.admin.GroupAdmin;
 import dev.quorate.server.admin.MembershipAdmin;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
@@ -132,6 +133,10 @@ final class NodeCommand {
     /** Runs the operation and returns a sentence about the result. */
     abstract String changeMembership(MembershipAdmin admin) throws IOException;
 
+    final GroupAdmin createGroupAdmin() throws IOException {
+      return new GroupAdmin(cluster.createAdminClient(), Duration.ofSeconds(stepTimeoutS));
+    }
+
     @Override
     public final Integer call() throws IOException {
       List<MembershipAdmin.Change> changes = new ArrayList<>();
@@ -192,10 +197,21 @@ final class NodeCommand {
 
   @Command(
       name = "rebalance",
-      description = "Restore every group's replica count and even out the reachable nodes.")
+      description = {
+        "Restore every group's replica count and even out the reachable nodes.",
+        "First move busy resources that share a group."
+      })
   static final class Rebalance extends MembershipSubcommand {
+    @Option(names = "--keep-resources", description = "Move only replicas.")
+    private boolean keepsResources;
+
     @Override
     String changeMembership(MembershipAdmin admin) throws IOException {
+      if (!keepsResources) {
+        createGroupAdmin()
+            .separateBusyResources(
+                (name, groupId) -> printProgress("Moved " + name + " to group " + groupId));
+      }
       admin.rebalanceReplicas();
       return "The replicas are balanced.";
     }

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       ActionsCommand.class,
       ResourcesCommand.class,
       NodeCommand.class,
+      GroupsCommand.class,
       RepairCommand.class,
       FormatCommand.class,
       CertificatesCommand.class,

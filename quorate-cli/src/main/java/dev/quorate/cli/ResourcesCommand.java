@@ -2,6 +2,7 @@ package dev.quorate.cli;
 
 import dev.quorate.coordinator.GroupInspector.DeclarationsView;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.server.admin.GroupAdmin;
 import dev.quorate.server.admin.ResourceAdmin;
 import dev.quorate.server.admin.ResourceStatus;
 import java.io.IOException;
@@ -17,10 +18,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "resources",
-    description = "List, show, rebind and retire the cluster's databases.",
+    description = "List, show, move, rebind and retire the cluster's databases.",
     subcommands = {
       ResourcesCommand.ListResources.class,
       ResourcesCommand.Show.class,
+      ResourcesCommand.Move.class,
       ResourcesCommand.Rebind.class,
       ResourcesCommand.Retire.class
     })
@@ -43,10 +45,12 @@ final class ResourcesCommand {
                   each ->
                       List.of(
                           each.name(),
+                          each.groupId(),
                           each.instanceCount(),
                           each.backlogCount(),
                           each.conflictCount()),
                   "RESOURCE",
+                  "GROUP",
                   "INSTANCES",
                   "BACKLOG",
                   "CONFLICTS"));
@@ -91,6 +95,32 @@ final class ResourcesCommand {
     private void printLines(String title, List<String> lines) {
       getOutput().println(title + (lines.isEmpty() ? ": none" : ":"));
       lines.forEach(line -> getOutput().println("  " + line));
+    }
+  }
+
+  @Command(
+      name = "move",
+      description = {
+        "Give a resource to another group, with its locks and pending work.",
+        "Its requests wait meanwhile, and none fails."
+      })
+  static final class Move extends ReportingSubcommand {
+    @Mixin private final ClusterOptions cluster = new ClusterOptions();
+
+    @Parameters(index = "0", paramLabel = "RESOURCE", description = "The resource's name.")
+    private String resourceName = "";
+
+    @Parameters(index = "1", paramLabel = "GROUP", description = "The id of its new group.")
+    private int groupId;
+
+    @Override
+    public Integer call() throws IOException {
+      new GroupAdmin(cluster.createAdminClient(), LEADER_TIMEOUT)
+          .moveResource(new ResourceName(resourceName), groupId);
+      printResult(
+          Map.of("resource", resourceName, "group_id", groupId),
+          () -> getOutput().println(resourceName + " belongs to group " + groupId + "."));
+      return ExitCode.OK;
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.quorate.cli;
 
 import dev.quorate.protocol.FormatVersions;
-import dev.quorate.protocol.ResourceName;
 import dev.quorate.server.admin.AdminCodec;
 import dev.quorate.server.admin.ClusterFormat;
 import dev.quorate.server.admin.ClusterStatus;
@@ -151,8 +150,8 @@ final class StatusCommand extends Subcommand {
 
   /** Only the leader of a resource's group knows its instances. */
   private static String describeInstanceCount(ClusterStatus status, ResourceStatus resource) {
-    int groupId = new ResourceName(resource.name()).computeGroupId(status.groups().size());
-    return status.groups().get(groupId).hasLeader()
+    return status.groups().stream()
+            .anyMatch(group -> group.hasLeader() && group.resources().contains(resource))
         ? String.valueOf(resource.instanceCount())
         : "no leader";
   }

@@ -8,6 +8,9 @@ public interface ClientConnection {
   /** Sends one frame. Does nothing if the connection is closed. */
   void send(ReplyBatch replies);
 
+  /** Ends the connection, so that the client repeats its unanswered requests on another one. */
+  void disconnect();
+
   /** Returns whether the client's credentials cover {@code resource}. */
   boolean isAuthorized(ResourceName resource);
 

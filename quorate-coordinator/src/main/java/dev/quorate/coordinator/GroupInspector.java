@@ -170,4 +170,27 @@ public interface GroupInspector {
    */
   record DeclarationsView(
       long version, List<String> declarations, @Nullable List<String> proposedDeclarations) {}
+
+  /** Returns what this group knows of the owner. Only the owner's own answer is current. */
+  LocationView locateResource(ResourceName name);
+
+  /** Moves a resource that has had {@code epoch} moves. Repeat the call until it is done. */
+  ResourceChange moveResource(ResourceName name, int epoch, int targetGroupId);
+
+  /** Makes the group to which a resource has moved its owner, after that has lost the move. */
+  void repeatMove(ResourceName name);
+
+  /** Returns, for each resource, the requests that this leader has served. */
+  List<RequestCountView> listRequestCounts();
+
+  /**
+   * Where a resource is.
+   *
+   * @param epoch the number of its moves
+   * @param isMoving whether the owner may not have installed it yet
+   */
+  record LocationView(int ownerGroupId, int epoch, boolean isMoving) {}
+
+  /** The load of one resource. */
+  record RequestCountView(String resourceName, long requestCount) {}
 }

@@ -3,6 +3,7 @@ package dev.quorate.coordinator;
 import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.protocol.Batching;
+import dev.quorate.protocol.wire.Topology;
 
 /**
  * What a {@code GroupCoordinator} needs from the node that hosts it. Every call, in either
@@ -47,6 +48,16 @@ public interface GroupRuntime {
    * force, logs it before it serves them.
    */
   int getClusterFormatVersion();
+
+  /** Returns the number of groups that clients may use, or 0 for the founding number. */
+  default int getGroupCount() {
+    return 0;
+  }
+
+  /** Returns the node's view of the cluster, for a client that must reach another group. */
+  default Topology getTopology() {
+    return Topology.getDefaultInstance();
+  }
 
   /** Returns the budget that all groups of the node share. */
   MemoryBudget getMemoryBudget();

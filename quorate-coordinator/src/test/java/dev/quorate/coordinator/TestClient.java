@@ -24,6 +24,7 @@ class TestClient implements ClientConnection {
   private final Map<Long, Reply> replies = new HashMap<>();
   private long nextRequestId;
   ReplyBatch lastFrame;
+  boolean isDisconnected;
   DeclarationSet declarations = DeclarationSet.getDefaultInstance();
 
   /** While set, each request gets the valid signature of its transaction. */
@@ -100,10 +101,18 @@ class TestClient implements ClientConnection {
 
   @Override
   public void send(ReplyBatch batch) {
+    if (isDisconnected) {
+      return;
+    }
     lastFrame = batch;
     batch.getDeclarationSetsMap().values().forEach(set -> declarations = set);
     batch.getRepliesList().forEach(reply -> recordReply(reply.getRequestId(), reply));
     batch.getSucceededRequestIdsList().forEach(id -> recordReply(id, Reply.getDefaultInstance()));
+  }
+
+  @Override
+  public void disconnect() {
+    isDisconnected = true;
   }
 
   @Override

@@ -33,6 +33,19 @@ final class TestInstance extends TestClient {
     attach(resource.value());
   }
 
+  /** Connects to the presumed owner of a resource that has had {@code epoch} moves. */
+  TestInstance(TestCluster cluster, int groupId, ResourceName resource, int epoch) {
+    super(cluster, groupId);
+    this.resource = resource;
+    call(
+        (batch, id) ->
+            batch
+                .addAttachesBuilder()
+                .setRequestId(id)
+                .setResourceName(resource.value())
+                .setEpoch(epoch));
+  }
+
   static ResourceName findName(String prefix, int groupId) {
     return IntStream.range(0, TestCluster.GROUP_COUNT)
         .mapToObj(index -> new ResourceName(prefix + index))

@@ -23,6 +23,9 @@ record TestSignatures(int groupCount, IntFunction<GroupCoordinator> coordinators
     for (var request : batch.getLockChecksBuilderList()) {
       request.setTransactionSignature(computeSignature(request.getTransactionId()));
     }
+    for (var request : batch.getPhaseTwoWaitsBuilderList()) {
+      request.setTransactionSignature(computeSignature(request.getTransactionId()));
+    }
     return batch.build();
   }
 

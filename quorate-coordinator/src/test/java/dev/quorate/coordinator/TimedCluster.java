@@ -73,6 +73,11 @@ final class TimedCluster {
       this.group = group;
     }
 
+    @Override
+    public void disconnect() {
+      throw new AssertionError("No resource moves in this cluster");
+    }
+
     /** Sends the batch that {@code request} creates for a new request id. */
     void call(LongFunction<RequestBatch.Builder> request, Consumer<Reply> onReply) {
       callbacks.put(++lastRequestId, onReply);

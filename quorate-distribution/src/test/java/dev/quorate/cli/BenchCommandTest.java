@@ -34,6 +34,7 @@ class BenchCommandTest extends EndToEndFixture {
         "service_faults.toml --participants=memory --nodes=4",
         "service_faults.toml --participants=postgresql",
         "failover_backlog.toml",
+        "growth.toml --participants=postgresql",
         "contention.toml --participants=mariadb",
       })
   void shortWorkloadIsSafe(String arguments) throws IOException {

@@ -1,11 +1,13 @@
 package dev.quorate.raft;
 
+import com.google.protobuf.ByteString;
 import dev.quorate.raft.message.Acknowledgement;
 import dev.quorate.raft.message.Message;
 import dev.quorate.raft.message.MessageBody;
 import dev.quorate.raft.storage.GroupStorage;
 import dev.quorate.raft.storage.LogChannel;
 import dev.quorate.raft.storage.RecoveredState;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +34,12 @@ record ReplicaContext(
     RaftLog log = new RaftLog(storage, state);
     HardState hardState = new HardState(storage, state, log);
     boolean isEmpty = hardState.getIncarnation() == Member.NO_INCARNATION;
-    if (state.recoveryReason().isPresent()) {
+    if (isEmpty && options.firstTerm() != 0) {
+      hardState.startNewIncarnation(random);
+      hardState.advanceTerm(options.firstTerm());
+      Member founder = new Member(options.nodeId(), hardState.getIncarnation(), ByteString.EMPTY);
+      log.appendMembership(options.firstTerm(), 0, new Membership(List.of(founder)));
+    } else if (state.recoveryReason().isPresent()) {
       LOGGER.info(
           "Group {} does not vote until a leader has caught it up: {}",
           options.groupId(),

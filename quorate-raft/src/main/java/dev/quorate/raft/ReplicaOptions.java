@@ -9,13 +9,16 @@ package dev.quorate.raft;
  *     replica waits for a leader.
  * @param firstLeaderNodeId the founder that starts the first election at once, while the others
  *     wait; 0 for none
+ * @param firstTerm if not 0, an empty replica starts a new group in this term, as its only voter.
+ *     The caller must know that no other replica of the group has a log.
  */
 public record ReplicaOptions(
     int groupId,
     int nodeId,
     Membership foundingMembership,
     int firstLeaderNodeId,
-    RaftSettings settings) {
+    RaftSettings settings,
+    long firstTerm) {
 
   public ReplicaOptions {
     if (groupId < 0 || nodeId < 1) {
@@ -24,7 +27,17 @@ public record ReplicaOptions(
     }
   }
 
+  public ReplicaOptions(
+      int groupId,
+      int nodeId,
+      Membership foundingMembership,
+      int firstLeaderNodeId,
+      RaftSettings settings) {
+    this(groupId, nodeId, foundingMembership, firstLeaderNodeId, settings, /* firstTerm= */ 0);
+  }
+
   public ReplicaOptions withSettings(RaftSettings value) {
-    return new ReplicaOptions(groupId, nodeId, foundingMembership, firstLeaderNodeId, value);
+    return new ReplicaOptions(
+        groupId, nodeId, foundingMembership, firstLeaderNodeId, value, firstTerm);
   }
 }

@@ -89,8 +89,12 @@ public final class OfflineRecovery {
   public void recoverGroups(Collection<Integer> groupIds, Map<Integer, Long> peerTerms)
       throws IOException, InterruptedException {
     Set<Integer> remainingIds = new TreeSet<>(groupIds);
+    int groupCount =
+        Math.max(
+            config.cluster().groupCount(),
+            DataDirectory.getGroupCount(NodeMetadata.parseFrom(readContent().metadata())));
     for (int groupId : remainingIds) {
-      if (groupId < 0 || groupId >= config.cluster().groupCount()) {
+      if (groupId < 0 || groupId >= groupCount) {
         throw new IllegalArgumentException("The cluster has no group " + groupId);
       }
     }

@@ -12,6 +12,7 @@ import dev.quorate.server.transport.NodeRuntime;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -48,17 +49,27 @@ public final class QuorateServer implements AutoCloseable {
                 .daemon()
                 .uncaughtExceptionHandler((thread, cause) -> handleFailure(cause))
                 .factory());
-    runtime =
-        new NodeRuntime(config, environment.channelCustomizer(), background, this::handleFailure);
+    AtomicReference<@Nullable DataDirectory> opened = new AtomicReference<>();
+    NodeRuntime.StorageOpener opener =
+        () -> {
+          DataDirectory directory =
+              DataDirectory.open(
+                  config, environment.disk(), new SecureRandom(), background, this::handleFailure);
+          opened.set(directory);
+          return directory.getGroupCount();
+        };
     try {
-      dataDirectory =
-          DataDirectory.open(
-              config, environment.disk(), new SecureRandom(), background, this::handleFailure);
+      runtime =
+          new NodeRuntime(
+              config, environment.channelCustomizer(), background, opener, this::handleFailure);
     } catch (IOException | RuntimeException e) {
-      runtime.close();
+      if (opened.get() instanceof DataDirectory directory) {
+        directory.close();
+      }
       background.shutdown();
       throw e;
     }
+    dataDirectory = Objects.requireNonNull(opened.get());
   }
 
   /** Prepares the empty data directory of a founding node of a new cluster. */

@@ -39,6 +39,7 @@ public final class Leader {
   private final TransactionAuthority authority;
   private final SignedRequestHandlers signed;
   private final CarriedAcquires carriedAcquires;
+  private final ResourceMover mover;
 
   /** Takes over {@code state}, to which every entry of earlier terms has been applied. */
   public Leader(LeaderContext.Environment environment, GroupState state, long term) {
@@ -66,6 +67,7 @@ public final class Leader {
     authority = new TransactionAuthority(context, transactionSigner);
     signed = new SignedRequestHandlers(authority, home, resource);
     carriedAcquires = new CarriedAcquires(home, resource.locks, signed.acquireHandler);
+    mover = new ResourceMover(context, resource, this::closeSession);
     state.setObservers(home, resource, deliveries);
     context.channels.announceLeadership();
   }
@@ -110,6 +112,9 @@ public final class Leader {
     ClientSession session = sessions.getOrCreate(connection);
     prefetchRequests(batch);
     session.startRequestBatch(batch, queueDelayMs);
+    if (batch.getRequestsTopology()) {
+      session.putTopology(context.runtime.getTopology());
+    }
     recordQueueDelay(batch, queueDelayMs + home.getAdmission().computeLogQueueDelayMs());
     int requestCount =
         handleEach(session, batch.getAttachesList(), resource.resources::handleAttach)
@@ -170,11 +175,13 @@ public final class Leader {
     }
     resource.handleLockMessages(message);
     authority.handleGroupMessage(message);
+    mover.handleGroupMessage(message);
   }
 
   public void handleLeaderChange(int groupId) {
     context.channels.get(groupId).scheduleRetransmission();
     home.getScan().requestReport(groupId);
+    mover.scheduleRetransmission();
   }
 
   /** Ends the turn. The entry is appended before the enlistments of its branches are sent (R1). */
@@ -182,6 +189,7 @@ public final class Leader {
     context.updateTime();
     raiseFormatVersion(context.runtime.getClusterFormatVersion());
     authority.flush();
+    mover.flush();
     resource.flush();
     home.flush();
     if (!context.proposals.mayDeferFlush(context.nowMs)
@@ -200,7 +208,7 @@ public final class Leader {
 
   public GroupInspector createInspector() {
     context.updateTime();
-    return new LeaderInspector(context, resource);
+    return new LeaderInspector(context, resource, mover);
   }
 
   /** Counts the requests that wait for dependencies and are not queued for a key. */
@@ -249,6 +257,11 @@ public final class Leader {
       sum += context.enlistedBranches.prefetchEntry(batch.getVotes(index).getTransactionId());
     }
     context.prefetchChecksum = sum;
+  }
+
+  private void closeSession(ClientSession session) {
+    handleConnectionClosed(session.connection);
+    session.connection.disconnect();
   }
 
   /** Reports the wait of each begin and lock request to the home group of its transaction. */

@@ -38,8 +38,10 @@ final class LeaderInspector implements GroupInspector {
 
   private final LeaderContext context;
   private final ResourceLeader leader;
+  private final ResourceMover mover;
 
-  LeaderInspector(LeaderContext context, ResourceLeader leader) {
+  LeaderInspector(LeaderContext context, ResourceLeader leader, ResourceMover mover) {
+    this.mover = mover;
     this.context = context;
     this.leader = leader;
   }
@@ -227,6 +229,9 @@ final class LeaderInspector implements GroupInspector {
 
   @Override
   public ResourceChange retireResource(ResourceName name, boolean discardsOrders) {
+    if (context.state.getLocations().hasLeft(name.computeId())) {
+      return new ResourceChange(/* isDone= */ false, name + " has just moved; repeat the command");
+    }
     Resource state = context.state.findResource(name.computeId());
     AttachedResource resource = leader.resources.find(name.computeId());
     return new ResourceChange(
@@ -234,6 +239,28 @@ final class LeaderInspector implements GroupInspector {
         resource != null && resource.state.equals(state)
             ? leader.resources.retireResource(resource, discardsOrders)
             : null);
+  }
+
+  @Override
+  public LocationView locateResource(ResourceName name) {
+    return mover.locateResource(name);
+  }
+
+  @Override
+  public ResourceChange moveResource(ResourceName name, int epoch, int targetGroupId) {
+    return mover.moveResource(name, epoch, targetGroupId);
+  }
+
+  @Override
+  public void repeatMove(ResourceName name) {
+    mover.repeatMove(name);
+  }
+
+  @Override
+  public List<RequestCountView> listRequestCounts() {
+    return leader.resources.getAll().stream()
+        .map(each -> new RequestCountView(each.state.getName().value(), each.requestCount))
+        .toList();
   }
 
   @Override

@@ -38,12 +38,12 @@ final class ResourceLeader implements ResourceObserver {
   final VoteRelay votes;
   final PhaseTwoWaits phaseTwoWaits;
   final EarlierCommands earlierCommands;
+  final OrphanSweep orphanSweep;
 
   private final LeaderContext context;
   private final DeadlockDetector deadlockDetector;
   private final WaitMonitor waitMonitor;
   private final PriorityQueries priorityQueries;
-  private final OrphanSweep orphanSweep;
   private final ScanResponder scanResponder;
 
   ResourceLeader(LeaderContext context) {

@@ -12,6 +12,7 @@ import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -30,7 +31,7 @@ final class TransactionAuthority {
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 24;
 
   private final LeaderContext context;
-  private final @Nullable TransactionSigner[] signersByGroupId;
+  private @Nullable TransactionSigner[] signersByGroupId;
   private final Map<Integer, Queue<DeferredRequest>> deferredByGroupId = new TreeMap<>();
   private long deferredBytes;
   private long nextKeyRequestMs;
@@ -63,6 +64,7 @@ final class TransactionAuthority {
       sendKey(groupId);
     }
     if (!message.getSigningKey().isEmpty() && groupId != context.groupId) {
+      ensureCapacity(groupId);
       signersByGroupId[groupId] = new TransactionSigner(message.getSigningKey());
       if (deferredByGroupId.remove(groupId) instanceof Queue<DeferredRequest> requests) {
         for (DeferredRequest request : requests) {
@@ -100,6 +102,7 @@ final class TransactionAuthority {
       return;
     }
     int homeGroupId = TransactionIds.getGroupId(transactionId);
+    ensureCapacity(homeGroupId);
     TransactionSigner signer = signersByGroupId[homeGroupId];
     if (signer == null) {
       deferRequest(
@@ -118,6 +121,12 @@ final class TransactionAuthority {
           Status.PERMISSION_DENIED,
           "The signature is not that of transaction %s; join it with its header value"
               .formatted(TransactionIds.format(transactionId)));
+    }
+  }
+
+  private void ensureCapacity(int groupId) {
+    if (groupId >= signersByGroupId.length) {
+      signersByGroupId = Arrays.copyOf(signersByGroupId, groupId + 1);
     }
   }
 

@@ -14,7 +14,7 @@ public final class EntryClock {
     return index;
   }
 
-  long getTimeMs() {
+  public long getTimeMs() {
     return timeMs;
   }
 }

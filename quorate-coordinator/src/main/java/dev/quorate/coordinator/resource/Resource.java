@@ -17,6 +17,7 @@ import dev.quorate.coordinator.resource.Participation.Pending;
 import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.Status;
@@ -326,12 +327,12 @@ public final class Resource {
   }
 
   /** Ignores {@code change} if another change or a branch has preceded it in the log. */
-  public void changeDeclarations(DeclarationChange change) {
+  public void changeDeclarations(DeclarationChange change, int epoch) {
     if (change.getExpectedVersion() == declarations.getVersion()
         && canDeclare(change.getContent())) {
       declarations =
           DeclarationSet.newBuilder()
-              .setVersion(clock.getIndex())
+              .setVersion(ResourceEpochs.addEpoch(epoch, clock.getIndex()))
               .setPreviousVersion(declarations.getVersion())
               .setContent(change.getContent())
               .build();

@@ -11,5 +11,8 @@ public interface DeliveryObserver {
 
   default void onLateVote(int voteIndex) {}
 
+  /** The outcome had no effect, and must be repeated to {@code groupId} (G4). */
+  default void onResolveRedirected(int resolveIndex, int groupId) {}
+
   default void onDeliveryApplied(Delivery delivery) {}
 }

@@ -65,6 +65,7 @@ public final class GroupState {
 
   private final TransactionTable transactions;
   private final EntryPrefetcher prefetcher;
+  private final ResourceLocations locations;
   private final Long2ObjectMap<Resource> resources = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Resource> preparedResources = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<ConflictResolution> conflictResolutions = new ArrayDeque<>();
@@ -91,6 +92,7 @@ public final class GroupState {
   GroupState(TransactionTable transactions) {
     this.transactions = transactions;
     this.prefetcher = new EntryPrefetcher(this, transactions);
+    locations = new ResourceLocations(this, transactions.getGroupId());
   }
 
   public void setObservers(
@@ -122,8 +124,11 @@ public final class GroupState {
       transactions.skipSequences(commands.getTermStart().getWallTimeMs());
     }
     transactions.startCommands(commands.getFormatVersion());
+    for (int moveIndex = 0; moveIndex < commands.getResourceLocationsCount(); moveIndex++) {
+      locations.applyCommand(commands.getResourceLocations(moveIndex));
+    }
     for (int idIndex = 0; idIndex < commands.getRetiredResourceIdsCount(); idIndex++) {
-      removeResource(commands.getRetiredResourceIds(idIndex));
+      var _ = removeResource(commands.getRetiredResourceIds(idIndex));
     }
     for (int nameIndex = 0; nameIndex < commands.getRegisteredResourceNamesCount(); nameIndex++) {
       String name = commands.getRegisteredResourceNames(nameIndex);
@@ -202,6 +207,10 @@ public final class GroupState {
     return transactions;
   }
 
+  public ResourceLocations getLocations() {
+    return locations;
+  }
+
   public @Nullable Resource findResource(long resourceId) {
     return resources.get(resourceId);
   }
@@ -214,6 +223,7 @@ public final class GroupState {
     Resource resource =
         preparedResources.computeIfAbsent(
             name.computeId(), _ -> new Resource(name, clock, 0, 0, 0, 0));
+    locations.inheritCheckpointOffset(resource);
     // A retired resource of this name took its undo history with it.
     resource.getUndoHistory().raiseFloor(lastRetirementIndex);
     return resource;
@@ -309,8 +319,14 @@ public final class GroupState {
     for (int index = 0; index < outcomeEnds.length; index++) {
       Delivery delivery = commands.getDeliveries(index);
       applyMemberCommands(delivery);
-      while (outcomeIndex < outcomeEnds[index]) {
-        applyOutcome(outcomes.get(outcomeIndex++), commands.getFormatVersion());
+      for (int resolveIndex = 0; outcomeIndex < outcomeEnds[index]; resolveIndex++) {
+        Resolve outcome = outcomes.get(outcomeIndex++);
+        if (locations.hasLeft(outcome.resourceId())) {
+          deliveryObserver.onResolveRedirected(
+              resolveIndex, locations.getRedirectGroupId(outcome.resourceId()));
+        } else {
+          applyOutcome(outcome, commands.getFormatVersion());
+        }
       }
       deliveryObserver.onDeliveryApplied(delivery);
     }
@@ -456,7 +472,8 @@ public final class GroupState {
     }
     for (int changeIndex = 0; changeIndex < commands.getDeclarationChangesCount(); changeIndex++) {
       DeclarationChange change = commands.getDeclarationChanges(changeIndex);
-      getResource(change.getResourceId()).changeDeclarations(change);
+      getResource(change.getResourceId())
+          .changeDeclarations(change, locations.getEpoch(change.getResourceId()));
     }
     List<Acquire> acquires = new ArrayList<>();
     for (WordReader words = new WordReader(commands.getAcquires()); words.hasNext(); ) {
@@ -516,16 +533,21 @@ public final class GroupState {
     }
   }
 
-  private void removeResource(long resourceId) {
-    if (resources.remove(resourceId) instanceof Resource removed) {
+  @Nullable Resource removeResource(long resourceId) {
+    Resource removed = resources.remove(resourceId);
+    if (removed != null) {
       lastRetirementIndex = clock.getIndex();
       recentUndoBytes -= removed.getRecentUndoBytes();
       undoneKeyCount -= removed.getUndoHistory().getKeyCount();
       conflictResolutions.removeIf(resolution -> resolution.getResourceId() == resourceId);
     }
+    return removed;
   }
 
-  /** A request that was in progress when its resource was retired is applied to an empty one. */
+  /**
+   * A request that was in progress when its resource was retired or frozen is applied to an empty
+   * one.
+   */
   private Resource getResource(long resourceId) {
     Resource resource = resources.get(resourceId);
     if (resource == null) {

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.state;
 
+import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.format.SnapshotHeader;
 import dev.quorate.coordinator.format.SnapshotPage;
 import dev.quorate.coordinator.format.StoredOutcomeSegment;
@@ -13,6 +14,7 @@ import dev.quorate.protocol.ResourceName;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +54,7 @@ public final class SnapshotReader {
     header.getTermStartsList().forEach(state.getTermHistory()::addTerm);
     state.setIndexJump(header.getRecoveryIndex(), header.getIndexOffset());
     header.getHomeTermsList().forEach(state::raiseHomeTerm);
+    header.getResourceLocationsList().forEach(state.getLocations()::putLocation);
 
     List<Transaction> transactions = new ArrayList<>();
     Map<Resource, List<Participation>> participationsByResource = new LinkedHashMap<>();
@@ -67,11 +70,6 @@ public final class SnapshotReader {
       }
       if (page.hasResource()) {
         resource = createResource(page.getResource(), state.getClock());
-        resource.setBinding(page.getResource().getBinding());
-        resource.restoreDeclarations(SnapshotRecords.decodeDeclarations(page.getResource()));
-        if (page.getResource().hasLastLossMs()) {
-          resource.setLastLossMs(page.getResource().getLastLossMs());
-        }
         state.addResource(resource);
       }
       if (resource != null) {
@@ -87,14 +85,38 @@ public final class SnapshotReader {
     return state;
   }
 
+  /** Reverses {@link SnapshotWriter#encodeResource}. */
+  static Resource decodeResource(ByteString pages, EntryClock clock) {
+    try (InputStream input = pages.newInput()) {
+      Resource resource = createResource(readPage(input).getResource(), clock);
+      List<Participation> participations = new ArrayList<>();
+      for (SnapshotPage page; (page = SnapshotPage.parseDelimitedFrom(input)) != null; ) {
+        page.getParticipationsList()
+            .forEach(each -> participations.add(SnapshotRecords.decode(each, clock.getTimeMs())));
+        restoreQueues(resource, page);
+      }
+      resource.restoreParticipations(participations);
+      return resource;
+    } catch (IOException e) {
+      throw new UncheckedIOException("The pages of a moved resource are malformed", e);
+    }
+  }
+
   private static Resource createResource(StoredResource stored, EntryClock clock) {
-    return new Resource(
-        new ResourceName(stored.getName()),
-        clock,
-        stored.getNextWaiterId(),
-        stored.getVerificationPosition(),
-        stored.getCleanupPosition(),
-        stored.getBarrierCleanupPosition());
+    Resource resource =
+        new Resource(
+            new ResourceName(stored.getName()),
+            clock,
+            stored.getNextWaiterId(),
+            stored.getVerificationPosition(),
+            stored.getCleanupPosition(),
+            stored.getBarrierCleanupPosition());
+    resource.setBinding(stored.getBinding());
+    resource.restoreDeclarations(SnapshotRecords.decodeDeclarations(stored));
+    if (stored.hasLastLossMs()) {
+      resource.setLastLossMs(stored.getLastLossMs());
+    }
+    return resource;
   }
 
   private static void restoreQueues(Resource resource, SnapshotPage page) {

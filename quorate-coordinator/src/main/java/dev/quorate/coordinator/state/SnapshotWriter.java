@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.state;
 
+import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.collection.LongQueue;
 import dev.quorate.coordinator.format.SnapshotHeader;
 import dev.quorate.coordinator.format.SnapshotPage;
@@ -12,6 +13,7 @@ import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.Waiter;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ObjLongConsumer;
@@ -55,6 +57,7 @@ public final class SnapshotWriter {
             .setRecoveryIndex(state.getRecoveryIndex())
             .setIndexOffset(state.getIndexOffset())
             .addAllHomeTerms(state.copyHomeTerms())
+            .addAllResourceLocations(state.getLocations().copyLocations())
             .build();
     outcomeSegments = table.getOutcomes().copySegments();
     transactions = table.captureTransactions();
@@ -78,6 +81,17 @@ public final class SnapshotWriter {
       writeResource(output, resource);
     }
     SnapshotPage.newBuilder().setIsLast(true).build().writeDelimitedTo(output);
+  }
+
+  /** Returns the pages of one resource. */
+  static ByteString encodeResource(Resource resource) {
+    ByteString.Output output = ByteString.newOutput();
+    try {
+      writeResource(output, captureResource(resource));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteString();
   }
 
   private static ResourceView captureResource(Resource resource) {

@@ -43,7 +43,7 @@ public final class TestCluster {
         .flatMap(group -> group.resources().stream())
         .filter(resource -> resource.name().equals(resourceName))
         .findFirst()
-        .orElse(new ResourceStatus(resourceName, 0, 0, 0, 0, 0, 0, null, null));
+        .orElse(new ResourceStatus(resourceName, 0, 0, 0, 0, 0, 0, null, null, 0));
   }
 
   /** Returns false if the transaction is not parked. */

@@ -75,7 +75,11 @@ public final class AdminClient {
     String clusterId = welcomes.getFirst().getClusterId();
     List<NodeStatus> nodes = new ArrayList<>();
     addresses.forEach((id, address) -> nodes.add(findStatus(clusterId, id, address, answers)));
-    int groupCount = welcomes.getFirst().getTopology().getGroupsCount();
+    int groupCount =
+        welcomes.stream()
+            .mapToInt(welcome -> welcome.getTopology().getGroupsCount())
+            .max()
+            .orElseThrow();
     return ClusterStatus.summarizeReports(clusterId, groupCount, List.copyOf(nodes));
   }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.server.config.NodeEndpoint;
@@ -45,6 +46,12 @@ import java.util.List;
       name = "store_format_versions"),
   @JsonSubTypes.Type(value = AdminRequest.LogFormatVersion.class, name = "log_format_version"),
   @JsonSubTypes.Type(value = AdminRequest.StoreRepairEpoch.class, name = "store_repair_epoch"),
+  @JsonSubTypes.Type(value = AdminRequest.FoundGroup.class, name = "found_group"),
+  @JsonSubTypes.Type(value = AdminRequest.StoreGroupCount.class, name = "store_group_count"),
+  @JsonSubTypes.Type(value = AdminRequest.LocateResource.class, name = "locate_resource"),
+  @JsonSubTypes.Type(value = AdminRequest.MoveResource.class, name = "move_resource"),
+  @JsonSubTypes.Type(value = AdminRequest.RepeatMove.class, name = "repeat_move"),
+  @JsonSubTypes.Type(value = AdminRequest.ListRequestCounts.class, name = "list_request_counts"),
 })
 public sealed interface AdminRequest {
   /** The most items in one request or response, which bounds the time taken from a leader. */
@@ -150,6 +157,20 @@ public sealed interface AdminRequest {
         throw new IllegalArgumentException(
             "epoch must be between 0 and %d, but is %d".formatted(Integer.MAX_VALUE, epoch));
       }
+    }
+  }
+
+  /** See {@link dev.quorate.server.core.LoopCore#foundGroup}, whose result is the answer. */
+  record FoundGroup(int groupId) implements Change {
+    public FoundGroup {
+      requireGroupCount(groupId + 1);
+    }
+  }
+
+  /** Raises the recipient's group count. Answered with whether it has stored that durably. */
+  record StoreGroupCount(int groupCount) implements Change {
+    public StoreGroupCount {
+      requireGroupCount(groupCount);
     }
   }
 
@@ -263,6 +284,40 @@ public sealed interface AdminRequest {
   record LogFormatVersion(int groupId, int version) implements ToLeader, Change {
     public LogFormatVersion {
       FormatVersions.requireSupported(version);
+    }
+  }
+
+  /** Answered with a {@code LocationView}. */
+  record LocateResource(int groupId, String resourceName) implements ToLeader {
+    public LocateResource {
+      var _ = new ResourceName(resourceName);
+    }
+  }
+
+  /** Answered with a {@code ResourceChange}. {@code epoch} is the number of earlier moves. */
+  record MoveResource(int groupId, String resourceName, int epoch, int targetGroupId)
+      implements ToLeader, Change {
+    public MoveResource {
+      var _ = new ResourceName(resourceName);
+      requireGroupCount(targetGroupId + 1);
+    }
+  }
+
+  /** Offers a resource again to an owner that has lost its move. Answered with true. */
+  record RepeatMove(int groupId, String resourceName) implements ToLeader, Change {
+    public RepeatMove {
+      var _ = new ResourceName(resourceName);
+    }
+  }
+
+  /** Answered with an array of {@code RequestCountView}. */
+  record ListRequestCounts(int groupId) implements ToLeader {}
+
+  private static void requireGroupCount(int groupCount) {
+    if (groupCount < 1 || groupCount > Limits.MAX_GROUP_COUNT) {
+      throw new IllegalArgumentException(
+          "A cluster has 1 to %d groups, whose ids start at 0, and not %d"
+              .formatted(Limits.MAX_GROUP_COUNT, groupCount));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.server.admin;
 
 import dev.quorate.coordinator.GroupStatistics;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Role;
 import dev.quorate.server.config.ClusterConfig;
@@ -78,6 +79,13 @@ public final class AdminService {
           case AdminRequest.RevokeCertificate revoke -> revokeCertificate(revoke.serialNumber());
           case AdminRequest.StoreFormatVersions store -> storeFormatVersions(store);
           case AdminRequest.StoreRepairEpoch store -> storeRepairEpoch(store.epoch());
+          case AdminRequest.FoundGroup found ->
+              loops.callOnLoop(
+                  loops.getLayout().getLoopIndex(found.groupId()),
+                  core ->
+                      core.getRequiredFormatVersion() >= FormatVersions.V4
+                          && core.foundGroup(found.groupId()));
+          case AdminRequest.StoreGroupCount store -> storeGroupCount(store.groupCount());
           case AdminRequest.ToLeader toLeader -> callLeader(toLeader, operatorName);
         };
     return result.orTimeout(REQUEST_TIMEOUT_S, TimeUnit.SECONDS);
@@ -173,9 +181,25 @@ public final class AdminService {
         .thenCompose(isStored -> isStored);
   }
 
+  /** A wrong count would add a group that never starts, so the last one must have had a leader. */
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
+  private CompletableFuture<Boolean> storeGroupCount(int count) {
+    return loops
+        .callOnLoop(
+            0,
+            core ->
+                count <= core.getGroupCount() || core.isGroupAnnounced(count - 1)
+                    ? core.storeGroupCount(count)
+                    : CompletableFuture.completedFuture(false))
+        .thenCompose(isStored -> isStored);
+  }
+
   /** Runs on the group's loop, so an addition that precedes a fence is visible to later checks. */
   private CompletableFuture<Object> answerLeaderRequest(
       LoopCore core, AdminRequest.ToLeader request, String operatorName, boolean mayProceed) {
+    if (request.groupId() > core.getGroupCount()) {
+      return refuseRequest("The cluster has no group " + request.groupId());
+    }
     if (request instanceof AdminRequest.AddReplica add
         && core.getFences().isNodeFenced(add.nodeId(), core.getTimeNanos())) {
       return refuseRequest(
@@ -289,7 +313,9 @@ public final class AdminService {
         members.stream().filter(member -> !member.isVoter()).map(Member::nodeId).toList(),
         statistics.openTransactionCount(),
         statistics.resolvingTransactionCount() + statistics.getBacklogCount(),
-        statistics.resources().stream().map(ResourceStatus::describeResource).toList(),
+        statistics.resources().stream()
+            .map(resource -> ResourceStatus.describeResource(resource, group.getGroupId()))
+            .toList(),
         raft.isDiskStalled()
             || (raft.role() == Role.FOLLOWER && !group.getReplica().hasReachedLeader())
             || raft.followers().stream()

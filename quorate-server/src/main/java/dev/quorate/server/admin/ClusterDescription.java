@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * The cluster's constants, its nodes and the relative loads of its groups, as one node knows them.
  *
+ * @param groupCount the founding number, by which names and business keys are assigned
  * @param excludedNodeIds see {@link AdminRequest.ExcludeNode}
  * @param groupTerms by group id, the highest term that a leader has announced
  */

@@ -68,6 +68,18 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
         .count();
   }
 
+  /** Also describes a group that is being added, which {@link #groups} omits. */
+  GroupStatus findGroup(int groupId) {
+    return groupId < groups.size()
+        ? groups.get(groupId)
+        : GroupStatus.summarizeReports(
+            groupId,
+            nodes.stream()
+                .flatMap(node -> node.replicas().stream())
+                .filter(replica -> replica.groupId() == groupId)
+                .toList());
+  }
+
   /** Returns whether a group has no {@linkplain #findLeaderNodeId leader}, reachable or not. */
   public boolean hasLeaderlessGroup() {
     return groups.stream().anyMatch(group -> findLeaderNodeId(group) == 0);

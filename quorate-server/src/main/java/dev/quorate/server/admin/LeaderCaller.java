@@ -11,6 +11,7 @@ final class LeaderCaller {
   private final AdminClient client;
   private final Duration timeout;
   private @Nullable ClusterStatus status;
+  private int foundingGroupCount;
 
   /** {@code timeout} applies to each request, with its retries. */
   LeaderCaller(AdminClient client, Duration timeout) {
@@ -20,6 +21,26 @@ final class LeaderCaller {
 
   int getGroupCount() throws IOException {
     return getCachedStatus().groups().size();
+  }
+
+  /** Returns the number of groups by which names and business keys are assigned. */
+  int getFoundingGroupCount() throws IOException {
+    if (foundingGroupCount == 0) {
+      foundingGroupCount =
+          Retries.retryUntilTimeout(
+              timeout,
+              () ->
+                  client
+                      .callReachableNodes(
+                          getCachedStatus(),
+                          new AdminRequest.DescribeCluster(),
+                          ClusterDescription.class)
+                      .stream()
+                      .findAny()
+                      .orElseThrow(() -> new IOException("No node has described the cluster"))
+                      .groupCount());
+    }
+    return foundingGroupCount;
   }
 
   <R> R callLeader(AdminRequest.ToLeader request, Class<R> resultType) throws IOException {
@@ -48,7 +69,7 @@ final class LeaderCaller {
 
   private Address findLeaderAddress(int groupId) throws IOException {
     ClusterStatus current = getCachedStatus();
-    int leaderNodeId = current.groups().get(groupId).leaderNodeId();
+    int leaderNodeId = current.findGroup(groupId).leaderNodeId();
     return current.nodes().stream()
         .filter(node -> node.nodeId() == leaderNodeId)
         .map(NodeStatus::address)

@@ -60,7 +60,8 @@ final class LeaderRequests {
               group,
               _ ->
                   group.getCoordinator().getStatistics().resources().stream()
-                      .map(ResourceStatus::describeResource)
+                      .map(
+                          resource -> ResourceStatus.describeResource(resource, group.getGroupId()))
                       .toList());
       case AdminRequest.GetDeclarations get ->
           readState(
@@ -83,6 +84,22 @@ final class LeaderRequests {
               state ->
                   state.retireResource(
                       new ResourceName(retire.resourceName()), retire.discardsOrders()));
+      case AdminRequest.LocateResource locate ->
+          readState(group, state -> state.locateResource(new ResourceName(locate.resourceName())));
+      case AdminRequest.MoveResource move ->
+          readState(
+              group,
+              state ->
+                  state.moveResource(
+                      new ResourceName(move.resourceName()), move.epoch(), move.targetGroupId()));
+      case AdminRequest.RepeatMove repeat ->
+          readState(
+              group,
+              state -> {
+                state.repeatMove(new ResourceName(repeat.resourceName()));
+                return true;
+              });
+      case AdminRequest.ListRequestCounts _ -> readState(group, GroupInspector::listRequestCounts);
       case AdminRequest.LogFormatVersion log ->
           readState(
               group, _ -> SwitchProgress.advanceSwitch(group.getCoordinator(), log.version()));

@@ -310,8 +310,7 @@ public final class MembershipAdmin {
             result -> result == MembershipChangeResult.COMPLETE);
   }
 
-  private static List<Integer> listAvailableNodeIds(
-      ClusterStatus status, ClusterDescription cluster) {
+  static List<Integer> listAvailableNodeIds(ClusterStatus status, ClusterDescription cluster) {
     return status.nodes().stream()
         .filter(NodeStatus::isReachable)
         .map(NodeStatus::nodeId)

@@ -64,7 +64,7 @@ public final class ResourceAdmin {
   }
 
   private int findGroupId(ResourceName name) throws IOException {
-    return name.computeGroupId(leaders.getGroupCount());
+    return new ResourceLocator(leaders).findOwnerGroupId(name);
   }
 
   private void applyChange(AdminRequest.ToLeader request) throws IOException {

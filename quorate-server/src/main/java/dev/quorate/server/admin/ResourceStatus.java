@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldestOrderAgeMs how long the oldest order that is not parked has waited at this leader
  * @param lastFailure why its latest phase-two batch made no progress, or null if it did
  * @param writeObstacle why it takes no writes of global transactions, or null
+ * @param groupId its owner; 0 in the answer of a node of release 0.3
  */
 public record ResourceStatus(
     String name,
@@ -25,14 +26,15 @@ public record ResourceStatus(
     int instanceCount,
     long oldestOrderAgeMs,
     @Nullable String lastFailure,
-    @Nullable String writeObstacle) {
+    @Nullable String writeObstacle,
+    int groupId) {
   /** Three times what an order may take while its resource has one healthy instance. */
   private static final long MAX_HEALTHY_ORDER_AGE_MS = 30_000;
 
   /** Instances reach a new leader within this time. An order's age restarts with that leader. */
   private static final long RECONNECTION_TIME_MS = 2_000;
 
-  public static ResourceStatus describeResource(ResourceStatistics resource) {
+  public static ResourceStatus describeResource(ResourceStatistics resource, int groupId) {
     return new ResourceStatus(
         resource.name(),
         resource.backlogCount(),
@@ -42,7 +44,8 @@ public record ResourceStatus(
         resource.delivery().instanceCount(),
         resource.delivery().oldestOrderAgeMs(),
         resource.delivery().lastFailure(),
-        resource.delivery().writeObstacle());
+        resource.delivery().writeObstacle(),
+        groupId);
   }
 
   /** Returns whether orders are pending, and no instance is there to take them. */

@@ -81,7 +81,7 @@ public final class TransactionAdmin {
    * @throws IllegalArgumentException if none has begun within the outcome retention
    */
   public long findTransactionId(BusinessKey key) throws IOException {
-    int groupId = BusinessKey.computeGroupId(key.computeHash(), leaders.getGroupCount());
+    int groupId = BusinessKey.computeGroupId(key.computeHash(), leaders.getFoundingGroupCount());
     long transactionId =
         leaders.callLeader(new AdminRequest.FindBusinessKey(groupId, key.value()), Long.class);
     if (transactionId == 0) {
@@ -151,7 +151,7 @@ public final class TransactionAdmin {
   public boolean resolveConflict(
       ResourceName resource, long transactionId, UndoOrder.Mode mode, String note)
       throws IOException {
-    int groupId = resource.computeGroupId(leaders.getGroupCount());
+    int groupId = new ResourceLocator(leaders).findOwnerGroupId(resource);
     return leaders.callLeader(
         new AdminRequest.ResolveConflict(groupId, resource.value(), transactionId, mode, note),
         Boolean.class);

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /**
  * What all nodes of a cluster have in common.
  *
- * @param groupCount fixed for the life of the cluster
+ * @param groupCount the number of groups at the founding, which does not change when some are added
  * @param nodes for a founding node, every founding node; for a node that joins later, itself and at
  *     least one other. A running node learns the remaining addresses from its peers.
  */

@@ -41,6 +41,10 @@ public record NodeConfig(
         StorageSettings.DEFAULTS);
   }
 
+  public NodeConfig withCluster(ClusterConfig value) {
+    return new NodeConfig(nodeId, dataDirectory, value, tls, runtime, coordinator, raft, storage);
+  }
+
   public NodeConfig withTls(@Nullable TlsConfig value) {
     return new NodeConfig(
         nodeId, dataDirectory, cluster, value, runtime, coordinator, raft, storage);

@@ -91,6 +91,14 @@ public final class ClientSession implements ClientConnection {
   }
 
   @Override
+  public void disconnect() {
+    if (!isClosed) {
+      handleClosed();
+      link.closeAfterFlush();
+    }
+  }
+
+  @Override
   public boolean isAuthorized(ResourceName resource) {
     return authorization.test(resource);
   }

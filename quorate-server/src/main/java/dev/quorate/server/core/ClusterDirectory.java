@@ -1,6 +1,7 @@
 package dev.quorate.server.core;
 
 import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.protocol.wire.NodeAddress;
 import dev.quorate.protocol.wire.Topology;
@@ -13,7 +14,7 @@ import dev.quorate.server.wire.NodeRecord;
 import dev.quorate.server.wire.RouteRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -31,7 +32,11 @@ final class ClusterDirectory {
       Comparator.comparingLong(RouteRecord::getTerm).thenComparingLong(RouteRecord::getSequence);
 
   private final int nodeId;
-  private final RouteRecord[] routes;
+  private final int foundingGroupCount;
+
+  /** Includes a group that is being added, which clients must not use yet. */
+  private final List<RouteRecord> routes = new ArrayList<>();
+
   private final SortedMap<Integer, NodeRecord> nodes = new TreeMap<>();
   private final SortedSet<String> revokedSerialNumbers = new TreeSet<>();
 
@@ -42,6 +47,7 @@ final class ClusterDirectory {
   private int requiredFormatVersion = FormatVersions.V3;
   private int clusterFormatVersion = FormatVersions.V3;
   private long repairEpoch;
+  private int groupCount;
 
   /**
    * A peer's configured address overrides the stored one if it was edited since {@code stored} was
@@ -49,8 +55,8 @@ final class ClusterDirectory {
    */
   ClusterDirectory(NodeConfig config, NodeMetadata stored) {
     nodeId = config.nodeId();
-    routes = new RouteRecord[config.cluster().groupCount()];
-    Arrays.setAll(routes, groupId -> RouteRecord.newBuilder().setGroupId(groupId).build());
+    foundingGroupCount = config.cluster().groupCount();
+    setGroupCount(foundingGroupCount);
     stored.getNodesList().forEach(this::putNode);
     for (NodeEndpoint node : config.cluster().nodes()) {
       NodeRecord.Builder configured =
@@ -75,11 +81,31 @@ final class ClusterDirectory {
 
   /** Returns the latest announcement; its term and leader are 0 if there has been none. */
   RouteRecord getRoute(int groupId) {
-    return routes[groupId];
+    return groupId < routes.size() ? routes.get(groupId) : createEmptyRoute(groupId);
   }
 
+  /** Returns the routes of the groups that clients may use. */
   List<RouteRecord> listRoutes() {
-    return List.of(routes);
+    return List.copyOf(routes.subList(0, groupCount));
+  }
+
+  /** Sets the node's group count, which {@link #listAllRecords} passes on. */
+  void setGroupCount(int count) {
+    if (count != groupCount) {
+      groupCount = count;
+      addEmptyRoutes(count);
+      topology = null;
+    }
+  }
+
+  private void addEmptyRoutes(int count) {
+    while (routes.size() < count) {
+      routes.add(createEmptyRoute(routes.size()));
+    }
+  }
+
+  private static RouteRecord createEmptyRoute(int groupId) {
+    return RouteRecord.newBuilder().setGroupId(groupId).build();
   }
 
   /** Returns null for an unknown or removed node. */
@@ -108,11 +134,12 @@ final class ClusterDirectory {
   boolean mergeRoute(RouteRecord route) {
     int groupId = route.getGroupId();
     if (groupId < 0
-        || groupId >= routes.length
-        || ROUTE_ORDER.compare(route, routes[groupId]) <= 0) {
+        || groupId >= Limits.MAX_GROUP_COUNT
+        || ROUTE_ORDER.compare(route, getRoute(groupId)) <= 0) {
       return false;
     }
-    routes[groupId] = route;
+    addEmptyRoutes(groupId + 1);
+    routes.set(groupId, route);
     topology = null;
     return true;
   }
@@ -176,7 +203,8 @@ final class ClusterDirectory {
   Directory.Builder listAllRecords() {
     return Directory.newBuilder()
         .addAllNodes(nodes.values())
-        .addAllRoutes(listRoutes())
+        .addAllRoutes(routes)
+        .setRaisedGroupCount(groupCount == foundingGroupCount ? 0 : groupCount)
         .setRequiredFormatVersion(FormatVersions.encodeVersion(requiredFormatVersion))
         .setClusterFormatVersion(FormatVersions.encodeVersion(clusterFormatVersion))
         .setRepairEpoch(repairEpoch)
@@ -199,7 +227,8 @@ final class ClusterDirectory {
           }
         }
       }
-      for (RouteRecord route : routes) {
+      builder.setFoundingGroupCount(groupCount == foundingGroupCount ? 0 : foundingGroupCount);
+      for (RouteRecord route : listRoutes()) {
         builder.addGroups(
             GroupRoute.newBuilder()
                 .addAllReplicaNodeIds(route.getMemberNodeIdsList())

@@ -2,6 +2,7 @@ package dev.quorate.server.core;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.Limits;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Membership;
 import dev.quorate.raft.ReplicaOptions;
@@ -220,6 +221,22 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /** Returns the number of groups that clients may use. Any thread may call it. */
+  public int getGroupCount() {
+    return getGroupCount(metadata);
+  }
+
+  public static int getGroupCount(NodeMetadata metadata) {
+    return Math.max(metadata.getGroupCount(), metadata.getRaisedGroupCount());
+  }
+
+  /** Puts a higher count into effect, and stores it in the background. Thread-safe. */
+  void raiseGroupCount(int count) {
+    if (count > getGroupCount() && count <= Limits.MAX_GROUP_COUNT) {
+      updateMetadata(builder -> builder.setRaisedGroupCount(Math.max(count, getGroupCount())));
+    }
+  }
+
   NodeRepairState getRepairState() {
     return repairState;
   }
@@ -315,7 +332,7 @@ public final class DataDirectory implements Closeable {
     }
     if (metadata.getGroupCount() != config.cluster().groupCount()) {
       throw new IOException(
-          "cluster.group_count is %d, but %s belongs to a cluster of %d groups; it cannot change"
+          "cluster.group_count is %d, but %s belongs to a cluster that was founded with %d groups; it cannot change"
               .formatted(
                   config.cluster().groupCount(), config.dataDirectory(), metadata.getGroupCount()));
     }
@@ -338,6 +355,11 @@ public final class DataDirectory implements Closeable {
                 groupId, config.nodeId(), membership, firstLeaders.get(groupId), config.raft()));
       }
     }
+    storedGroupIds.stream()
+        .filter(groupId -> groupId >= founders.size())
+        .sorted()
+        .map(id -> new ReplicaOptions(id, config.nodeId(), Membership.EMPTY, 0, config.raft()))
+        .forEach(replicas::add);
     return replicas;
   }
 }

@@ -2,6 +2,7 @@ package dev.quorate.server.core;
 
 import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.OrderReport;
@@ -172,7 +173,8 @@ final class GroupClients {
     }
     for (int index = 0; index < batch.getOrderReportsCount(); index++) {
       OrderReport report = batch.getOrderReports(index);
-      if (report.getFencingTerm() > replica.getTerm()) {
+      int epoch = coordinator.getState().getLocations().getEpoch(report.getResourceId());
+      if (report.getFencingTerm() > ResourceEpochs.addEpoch(epoch, replica.getTerm())) {
         logRefusal(session, report.getFencingTerm());
         return false;
       }

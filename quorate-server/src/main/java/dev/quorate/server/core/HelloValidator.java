@@ -13,7 +13,7 @@ public final class HelloValidator {
 
   /** Returns why the node refuses {@code hello}, if it does. */
   public static Optional<String> findRefusal(
-      Hello hello, NodeConfig config, int requiredFormatVersion) {
+      Hello hello, NodeConfig config, int requiredFormatVersion, int groupCount) {
     String clusterId = config.cluster().id();
     int minVersion =
         hello.getPurpose() == Hello.Purpose.ADMIN
@@ -39,7 +39,6 @@ public final class HelloValidator {
                   hello.getPurpose() == Hello.Purpose.PEER ? "node" : "client",
                   maxFormatVersion));
     }
-    int groupCount = config.cluster().groupCount();
     return switch (hello.getPurpose()) {
       case DISCOVERY, ADMIN -> Optional.empty();
       case CLIENT ->

@@ -5,6 +5,7 @@ import dev.quorate.coordinator.MemoryBudget;
 import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.replica.GroupCoordinator;
+import dev.quorate.protocol.wire.Topology;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Replica;
 import dev.quorate.raft.ReplicaHost;
@@ -198,6 +199,16 @@ public final class HostedGroup {
     @Override
     public int getClusterFormatVersion() {
       return dataDirectory.getClusterFormatVersion();
+    }
+
+    @Override
+    public int getGroupCount() {
+      return dataDirectory.getGroupCount();
+    }
+
+    @Override
+    public Topology getTopology() {
+      return router.getTopology();
     }
 
     @Override

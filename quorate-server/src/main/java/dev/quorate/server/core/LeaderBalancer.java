@@ -51,7 +51,7 @@ final class LeaderBalancer {
         isStartup ? leadersByCount : PreferredLeaders.balanceLoads(routes);
     for (HostedGroup group : groups) {
       Replica replica = group.getReplica();
-      if (!replica.isLeading()) {
+      if (!replica.isLeading() || group.getGroupId() >= routes.size()) {
         continue;
       }
       RouteRecord route = routes.get(group.getGroupId());

@@ -2,6 +2,7 @@ package dev.quorate.server.core;
 
 import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
@@ -92,6 +93,7 @@ public final class LoopCore {
     log = dataDirectory.getStorage().createChannel(runtime);
     directory = new ClusterDirectory(config, dataDirectory.getInitialMetadata());
     directory.mergeRevocations(dataDirectory.listRevokedSerialNumbers());
+    directory.setGroupCount(dataDirectory.getGroupCount());
     directory.setFormatVersions(
         dataDirectory.getRequiredFormatVersion(), dataDirectory.getClusterFormatVersion());
     router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
@@ -105,7 +107,7 @@ public final class LoopCore {
     tickDelay = new TickDelayGauge(nextMaintenanceMs);
     requestQueue = new RequestQueue(runtime, tickDelay);
     admission = new LoopAdmission(runtime::getMonotonicTimeMs, layout.loopCount());
-    groupsById = new HostedGroup[layout.groupCount()];
+    groupsById = new HostedGroup[Limits.MAX_GROUP_COUNT];
     log.setCallbackListener(this::recordStorageCallback);
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
       if (ownsGroup(options.groupId())) {
@@ -339,6 +341,53 @@ public final class LoopCore {
         .thenApply(isStored -> isStored && getRepairEpoch() == epoch);
   }
 
+  /** Returns the number of groups that clients may use. */
+  public int getGroupCount() {
+    return dataDirectory.getGroupCount();
+  }
+
+  public boolean isGroupAnnounced(int groupId) {
+    return directory.getRoute(groupId).getLeaderNodeId() != 0;
+  }
+
+  /**
+   * Lets clients use the groups below {@code count}, which must have all their replicas (G1).
+   *
+   * @return completes with whether this node has stored the count durably
+   */
+  public CompletableFuture<Boolean> storeGroupCount(int count) {
+    mergeGroupCount(count);
+    router.sendToLocalLoops(Directory.newBuilder().setRaisedGroupCount(count).build());
+    return dataDirectory.syncMetadata();
+  }
+
+  /**
+   * Starts the next group with this node as its only voter, unless it is known to have other
+   * members. Call it on that group's loop, and only if no other node has a log of the group (G1).
+   *
+   * @return whether this node has a log of the group now
+   */
+  public boolean foundGroup(int groupId) {
+    RouteRecord route = directory.getRoute(groupId);
+    if (groupsById[groupId] instanceof HostedGroup group) {
+      if (group.getReplica().getStatus().lastIndex() > 0) {
+        return true;
+      }
+      deleteGroup(group);
+    } else if (groupId == getGroupCount()
+        && List.of(config.nodeId()).containsAll(route.getMemberNodeIdsList())
+        && !deletingGroupIds.get(groupId)
+        && heap.tryAddReplica()) {
+      // The route of a founder that has lost its disk must not supersede the new one's.
+      long term = route.getTerm() + 1;
+      openGroup(
+          new ReplicaOptions(
+              groupId, config.nodeId(), Membership.EMPTY, config.nodeId(), config.raft(), term));
+      return true;
+    }
+    return false;
+  }
+
   /** See {@link RepairEpochs}. */
   public long getRepairEpoch() {
     return dataDirectory.getRepairEpoch();
@@ -493,6 +542,7 @@ public final class LoopCore {
     }
     mergeFormatVersions(received);
     mergeRepairEpoch(received.getRepairEpoch());
+    mergeGroupCount(received.getRaisedGroupCount());
     if (received.getRevocationQueryId() != 0) {
       if (revocationSync.isIntactSource()) {
         Directory.Builder reply =
@@ -532,6 +582,11 @@ public final class LoopCore {
         requiredVersion, Math.min(received.getClusterFormatVersion(), requiredVersion));
     directory.setFormatVersions(
         getRequiredFormatVersion(), dataDirectory.getClusterFormatVersion());
+  }
+
+  private void mergeGroupCount(int count) {
+    dataDirectory.raiseGroupCount(count);
+    directory.setGroupCount(getGroupCount());
   }
 
   private void mergeRepairEpoch(long epoch) {

@@ -1,20 +1,27 @@
 package dev.quorate.server.core;
 
+import dev.quorate.protocol.Limits;
+
 /**
  * Assigns groups to the event loops of a node. Each loop owns a range of consecutive groups.
  * Consecutive groups have their leaders on different nodes, so a node's leaders spread over its
- * loops; a modulo would put them on one loop whenever the loop count equals the node count.
+ * loops; a modulo would put them on one loop whenever the loop count equals the node count. Groups
+ * that are added later go to the loops in rotation, three at a time.
+ *
+ * @param groupCount the founding number of groups
  */
 public record LoopLayout(int groupCount, int loopCount) {
+  private static final int ADDED_GROUPS_PER_TURN = 3;
+
   public LoopLayout {
-    if (loopCount < 1 || loopCount > groupCount) {
-      throw new IllegalArgumentException(
-          "loopCount " + loopCount + " must be between 1 and groupCount " + groupCount);
+    if (loopCount < 1) {
+      throw new IllegalArgumentException("loopCount must be positive, but is " + loopCount);
     }
   }
 
+  /** Returns whether a group can have this id, now or after an addition. */
   public boolean containsGroup(int groupId) {
-    return groupId >= 0 && groupId < groupCount;
+    return groupId >= 0 && groupId < Limits.MAX_GROUP_COUNT;
   }
 
   /** Returns the index of the loop that owns the group of {@code message}, or else 0. */
@@ -30,6 +37,8 @@ public record LoopLayout(int groupCount, int loopCount) {
   }
 
   public int getLoopIndex(int groupId) {
-    return groupId * loopCount / groupCount;
+    return groupId < groupCount
+        ? groupId * loopCount / groupCount
+        : (groupId - groupCount) / ADDED_GROUPS_PER_TURN % loopCount;
   }
 }

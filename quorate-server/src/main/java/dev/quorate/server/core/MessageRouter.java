@@ -2,6 +2,7 @@ package dev.quorate.server.core;
 
 import dev.quorate.protocol.wire.Redirect;
 import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.Topology;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.wire.Directory;
 import dev.quorate.server.wire.RouteRecord;
@@ -137,6 +138,10 @@ final class MessageRouter {
 
   RouteRecord getRoute(int groupId) {
     return directory.getRoute(groupId);
+  }
+
+  Topology getTopology() {
+    return directory.getTopology();
   }
 
   SlowNodes getSlowNodes() {

@@ -68,7 +68,9 @@ public final class HttpRoutes {
     return core.listGroups().stream()
         .filter(group -> group.getReplica().isLeading())
         .flatMap(group -> group.getCoordinator().getStatistics().resources().stream())
-        .flatMap(resource -> ResourceStatus.describeResource(resource).listProblems().stream())
+        .flatMap(
+            resource ->
+                ResourceStatus.describeResource(resource, /* groupId= */ 0).listProblems().stream())
         .toList();
   }
 

@@ -180,7 +180,10 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
             .or(
                 () ->
                     HelloValidator.findRefusal(
-                        hello, context.config(), dataDirectory.getRequiredFormatVersion()));
+                        hello,
+                        context.config(),
+                        dataDirectory.getRequiredFormatVersion(),
+                        dataDirectory.getGroupCount()));
     Semaphore purposePermits = permits.get(hello.getPurpose());
     if (refusal.isPresent() || purposePermits == null) {
       refuseConnection(channel, Welcome.newBuilder().setRefusal(refusal.orElseThrow()));

@@ -38,15 +38,23 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   private volatile boolean isStarting = true;
   private volatile @Nullable HistoryRecorder history;
 
+  /** Opens the node's storage, and returns the group count that it records. */
+  @FunctionalInterface
+  public interface StorageOpener {
+    int openStorage() throws IOException;
+  }
+
   /**
    * Checks the listen address and the TLS files, and starts idle event loops.
    *
+   * @param opener runs after those checks, because the number of loops follows from its result
    * @param failureHandler runs on a loop that has stopped because an invariant is violated
    */
   public NodeRuntime(
       NodeConfig config,
       ChannelCustomizer customizer,
       Executor background,
+      StorageOpener opener,
       Consumer<Throwable> failureHandler)
       throws IOException {
     listenAddress = resolveListenAddress(config);
@@ -62,7 +70,13 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
     }
 
     int processorCount = Runtime.getRuntime().availableProcessors();
-    int groupCount = config.cluster().groupCount();
+    int groupCount;
+    try {
+      groupCount = opener.openStorage();
+    } catch (IOException | RuntimeException e) {
+      isStarting = false;
+      throw e;
+    }
     int loopCount = config.runtime().computeEventLoopCount(groupCount, processorCount);
     String threadPrefix = "quorate-" + config.nodeId() + "-";
     int acceptorCount = tls == null ? 1 : Math.clamp(processorCount / 2, 1, MAX_ACCEPTOR_COUNT);
@@ -71,7 +85,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
         new NodeContext(
             config,
             heap,
-            new LoopLayout(groupCount, loopCount),
+            new LoopLayout(config.cluster().groupCount(), loopCount),
             sockets,
             new SchedulingDelayMeter(),
             new LoadLevelMeter(),

@@ -5,6 +5,7 @@ import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
+import dev.quorate.protocol.wire.Topology;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.PeerMessage;
@@ -239,7 +240,11 @@ final class PeerLink implements FrameListener {
     if (welcome.getNodeId() != peer.id()) {
       throw new IOException("Node " + welcome.getNodeId() + " answers at that address");
     }
-    int groupCount = welcome.getTopology().getGroupsCount();
+    Topology topology = welcome.getTopology();
+    int groupCount =
+        topology.getFoundingGroupCount() == 0
+            ? topology.getGroupsCount()
+            : topology.getFoundingGroupCount();
     if (groupCount != context.config().cluster().groupCount()) {
       throw new IOException("Its cluster.group_count is " + groupCount + ", which differs");
     }

@@ -60,7 +60,7 @@ class HistoryBuilderTest {
 
   /** The resource also has a recent order and no instance, as just after an election. */
   private static ClusterStatus createConflictStatus(int leaderNodeId) {
-    ResourceStatus stock = new ResourceStatus("stock", 2, 1, 1, 0, 0, 100, null, null);
+    ResourceStatus stock = new ResourceStatus("stock", 2, 1, 1, 0, 0, 100, null, null, 0);
     GroupStatus group =
         new GroupStatus(0, leaderNodeId, 1, List.of(), List.of(), List.of(), 0, 0, List.of(stock));
     return new ClusterStatus("test", List.of(), List.of(group));

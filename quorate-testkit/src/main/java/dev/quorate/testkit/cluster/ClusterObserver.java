@@ -21,6 +21,10 @@ public final class ClusterObserver {
     adminClient = ClusterFiles.createAdminClient(files.getOperatorFile(), STATUS_TIMEOUT);
   }
 
+  public AdminClient getAdminClient() {
+    return adminClient;
+  }
+
   /** Returns the status, unless no node answers. */
   public Optional<ClusterStatus> findStatus() {
     try {

@@ -195,7 +195,9 @@ public final class BenchCommand extends ProcessSubcommand {
     }
     int count =
         nodeCount == null
-            ? Math.max(workload.replicasPerGroup(), workload.cluster().zones().size())
+            ? Math.max(
+                workload.replicasPerGroup() + workload.cluster().spareNodeCount(),
+                workload.cluster().zones().size())
             : nodeCount;
     if (count < workload.replicasPerGroup() || count > MAX_NODE_COUNT) {
       throw new IllegalArgumentException(

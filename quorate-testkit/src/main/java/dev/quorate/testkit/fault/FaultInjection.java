@@ -82,6 +82,8 @@ final class FaultInjection {
       case BLOCK_PHASE_TWO ->
           faultInstances(listInstanceIndexes(resolver.listDatabases(resolution)), durationUs);
       case KILL_WITH_BACKLOG -> killWithBacklog(resolution);
+      case ADD_GROUPS, REBALANCE, MOVE_RESOURCES ->
+          new ClusterOperation(fault, catalog, resolver, this::reportProgress).runOperation();
       case MACHINE_LOSS ->
           faultNodes(resolution, durationUs, startUs -> awaitRepair(resolution.nodeIds(), startUs));
       case RESET_CONNECTIONS -> resetConnections(resolution.nodeIds());

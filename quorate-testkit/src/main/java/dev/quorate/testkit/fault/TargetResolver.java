@@ -56,8 +56,9 @@ record TargetResolver(
 
   /** Lists the databases whose locks and phase two belong to the groups of {@code resolution}. */
   List<Catalog.Database> listDatabases(Resolution resolution) {
+    ClusterStatus status = observer.findStatus().orElse(layout);
     return catalog.listDatabases().stream()
-        .filter(database -> resolution.ledGroupIds().contains(getGroupId(database)))
+        .filter(database -> resolution.ledGroupIds().contains(getGroupId(status, database)))
         .toList();
   }
 
@@ -68,6 +69,7 @@ record TargetResolver(
               .groups()
               .get(
                   getGroupId(
+                      status,
                       catalog.getDatabase(catalog.getDatabaseIndex(tableLeader.table(), 0))));
       return Optional.of(group).filter(this::hasConnectedLeader).map(GroupStatus::leaderNodeId);
     }
@@ -96,8 +98,15 @@ record TargetResolver(
     return group.hasLeader() && !tracker.isIsolated(group.leaderNodeId());
   }
 
-  private int getGroupId(Catalog.Database database) {
-    return database.name().computeGroupId(layout.groups().size());
+  private int getGroupId(ClusterStatus status, Catalog.Database database) {
+    return status.groups().stream()
+        .filter(
+            group ->
+                group.resources().stream()
+                    .anyMatch(resource -> resource.name().equals(database.name().value())))
+        .map(GroupStatus::groupId)
+        .findFirst()
+        .orElse(database.name().computeGroupId(layout.groups().size()));
   }
 
   private static Resolution createResolution(ClusterStatus status, List<Integer> nodeIds) {

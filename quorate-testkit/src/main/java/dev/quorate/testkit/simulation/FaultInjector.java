@@ -13,6 +13,7 @@ import dev.quorate.testkit.simulation.service.Services;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -34,6 +35,7 @@ final class FaultInjector {
   private final Services services;
   private final Operator operator;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
+  private BooleanSupplier isDataLossForbidden = () -> false;
   private boolean isStopped;
   private boolean isDataLossPending;
 
@@ -52,6 +54,11 @@ final class FaultInjector {
     this.services = services;
     operator = new Operator(scheduler, cluster, history);
     operator.startResolvingConflicts();
+  }
+
+  /** {@code condition} covers a group that the cluster does not list yet. */
+  void forbidDataLossWhile(BooleanSupplier condition) {
+    isDataLossForbidden = condition;
   }
 
   int getFaultCount() {
@@ -240,7 +247,9 @@ final class FaultInjector {
 
   /** {@code preparation} runs now, and its result runs while the node is stopped for a restart. */
   private Runnable loseData(SimulatedNode node, Supplier<Runnable> preparation) {
-    if (isDataLossPending || !cluster.listDegradedGroupIds().isEmpty()) {
+    if (isDataLossPending
+        || isDataLossForbidden.getAsBoolean()
+        || !cluster.listDegradedGroupIds().isEmpty()) {
       history.recordNote("skipped, because a group is degraded");
       return () -> {};
     }

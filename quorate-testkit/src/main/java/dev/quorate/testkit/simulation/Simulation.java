@@ -38,12 +38,14 @@ public final class Simulation {
   private static final int SEEDS_PER_UPGRADE_RUN = 10;
   private static final int SEEDS_PER_KEYED_RUN = 10;
   private static final int SEEDS_PER_REPAIR_RUN = 10;
+  private static final int SEEDS_PER_GROWTH_RUN = 10;
 
   /** What a run does besides its load and faults. */
   private enum Operation {
     NONE,
     FORMAT_SWITCH,
-    NODE_LOSS
+    NODE_LOSS,
+    GROWTH
   }
 
   private final Scheduler scheduler;
@@ -55,6 +57,7 @@ public final class Simulation {
   private final @Nullable NodeLoss nodeLoss;
   private final Services services;
   private final FaultInjector faults;
+  private final @Nullable ClusterGrowth growth;
 
   private Simulation(long seed, @Nullable Consumer<String> trace, Operation operation) {
     scheduler = new Scheduler(seed);
@@ -85,6 +88,15 @@ public final class Simulation {
             scenario.reservationShare(),
             scenario.readerShare());
     faults = new FaultInjector(scheduler, history, network, cluster, services);
+    growth =
+        operation == Operation.GROWTH
+            ? new ClusterGrowth(
+                scheduler,
+                cluster,
+                history,
+                services.listDatabases().stream().map(ModelDatabase::getName).toList(),
+                scenario.isTrial())
+            : null;
   }
 
   /** Runs one seed on the calling thread. {@code trace} receives a line for each observation. */
@@ -102,6 +114,9 @@ public final class Simulation {
       }
       if (seed % SEEDS_PER_REPAIR_RUN == 9) {
         runOperation(seed, trace, Operation.NODE_LOSS);
+      }
+      if (seed % SEEDS_PER_GROWTH_RUN == 2) {
+        runOperation(seed, trace, Operation.GROWTH);
       }
       if (seed % SEEDS_PER_KEYED_RUN == 7) {
         Simulation keyedRun =
@@ -200,6 +215,11 @@ public final class Simulation {
     if (scenario.faultKinds().contains(FaultKind.MOVE_REPLICA)) {
       cluster.startJoiningNode();
     }
+    if (growth != null) {
+      history.recordNote("start of the run with new groups and moves");
+      faults.forbidDataLossWhile(growth::isAddingGroup);
+      growth.start();
+    }
     // Begins are refused only for a queue that all transactions meet.
     if (bottleneck != Bottleneck.APPLICATION_QUEUE) {
       services.startLoad(scenario.ratePerS());
@@ -252,6 +272,9 @@ public final class Simulation {
     }
     FinalAudit audit = new FinalAudit(services);
     ReplicaAudit replicas = new ReplicaAudit(cluster);
+    if (growth != null) {
+      growth.finishOperations(audit);
+    }
     if (nodeLoss != null) {
       nodeLoss.checkRepairAndReturn(audit);
     }

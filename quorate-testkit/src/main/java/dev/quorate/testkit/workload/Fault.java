@@ -9,6 +9,7 @@ import dev.quorate.client.internal.toml.TomlTable;
  * @param backlogCount applies to {@link FaultKind#KILL_WITH_BACKLOG}
  * @param offsetMs applies to {@link FaultKind#CLOCK_STEP}
  * @param delayMs applies to {@link FaultKind#SLOW_FSYNC} and {@link FaultKind#SLOW_UPLINK}
+ * @param groupCount applies to {@link FaultKind#ADD_GROUPS}
  */
 public record Fault(
     int index,
@@ -18,7 +19,8 @@ public record Fault(
     long durationMs,
     long backlogCount,
     long offsetMs,
-    long delayMs) {
+    long delayMs,
+    int groupCount) {
 
   /** Returns the fault in the notation of the workload file, for messages. */
   public String formatLabel() {

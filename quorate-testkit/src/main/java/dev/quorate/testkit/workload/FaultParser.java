@@ -1,6 +1,7 @@
 package dev.quorate.testkit.workload;
 
 import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -21,7 +22,14 @@ final class FaultParser {
     List<Fault> faults = new ArrayList<>();
     for (TomlTable entry : root.getTables("fault")) {
       entry.checkFields(
-          "at_s", "kind", "target", "duration_s", "backlog_count", "offset_ms", "delay_ms");
+          "at_s",
+          "kind",
+          "target",
+          "duration_s",
+          "backlog_count",
+          "offset_ms",
+          "delay_ms",
+          "group_count");
       FaultKind kind = entry.getConstant("kind", FaultKind.class);
       FaultTarget target = parseTarget(entry, schema);
       if (target instanceof FaultTarget.ServiceTarget && needsCoordinatorTarget(kind)) {
@@ -45,6 +53,9 @@ final class FaultParser {
                   : 0,
               kind == FaultKind.SLOW_FSYNC || kind == FaultKind.SLOW_UPLINK
                   ? RangeFields.drawTimeMs(entry, "delay_ms", 0, random)
+                  : 0,
+              kind == FaultKind.ADD_GROUPS
+                  ? entry.getInteger("group_count", 1, Limits.MAX_GROUP_COUNT)
                   : 0));
     }
     return List.copyOf(faults);
@@ -55,6 +66,9 @@ final class FaultParser {
       case PARTITION_FROM_PEERS,
           DROP_INBOUND,
           MACHINE_LOSS,
+          ADD_GROUPS,
+          REBALANCE,
+          MOVE_RESOURCES,
           SLOW_UPLINK,
           KILL_WITH_BACKLOG,
           EMPTY_DISK,

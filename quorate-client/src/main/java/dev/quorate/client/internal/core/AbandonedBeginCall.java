@@ -20,10 +20,9 @@ final class AbandonedBeginCall extends Call {
   private final long token;
   private final int timeoutMs;
 
-  AbandonedBeginCall(Dispatcher dispatcher, BranchHandle branch, long token, int timeoutMs) {
-    super(
-        branch.getResource().groupId(),
-        TimeUnit.MILLISECONDS.toNanos((long) timeoutMs + Timeouts.SILENCE_MS));
+  AbandonedBeginCall(
+      Dispatcher dispatcher, int groupId, BranchHandle branch, long token, int timeoutMs) {
+    super(groupId, TimeUnit.MILLISECONDS.toNanos((long) timeoutMs + Timeouts.SILENCE_MS));
     this.dispatcher = dispatcher;
     this.branch = branch;
     this.token = token;

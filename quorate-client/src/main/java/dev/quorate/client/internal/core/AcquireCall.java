@@ -8,6 +8,7 @@ import dev.quorate.client.AcquireResult;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
@@ -60,8 +61,17 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
   }
 
   @Override
+  int getHighestGroupId() {
+    return TransactionIds.getGroupId(getTransactionId());
+  }
+
+  @Override
   void routeToGroup(Dispatcher dispatcher, long nowNanos) {
-    if (branch.isAdmitted()) {
+    if (getHighestGroupId() >= dispatcher.getGroupCount()) {
+      handleFailure(
+          new QuorateException(
+              ErrorCode.INVALID_REQUEST, "This cluster did not issue the id of " + branch));
+    } else if (branch.isAdmitted()) {
       super.routeToGroup(dispatcher, nowNanos);
     } else {
       dispatcher
@@ -105,6 +115,21 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
     } else {
       super.handleReply(reply);
     }
+  }
+
+  /** The begin that has carried this call stays in its group, so the call must wait for the id. */
+  @Override
+  boolean tryHandleMove() {
+    if (isSentWithToken) {
+      handleReply(Reply.newBuilder().setStatus(Status.INVALID_REQUEST).build());
+    }
+    return isSentWithToken;
+  }
+
+  @Override
+  void repeatInSession(GroupSession owner, long nowNanos) {
+    session = owner;
+    submitAfterBegin(null);
   }
 
   /** Follows the reply to the begin that has carried this call. */

@@ -13,13 +13,14 @@ import java.util.concurrent.TimeUnit;
 /** Waits until a resource has applied a commit, so that its prepared writes are visible (P6). */
 final class AwaitPhaseTwoCall extends FutureCall<Boolean> {
   private final TransactionContext context;
-  private final long resourceId;
+  private final ResourceRoute resource;
   private final int waitMs;
 
-  private AwaitPhaseTwoCall(Dispatcher dispatcher, TransactionContext context, ResourceName name) {
-    super(name.computeGroupId(dispatcher.getGroupCount()), dispatcher.getRequestTimeoutNanos());
+  private AwaitPhaseTwoCall(
+      Dispatcher dispatcher, TransactionContext context, ResourceRoute resource) {
+    super(resource.groupId(), dispatcher.getRequestTimeoutNanos());
     this.context = context;
-    resourceId = name.computeId();
+    this.resource = resource;
     waitMs = (int) TimeUnit.NANOSECONDS.toMillis(dispatcher.getRequestTimeoutNanos());
   }
 
@@ -30,12 +31,17 @@ final class AwaitPhaseTwoCall extends FutureCall<Boolean> {
     for (ResourceName name : names) {
       result =
           result.thenCombine(
-              new AwaitPhaseTwoCall(dispatcher, context, name)
+              new AwaitPhaseTwoCall(dispatcher, context, dispatcher.getRoute(name))
                   .submitTo(dispatcher)
                   .exceptionally(failure -> false),
               Boolean::logicalAnd);
     }
     return result;
+  }
+
+  @Override
+  ResourceRoute getRoutedResource() {
+    return resource;
   }
 
   @Override
@@ -49,7 +55,7 @@ final class AwaitPhaseTwoCall extends FutureCall<Boolean> {
         RequestBatch.PHASE_TWO_WAITS_FIELD_NUMBER,
         AwaitPhaseTwoRequest.newBuilder()
             .setRequestId(requestId)
-            .setResourceId(resourceId)
+            .setResourceId(resource.id())
             .setTransactionId(getTransactionId())
             .setTransactionSignature(context.getSignature())
             .setWaitMs(LockConversions.computeRemainingWaitMs(waitMs, nowNanos - getStartNanos()))

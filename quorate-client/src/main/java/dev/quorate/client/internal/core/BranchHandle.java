@@ -19,7 +19,6 @@ import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.Timeouts;
-import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Vote;
@@ -55,6 +54,8 @@ final class BranchHandle implements Branch {
 
   /** When the {@link BranchWindow} admitted the branch, or -1. Only the event loop uses it. */
   private long admissionNanos = -1;
+
+  private @Nullable BranchWindow admittingWindow;
 
   BranchHandle(Dispatcher dispatcher, ResourceHandle resource, TransactionContext context) {
     this(
@@ -247,17 +248,15 @@ final class BranchHandle implements Branch {
   /**
    * Returns false if the branch ended while it waited, so that no vote would follow its acquire.
    */
-  boolean tryAdmit(long nowNanos) {
+  boolean tryAdmit(BranchWindow window, long nowNanos) {
+    admittingWindow = window;
     admissionNanos = nowNanos;
     return !isEnded;
   }
 
   void releaseAdmission(long nowNanos) {
-    if (isAdmitted()) {
-      dispatcher
-          .getSession(getResource().groupId())
-          .getBranchWindow()
-          .recordBranchEnd(admissionNanos, nowNanos);
+    if (isAdmitted() && admittingWindow != null) {
+      admittingWindow.recordBranchEnd(admissionNanos, nowNanos);
       admissionNanos = -1;
     }
   }
@@ -390,11 +389,6 @@ final class BranchHandle implements Branch {
   private @Nullable QuorateException findLocalRefusal(AcquireCall<?> call) {
     if (resource.isClosed()) {
       return new QuorateException(ErrorCode.CLOSED, getResource().name() + " is closed");
-    }
-    if (findPendingBegin() == null
-        && TransactionIds.getGroupId(getTransactionId()) >= dispatcher.getGroupCount()) {
-      return new QuorateException(
-          ErrorCode.INVALID_REQUEST, "This cluster did not issue the transaction id " + context);
     }
     return call.findLimitViolation();
   }

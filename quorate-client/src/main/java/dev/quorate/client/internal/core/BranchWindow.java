@@ -78,7 +78,7 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
 
   @Override
   public void startRequest(AcquireCall<?> call, long waitMs) {
-    if (call.getBranch().tryAdmit(nowNanos)) {
+    if (call.getBranch().tryAdmit(this, nowNanos)) {
       call.submitToSession(session, nowNanos);
     } else {
       call.handleFailure(

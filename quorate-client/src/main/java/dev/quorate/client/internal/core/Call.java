@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.core;
 
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.Reply;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,21 @@ abstract class Call implements Task {
   @Override
   public final void start(Dispatcher dispatcher, long nowNanos) {
     startNanos = nowNanos;
-    routeToGroup(dispatcher, nowNanos);
+    int highestGroupId = getHighestGroupId();
+    if (highestGroupId >= dispatcher.getGroupCount() && highestGroupId < Limits.MAX_GROUP_COUNT) {
+      new TopologyCall(dispatcher, this, nowNanos).start(dispatcher, nowNanos);
+    } else {
+      routeToGroup(dispatcher, nowNanos);
+    }
   }
 
   void routeToGroup(Dispatcher dispatcher, long nowNanos) {
     dispatcher.getSession(groupId).submit(this, nowNanos);
+  }
+
+  /** Returns the highest id of a group that the call needs, and the client may not know yet. */
+  int getHighestGroupId() {
+    return groupId;
   }
 
   abstract void addTo(RequestFrame frame, long requestId, long nowNanos);
@@ -38,6 +49,21 @@ abstract class Call implements Task {
   /** Returns the resource that the connection must attach before it sends this call. */
   @Nullable ResourceRoute getResource() {
     return null;
+  }
+
+  /** Returns the resource whose owner must get this call. */
+  @Nullable ResourceRoute getRoutedResource() {
+    return getResource();
+  }
+
+  /** Returns true if the call takes over its own repetition, after the reply MOVED. */
+  boolean tryHandleMove() {
+    return false;
+  }
+
+  /** Sends the call again, with its original deadline, after the reply MOVED. */
+  void repeatInSession(GroupSession owner, long nowNanos) {
+    owner.submit(this, nowNanos);
   }
 
   /** Returns the transaction that the call belongs to, or 0. */

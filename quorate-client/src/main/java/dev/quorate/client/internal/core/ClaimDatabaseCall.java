@@ -6,6 +6,8 @@ import dev.quorate.protocol.wire.DatabaseClaim;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Presents a database to its resource group. The result is the accepted server's id. */
 final class ClaimDatabaseCall extends FutureCall<Long> {
@@ -13,6 +15,7 @@ final class ClaimDatabaseCall extends FutureCall<Long> {
   private final ResourceRoute resource;
   private final long serverId;
   private final DatabaseClaim claim;
+  private @Nullable GroupSession session;
 
   ClaimDatabaseCall(Dispatcher dispatcher, ResourceRoute resource, DatabaseIdentity identity) {
     super(
@@ -34,7 +37,7 @@ final class ClaimDatabaseCall extends FutureCall<Long> {
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
     frame.addRequest(
         RequestBatch.ATTACHES_FIELD_NUMBER,
-        getSession()
+        Objects.requireNonNull(session)
             .createAttach(resource, requestId)
             .setServerId(serverId)
             .setClaim(claim)
@@ -42,15 +45,27 @@ final class ClaimDatabaseCall extends FutureCall<Long> {
   }
 
   @Override
+  ResourceRoute getRoutedResource() {
+    return resource;
+  }
+
+  @Override
+  void routeToGroup(Dispatcher unused, long nowNanos) {
+    repeatInSession(dispatcher.getSession(resource.groupId()), nowNanos);
+  }
+
+  @Override
+  void repeatInSession(GroupSession owner, long nowNanos) {
+    session = owner;
+    owner.submit(this, nowNanos);
+  }
+
+  @Override
   Long convertReply(Reply reply) {
     if (reply.getStatus() != Status.OK) {
       throw WireConversions.convertRefusal("The database check of " + resource.name(), reply);
     }
-    getSession().setServerId(resource, serverId);
+    resource.view().serverId = serverId;
     return serverId;
-  }
-
-  private GroupSession getSession() {
-    return dispatcher.getSession(resource.groupId());
   }
 }

@@ -16,7 +16,6 @@ import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionHeader;
-import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.time.Duration;
@@ -130,9 +129,7 @@ public final class ClientCore implements QuorateClient {
 
   @Override
   public CompletableFuture<Outcome> queryOutcomeAsync(long transactionId) {
-    return TransactionIds.getGroupId(transactionId) < dispatcher.getGroupCount()
-        ? new OutcomeCall(transactionId, dispatcher.getRequestTimeoutNanos()).submitTo(dispatcher)
-        : CompletableFuture.completedFuture(Outcome.EXPIRED);
+    return new OutcomeCall(transactionId, dispatcher.getRequestTimeoutNanos()).submitTo(dispatcher);
   }
 
   @Override
@@ -183,10 +180,10 @@ public final class ClientCore implements QuorateClient {
 
   @Override
   public Resource openResource(ResourceName name, PhaseTwoHandler handler) {
-    ResourceRoute route = ResourceRoute.computeRoute(name, dispatcher.getGroupCount());
+    ResourceRoute route = dispatcher.getRoute(name);
     dispatcher.submit(
         (ignored, nowNanos) -> {
-          dispatcher.getHomeGroupSelector().preferResourceGroup(route.groupId());
+          dispatcher.getHomeGroupSelector().preferResource(route);
           pollers
               .computeIfAbsent(name, absent -> new PhaseTwoPoller(dispatcher, route))
               .addHandler(handler);
@@ -205,7 +202,7 @@ public final class ClientCore implements QuorateClient {
   }
 
   public CompletableFuture<?> claimDatabaseAsync(ResourceName name, DatabaseIdentity identity) {
-    ResourceRoute route = ResourceRoute.computeRoute(name, dispatcher.getGroupCount());
+    ResourceRoute route = dispatcher.getRoute(name);
     return new ClaimDatabaseCall(dispatcher, route, identity).submitTo(dispatcher);
   }
 

@@ -6,13 +6,16 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.LoggedDeclarations;
 import dev.quorate.client.ServerAddress;
 import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.protocol.wire.NodeAddress;
+import dev.quorate.protocol.wire.ResourceOwner;
 import dev.quorate.protocol.wire.Topology;
 import dev.quorate.protocol.wire.Welcome;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +26,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a client has heard about its cluster. All of it but the id, key and group count is a hint.
+ * What a client has heard about its cluster. All of it but the id and the founding group count is a
+ * hint.
  */
 final class ClusterView {
   static final int NO_NODE = 0;
@@ -34,28 +38,39 @@ final class ClusterView {
   static final class ResourceView {
     volatile long minCheckpoint;
     volatile LoggedDeclarations declarations = LoggedDeclarations.NONE;
+
+    /** The group that the name gives, until a leader names a later epoch (G3). */
+    volatile ResourceOwner owner = ResourceOwner.getDefaultInstance();
+
+    /** The database server that the owner has accepted. Only the event loop uses it. */
+    long serverId;
+
+    /** The highest term that the database has shown, with its epoch. Likewise. */
+    long storedTerm;
+
+    private boolean isRouted;
   }
 
   private final String clusterId;
-  private final int groupCount;
+  private final int foundingGroupCount;
   private final List<ServerAddress> seeds;
 
   /** Entries are never removed, because a stale topology may lack the only reachable node. */
   private final Map<Integer, ServerAddress> nodeAddresses = new TreeMap<>();
 
   private final Map<ServerAddress, Long> suspicionEndsNanos = new HashMap<>();
-  private final GroupRoute[] routes;
-  private final AtomicLongArray appliedIndexes;
   private final Map<Long, ResourceView> resourcesById = new ConcurrentHashMap<>();
+  private GroupRoute[] routes;
+  private volatile AtomicLongArray appliedIndexes;
   private boolean isAnyLeaderKnown;
   private volatile int formatVersion = FormatVersions.V3;
 
   ClusterView(ClientConfig config, Welcome welcome) {
     clusterId = welcome.getClusterId();
-    groupCount = welcome.getTopology().getGroupsCount();
+    foundingGroupCount = getFoundingGroupCount(welcome.getTopology());
     seeds = config.seeds();
     routes = welcome.getTopology().getGroupsList().toArray(GroupRoute[]::new);
-    appliedIndexes = new AtomicLongArray(groupCount);
+    appliedIndexes = new AtomicLongArray(routes.length);
     updateTopology(welcome.getTopology());
     raiseFormatVersion(welcome.getClusterFormatVersion());
   }
@@ -76,8 +91,45 @@ final class ClusterView {
     return clusterId;
   }
 
+  /** Returns the number of groups that the client has heard of. Any thread may call this. */
   int getGroupCount() {
-    return groupCount;
+    return appliedIndexes.length();
+  }
+
+  /** Returns the number of groups by which names and business keys are assigned. */
+  int getFoundingGroupCount() {
+    return foundingGroupCount;
+  }
+
+  void raiseGroupCount(int groupCount) {
+    int knownCount = routes.length;
+    if (groupCount > knownCount) {
+      routes = Arrays.copyOf(routes, groupCount);
+      Arrays.fill(routes, knownCount, groupCount, GroupRoute.getDefaultInstance());
+      long[] indexes = new long[groupCount];
+      Arrays.setAll(indexes, groupId -> groupId < knownCount ? getAppliedIndex(groupId) : 0);
+      appliedIndexes = new AtomicLongArray(indexes);
+    }
+  }
+
+  /** Any thread may call this. */
+  ResourceRoute getRoute(ResourceName name) {
+    long id = name.computeId();
+    ResourceView resource = getResource(id);
+    synchronized (resource) {
+      if (!resource.isRouted) {
+        resource.isRouted = true;
+        resource.owner =
+            ResourceOwner.newBuilder().setGroupId(name.computeGroupId(foundingGroupCount)).build();
+      }
+    }
+    return new ResourceRoute(name, id, resource);
+  }
+
+  private static int getFoundingGroupCount(Topology topology) {
+    return topology.getFoundingGroupCount() == 0
+        ? topology.getGroupsCount()
+        : topology.getFoundingGroupCount();
   }
 
   /** Returns the log index in the group's last frame, or 0. Any thread may call this. */
@@ -112,9 +164,10 @@ final class ClusterView {
     for (NodeAddress node : topology.getNodesList()) {
       nodeAddresses.put(node.getNodeId(), new ServerAddress(node.getHost(), node.getPort()));
     }
-    if (topology.getGroupsCount() == groupCount) {
+    if (getFoundingGroupCount(topology) == foundingGroupCount) {
+      raiseGroupCount(topology.getGroupsCount());
       isAnyLeaderKnown = false;
-      for (int groupId = 0; groupId < groupCount; groupId++) {
+      for (int groupId = 0; groupId < topology.getGroupsCount(); groupId++) {
         GroupRoute route = topology.getGroups(groupId);
         isAnyLeaderKnown |= route.getLeaderNodeId() != NO_NODE;
         // A restarted node knows no route until a leader announces it.

@@ -48,6 +48,7 @@ final class DeferredBegin implements DeferredId {
   private volatile long token;
 
   private @Nullable AcquireCall<?> carriedAcquire;
+  private int carryingGroupId;
   private @Nullable QuorateException failure;
   private boolean isStarted;
 
@@ -173,6 +174,7 @@ final class DeferredBegin implements DeferredId {
     startBegin(nowNanos);
     if (carriesBegin && failure == null) {
       carriedAcquire = acquire;
+      carryingGroupId = session.getGroupId();
       session.submit(acquire, nowNanos);
     } else {
       runAfterBegin(acquire::submitAfterBegin);
@@ -212,9 +214,10 @@ final class DeferredBegin implements DeferredId {
     if (mayBeLogged) {
       int remainingMs = computeRemainingMs(dispatcher.getEnvironment().getTimeNanos());
       dispatcher.submit(
-          new AbandonedBeginCall(dispatcher, acquire.getBranch(), sentToken, remainingMs));
+          new AbandonedBeginCall(
+              dispatcher, carryingGroupId, acquire.getBranch(), sentToken, remainingMs));
     }
-    dispatcher.getSession(acquire.getResource().groupId()).removeCall(acquire);
+    dispatcher.getSession(carryingGroupId).removeCall(acquire);
     acquire.discardEarlyReply();
     waitingActions.add(0, acquire::submitAfterBegin);
   }

@@ -7,8 +7,10 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.internal.participant.SlowReplyHandler;
+import dev.quorate.protocol.ResourceName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +45,7 @@ final class Dispatcher {
   private final long requestTimeoutNanos;
   private final HomeGroupSelector homeGroupSelector;
   private final TopologyRefresher topologyRefresher;
-  private final @Nullable GroupSession[] sessionsByGroupId;
+  private final MoveFollower moveFollower;
   private final List<GroupSession> sessions = new ArrayList<>();
   private final Queue<GroupSession> sessionsToFlush = new ArrayDeque<>();
   private final Queue<Task> mailbox = new ConcurrentLinkedQueue<>();
@@ -58,6 +60,7 @@ final class Dispatcher {
   private final AtomicInteger delayedCommitCount = new AtomicInteger();
   private volatile boolean isClosed;
 
+  private @Nullable GroupSession[] sessionsByGroupId;
   private long closeDeadlineNanos = Call.NO_TIMEOUT;
 
   Dispatcher(
@@ -71,6 +74,7 @@ final class Dispatcher {
     homeGroupSelector =
         new HomeGroupSelector(
             environment, this::getSession, view, clientIndex, config.beginTimeout().toNanos());
+    moveFollower = new MoveFollower(this, view);
     topologyRefresher = new TopologyRefresher(config, environment, view, clientIndex);
     environment.schedule(TICK_INTERVAL_NANOS, this::tick);
   }
@@ -92,16 +96,24 @@ final class Dispatcher {
     return view.getAppliedIndex(groupId);
   }
 
-  ClusterView.ResourceView getResourceView(long resourceId) {
-    return view.getResource(resourceId);
-  }
-
   int getFormatVersion() {
     return view.getFormatVersion();
   }
 
   int getGroupCount() {
     return view.getGroupCount();
+  }
+
+  int getFoundingGroupCount() {
+    return view.getFoundingGroupCount();
+  }
+
+  ResourceRoute getRoute(ResourceName name) {
+    return view.getRoute(name);
+  }
+
+  MoveFollower getMoveFollower() {
+    return moveFollower;
   }
 
   long getRequestTimeoutNanos() {
@@ -186,10 +198,14 @@ final class Dispatcher {
 
   /** Returns the session of a group. It opens no connection before it has a call. */
   GroupSession getSession(int groupId) {
+    if (groupId >= sessionsByGroupId.length) {
+      sessionsByGroupId = Arrays.copyOf(sessionsByGroupId, view.getGroupCount());
+    }
     GroupSession session = sessionsByGroupId[groupId];
     if (session == null) {
       session =
-          new GroupSession(groupId, config, environment, view, queueDelay, this::scheduleFlush);
+          new GroupSession(
+              groupId, config, environment, view, queueDelay, moveFollower, this::scheduleFlush);
       sessionsByGroupId[groupId] = session;
       sessions.add(session);
     }

@@ -6,6 +6,7 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.protocol.Batching;
+import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
@@ -56,7 +57,7 @@ final class GroupSession implements LeaderTracker.Listener {
 
   private final Map<Long, Reply> attachRefusals = new HashMap<>();
 
-  private final Long2LongMap serverIdsByResourceId = new Long2LongOpenHashMap();
+  private final MoveFollower moveFollower;
   private final long clientId;
   private long connectionEpoch;
   private long earliestDeadlineNanos = Call.NO_TIMEOUT;
@@ -77,7 +78,9 @@ final class GroupSession implements LeaderTracker.Listener {
       ClientEnvironment environment,
       ClusterView view,
       QueueDelayGauge queueDelay,
+      MoveFollower moveFollower,
       Consumer<GroupSession> flushScheduler) {
+    this.moveFollower = moveFollower;
     this.groupId = groupId;
     this.environment = environment;
     clientId = environment.nextRandomLong();
@@ -116,12 +119,9 @@ final class GroupSession implements LeaderTracker.Listener {
         .setClientId(clientId)
         .setConnectionEpoch(connectionEpoch)
         .setDeclarationsVersion(view.getDeclarations(resource.id()).version())
-        .setServerId(serverIdsByResourceId.get(resource.id()));
-  }
-
-  /** Makes later connections name the database server that the group has accepted. */
-  void setServerId(ResourceRoute resource, long serverId) {
-    serverIdsByResourceId.put(resource.id(), serverId);
+        .setEpoch(resource.view().owner.getEpoch())
+        .setStoredEpoch(ResourceEpochs.getEpoch(resource.view().storedTerm))
+        .setServerId(resource.view().serverId);
   }
 
   /** A report is valid only on its batch's connection, which is therefore not idle meanwhile. */
@@ -283,6 +283,9 @@ final class GroupSession implements LeaderTracker.Listener {
       view.setAppliedIndex(groupId, replies.getPosition().getIndex());
     }
     view.raiseFormatVersion(replies.getClusterFormatVersion());
+    if (replies.hasTopology()) {
+      view.updateTopology(replies.getTopology());
+    }
     view.putMinCheckpoints(replies.getMinCheckpointsMap());
     replies.getDeclarationSetsMap().forEach(view::putDeclarations);
     isAcknowledgementInFlight = false;
@@ -324,7 +327,13 @@ final class GroupSession implements LeaderTracker.Listener {
       if (call.isAwaited()) {
         pacer.recordReply(requestId, nowNanos);
       }
-      call.handleReply(findCause(call, reply));
+      if (reply.getStatus() == Status.MOVED && call.getRoutedResource() != null) {
+        moveFollower.handleMove(call, groupId, reply);
+      } else {
+        call.handleReply(findCause(call, reply));
+      }
+    } else if (reply.getStatus() == Status.MOVED) {
+      attachIdsByResourceId.values().rem(requestId);
     } else if (reply.getStatus() == Status.OK) {
       attachRefusals.remove(requestId);
     } else if (attachIdsByResourceId.containsValue(requestId)) {

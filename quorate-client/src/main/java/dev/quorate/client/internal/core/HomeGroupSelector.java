@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.quorate.protocol.Timeouts;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the home group of new transactions. A client keeps to one group so that its requests
@@ -36,11 +37,10 @@ final class HomeGroupSelector {
   private final ClientEnvironment environment;
   private final IntFunction<GroupSession> sessions;
   private final ClusterView view;
-  private final int groupCount;
   private final long beginTimeoutNanos;
 
   private int preferredGroupId;
-  private boolean isPreferenceFromResource;
+  private @Nullable ResourceRoute preferredResource;
   private int currentGroupId;
   private long lastMoveNanos = -RETURN_DELAY_NANOS;
   private long nextRankingNanos;
@@ -55,18 +55,24 @@ final class HomeGroupSelector {
     this.environment = environment;
     this.sessions = sessions;
     this.view = view;
-    groupCount = view.getGroupCount();
     this.beginTimeoutNanos = beginTimeoutNanos;
-    preferredGroupId = Math.floorMod(clientIndex, groupCount);
+    preferredGroupId = Math.floorMod(clientIndex, view.getGroupCount());
     currentGroupId = preferredGroupId;
   }
 
   /** Prefers the group of the client's first resource, whose connection exists anyway. */
-  void preferResourceGroup(int groupId) {
-    if (!isPreferenceFromResource) {
-      isPreferenceFromResource = true;
-      preferredGroupId = groupId;
-      currentGroupId = groupId;
+  void preferResource(ResourceRoute resource) {
+    if (preferredResource == null) {
+      preferredResource = resource;
+      preferredGroupId = resource.groupId();
+      currentGroupId = preferredGroupId;
+    }
+  }
+
+  /** Follows a move of {@code resource}. Begins change over once its new group is connected. */
+  void followResource(ResourceRoute resource) {
+    if (resource.equals(preferredResource)) {
+      preferredGroupId = resource.groupId();
     }
   }
 
@@ -128,6 +134,7 @@ final class HomeGroupSelector {
   /** Starts at a random group, so that the clients of a failed group spread over the others. */
   private Candidate findBestOtherGroup(long nowNanos) {
     int failedNodeId = sessions.apply(currentGroupId).getTracker().getPresumedLeaderNodeId();
+    int groupCount = view.getGroupCount();
     int bestGroupId = currentGroupId;
     Rank bestRank = Rank.UNKNOWN;
     int firstGroupId = Math.floorMod(environment.nextRandomLong(), groupCount);

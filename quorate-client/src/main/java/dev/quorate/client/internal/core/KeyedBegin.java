@@ -41,7 +41,7 @@ final class KeyedBegin {
     this.key = key;
     this.timeoutMs = timeoutMs;
     hash = key.computeHash();
-    groupId = BusinessKey.computeGroupId(hash, dispatcher.getGroupCount());
+    groupId = BusinessKey.computeGroupId(hash, dispatcher.getFoundingGroupCount());
     waitEndNanos = getTimeNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
   }
 

@@ -16,6 +16,15 @@ final class OutcomeCall extends FutureCall<Outcome> {
   }
 
   @Override
+  void routeToGroup(Dispatcher dispatcher, long nowNanos) {
+    if (TransactionIds.getGroupId(transactionId) < dispatcher.getGroupCount()) {
+      super.routeToGroup(dispatcher, nowNanos);
+    } else {
+      getResult().complete(Outcome.EXPIRED);
+    }
+  }
+
+  @Override
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
     frame.addRequest(
         RequestBatch.OUTCOME_QUERIES_FIELD_NUMBER,

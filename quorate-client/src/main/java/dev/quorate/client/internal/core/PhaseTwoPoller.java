@@ -31,10 +31,12 @@ final class PhaseTwoPoller {
 
   private final Dispatcher dispatcher;
   private final ResourceRoute resource;
-  private final GroupSession session;
 
   /** Empty once the poller has stopped, which is final. */
   private final List<PhaseTwoHandler> handlers = new ArrayList<>();
+
+  /** Where the one outstanding call is, or the batch in the handler came from. */
+  private GroupSession session;
 
   private boolean isRefused;
   private String writeRefusal = "";
@@ -129,6 +131,12 @@ final class PhaseTwoPoller {
       if (!handlers.isEmpty()) {
         session.submit(this, nowNanos);
       }
+    }
+
+    @Override
+    void repeatInSession(GroupSession owner, long nowNanos) {
+      session = owner;
+      new PollCall(null, owner.getConnectionEpoch()).start(dispatcher, nowNanos);
     }
 
     @Override

@@ -13,7 +13,9 @@ import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.ResourceOwner;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -32,7 +34,7 @@ final class ResourceHandle implements Resource {
   ResourceHandle(Dispatcher dispatcher, ResourceRoute route, Task closeTask) {
     this.dispatcher = dispatcher;
     this.route = route;
-    view = dispatcher.getResourceView(route.id());
+    view = route.view();
     this.closeTask = closeTask;
   }
 
@@ -138,7 +140,9 @@ final class ResourceHandle implements Resource {
 
   @Override
   public long getReadPosition() {
-    return dispatcher.getAppliedIndex(route.groupId());
+    ResourceOwner owner = view.owner;
+    return ResourceEpochs.addEpoch(
+        owner.getEpoch(), dispatcher.getAppliedIndex(owner.getGroupId()));
   }
 
   @Override
@@ -157,9 +161,7 @@ final class ResourceHandle implements Resource {
 
   @Override
   public void witnessTerm(long term) {
-    dispatcher.submit(
-        (ignored, nowNanos) ->
-            dispatcher.getSession(route.groupId()).getTracker().witnessTerm(term));
+    dispatcher.submit((ignored, nowNanos) -> dispatcher.getMoveFollower().witnessTerm(route, term));
   }
 
   @Override

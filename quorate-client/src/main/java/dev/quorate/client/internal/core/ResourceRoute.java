@@ -2,9 +2,10 @@ package dev.quorate.client.internal.core;
 
 import dev.quorate.protocol.ResourceName;
 
-/** A resource's name with the id and the group that are computed from it. */
-record ResourceRoute(ResourceName name, long id, int groupId) {
-  static ResourceRoute computeRoute(ResourceName name, int groupCount) {
-    return new ResourceRoute(name, name.computeId(), name.computeGroupId(groupCount));
+/** A resource's name with its id, and what the client knows of it. */
+record ResourceRoute(ResourceName name, long id, ClusterView.ResourceView view) {
+  /** Returns the presumed owner. Any thread may call this. */
+  int groupId() {
+    return view.owner.getGroupId();
   }
 }

@@ -1,12 +1,11 @@
 package dev.quorate.client.internal.netty;
 
-import dev.quorate.client.ServerAddress;
-import java.util.Map;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ClientRuntime;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.ClientCore;
 import dev.quorate.client.internal.core.DeferredClient;
 import dev.quorate.protocol.TcpOptions;
@@ -27,6 +26,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;

@@ -1,6 +1,5 @@
 package dev.quorate.client.internal.netty;
 
-import java.util.function.Function;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ServerAddress;
 import io.netty.buffer.ByteBufAllocator;
@@ -14,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -39,7 +39,10 @@ final class TlsCredentials {
   private SslContext context;
 
   /** Throws {@link IllegalArgumentException} if a file is unreadable or invalid. */
-  TlsCredentials(ClientConfig.Tls files, Executor handshakeExecutor, Function<ServerAddress, HandshakeGate> gates) {
+  TlsCredentials(
+      ClientConfig.Tls files,
+      Executor handshakeExecutor,
+      Function<ServerAddress, HandshakeGate> gates) {
     this.gates = gates;
     this.files = files;
     this.handshakeExecutor = handshakeExecutor;

@@ -7,6 +7,7 @@ import dev.quorate.coordinator.leader.context.AlertLog;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.Checkpoints;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.Timeouts;
@@ -43,9 +44,6 @@ public final class DatabaseBinder {
   private static final long TAKEOVER_DELAY_MS = Limits.TAKEOVER_DELAY.toMillis();
 
   private static final int MAX_ENDPOINT_COUNT = 16;
-
-  /** A checkpoint is a log index followed by a counter, so no later leader issues it again. */
-  private static final int CHECKPOINT_COUNTER_BITS = 16;
 
   /** Keeps a checkpoint positive. */
   private static final long MAX_CHECKPOINT_OFFSET = 1L << 58;
@@ -91,6 +89,11 @@ public final class DatabaseBinder {
 
   public long getServerId() {
     return binding.getServerId();
+  }
+
+  /** Returns whether a claim has shown that the database has no checkpoint beyond this log. */
+  public boolean isVerified() {
+    return isVerified;
   }
 
   public boolean hasSession(ClientSession session) {
@@ -195,7 +198,7 @@ public final class DatabaseBinder {
     long firstCheckpoint = computeFirstCheckpoint(context.state.getAppliedIndex());
     lastIssuedCheckpoint =
         Math.max(Math.max(lastIssuedCheckpoint, binding.getCheckpoint()) + 1, firstCheckpoint);
-    if (lastIssuedCheckpoint - firstCheckpoint >= 1 << (CHECKPOINT_COUNTER_BITS - 1)) {
+    if (lastIssuedCheckpoint - firstCheckpoint >= 1 << (Checkpoints.COUNTER_BITS - 1)) {
       context.proposals.runAfterApply(() -> {}); // A new index keeps the counter from overflowing.
     }
     return getServerId() == NO_SERVER ? 0 : lastIssuedCheckpoint;
@@ -296,11 +299,11 @@ public final class DatabaseBinder {
 
   /** Returns the applied index at which {@code checkpoint} was issued, or a lower one. */
   public long computeLogIndex(long checkpoint) {
-    return Math.max(0, checkpoint - binding.getCheckpointOffset()) >> CHECKPOINT_COUNTER_BITS;
+    return Math.max(0, checkpoint - binding.getCheckpointOffset()) >> Checkpoints.COUNTER_BITS;
   }
 
   private long computeFirstCheckpoint(long index) {
-    return (index << CHECKPOINT_COUNTER_BITS) + binding.getCheckpointOffset();
+    return Checkpoints.computeFirstCheckpoint(index, binding.getCheckpointOffset());
   }
 
   /** Bounds what this log has issued, and what a forced recovery has given up. */
@@ -314,7 +317,8 @@ public final class DatabaseBinder {
 
   private boolean isAheadOfLog(AttachRequest attach) {
     boolean isRebound = binding.getRebindId() != 0 && binding.getCheckpoint() == 0;
-    long tolerance = isRebound ? MAX_CHECKPOINT_OFFSET - binding.getCheckpointOffset() : 0;
+    long tolerance =
+        isRebound ? Math.max(0, MAX_CHECKPOINT_OFFSET - binding.getCheckpointOffset()) : 0;
     return attach.getClaim().getCheckpoint() > computeMaxCheckpoint() + tolerance;
   }
 

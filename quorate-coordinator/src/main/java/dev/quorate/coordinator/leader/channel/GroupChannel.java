@@ -7,6 +7,7 @@ import dev.quorate.coordinator.collection.Prefetchable;
 import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.command.Resolve;
+import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Acknowledgement;
 import dev.quorate.coordinator.format.CongestionReport;
@@ -45,6 +46,7 @@ public final class GroupChannel {
   private final int targetGroupId;
   private final GroupRuntime runtime;
   private final Consumer<GroupChannel> onActive;
+  private final ResolveRepeater repeater;
   private final WordWriter enlistments = new WordWriter();
   private final WordWriter votes = new WordWriter();
   private final WordWriter resolves = new WordWriter();
@@ -80,6 +82,12 @@ public final class GroupChannel {
     int resolvedBranchCount;
   }
 
+  /** Sends an outcome again, because its resource has moved or is moving (G4). */
+  @FunctionalInterface
+  interface ResolveRepeater {
+    void repeatResolve(Resolve outcome, Runnable onLogged, int groupId);
+  }
+
   private record Sealed(Delivery delivery, Batch batch) {}
 
   GroupChannel(
@@ -87,7 +95,9 @@ public final class GroupChannel {
       long term,
       int targetGroupId,
       GroupRuntime runtime,
-      Consumer<GroupChannel> onActive) {
+      Consumer<GroupChannel> onActive,
+      ResolveRepeater repeater) {
+    this.repeater = repeater;
     this.sourceGroupId = sourceGroupId;
     this.term = term;
     this.targetGroupId = targetGroupId;
@@ -192,7 +202,11 @@ public final class GroupChannel {
         if (index == 0 && retransmitMs != 0) {
           retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
         }
-        runCallbacks(inFlight.remove(index).batch(), acknowledgement);
+        Sealed answered = inFlight.remove(index);
+        if (acknowledgement.getRedirectedResolvesCount() > 0) {
+          repeatRedirectedResolves(answered, acknowledgement);
+        }
+        runCallbacks(answered.batch(), acknowledgement);
         return;
       }
     }
@@ -263,6 +277,18 @@ public final class GroupChannel {
     if (!isActive) {
       isActive = true;
       onActive.accept(this);
+    }
+  }
+
+  /** Takes their callbacks out of the batch. */
+  private void repeatRedirectedResolves(Sealed answered, Acknowledgement acknowledgement) {
+    WordReader outcomes = new WordReader(answered.delivery().getResolves());
+    for (int index = 0; outcomes.hasNext(); index++) {
+      Resolve outcome = Resolve.readFrom(outcomes);
+      if (acknowledgement.getRedirectedResolvesMap().get(index) instanceof Integer groupId) {
+        repeater.repeatResolve(
+            outcome, answered.batch().resolveCallbacks.set(index, () -> {}), groupId);
+      }
     }
   }
 

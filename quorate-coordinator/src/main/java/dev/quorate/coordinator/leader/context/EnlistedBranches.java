@@ -129,6 +129,13 @@ public final class EnlistedBranches {
     }
   }
 
+  /** Must be called when a freeze is appended: another group will log the outcomes (G4). */
+  public void removeResource(long resourceId) {
+    for (long transactionId : entriesByTransactionId.keySet().toLongArray()) {
+      removeEntries(resourceId, transactionId, /* soleEntry= */ null);
+    }
+  }
+
   /** Must be called when a discard is appended. Held votes are relayed when they are due. */
   void removeDiscardedBranches(long resourceId, long transactionId) {
     removeEntries(resourceId, transactionId, /* soleEntry= */ null);

@@ -13,7 +13,10 @@ import java.util.random.RandomGenerator;
 /** What the parts of one leader share for the length of its term. */
 public final class LeaderContext {
   public final int groupId;
-  public final int groupCount;
+
+  /** The number of groups by which names and business keys are assigned. */
+  public final int foundingGroupCount;
+
   public final long term;
   public final CoordinatorSettings settings;
   public final GroupRuntime runtime;
@@ -34,6 +37,9 @@ public final class LeaderContext {
   /** Receives the results of prefetches, whose loads the compiler would otherwise remove. */
   public long prefetchChecksum;
 
+  /** The number of groups, which can rise during the term (G1). */
+  public int groupCount;
+
   /** What every leader of one replica is created with. */
   public record Environment(
       int groupId,
@@ -45,7 +51,9 @@ public final class LeaderContext {
 
   public LeaderContext(Environment environment, GroupState state, long term) {
     this.groupId = environment.groupId();
-    this.groupCount = environment.groupCount();
+    this.foundingGroupCount = environment.groupCount();
+    this.groupCount =
+        Math.max(Math.max(foundingGroupCount, groupId + 1), environment.runtime().getGroupCount());
     this.term = term;
     this.settings = environment.settings();
     this.runtime = environment.runtime();
@@ -63,6 +71,7 @@ public final class LeaderContext {
 
   public void updateTime() {
     nowMs = runtime.getTimeMs();
+    groupCount = Math.max(groupCount, runtime.getGroupCount());
   }
 
   /** Returns whether some group of this cluster could have issued {@code transactionId}. */

@@ -209,7 +209,7 @@ public final class Proposals {
   }
 
   /** Returns the size of the commands that were added and are not applied yet. */
-  long getUnappliedBytes() {
+  public long getUnappliedBytes() {
     return unappliedBytes + estimatedBytes;
   }
 

@@ -75,6 +75,11 @@ public final class DeliveryReceiver implements DeliveryObserver {
   }
 
   @Override
+  public void onResolveRedirected(int resolveIndex, int groupId) {
+    acknowledgement.putRedirectedResolves(resolveIndex, groupId);
+  }
+
+  @Override
   public void onDeliveryApplied(Delivery delivery) {
     acknowledgement
         .setDeliveryTerm(delivery.getSourceTerm())

@@ -88,7 +88,7 @@ final class KeyedBegins {
   }
 
   private boolean checkRequest(Request request, BeginRequest begin) {
-    int keyGroupId = BusinessKey.computeGroupId(begin.getBusinessKey(), context.groupCount);
+    int keyGroupId = BusinessKey.computeGroupId(begin.getBusinessKey(), context.foundingGroupCount);
     boolean isValid =
         context.proposals.getFormatVersion() >= FormatVersions.V4
             && begin.getTransactionToken() != 0

@@ -83,7 +83,9 @@ final class OutcomeSender {
       if (!decided.isFirstInResource(index)) {
         continue;
       }
-      if (isResolvedLocally && decided.getMemberGroupId(index) == context.groupId) {
+      if (isResolvedLocally
+          && decided.getMemberGroupId(index) == context.groupId
+          && !context.state.getLocations().hasLeft(decided.getMember(index).resourceId())) {
         context.enlistedBranches.removeCommittedBranches(
             decided.getMember(index).resourceId(), decided.getId());
       } else {

@@ -4,6 +4,7 @@ import dev.quorate.coordinator.leader.binding.Attachments;
 import dev.quorate.coordinator.leader.binding.DatabaseBinder;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.phasetwo.PhaseTwoDispatcher;
+import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.resource.Resource;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -13,6 +14,10 @@ import java.util.List;
 public final class AttachedResource {
   public final Resource state;
   final long id;
+
+  /** The number of the resource's moves. */
+  public final int epoch;
+
   public final QueueAdmission admission = new QueueAdmission();
   final AmountQueues amountQueues = new AmountQueues();
   public final DependencyWaits dependencies;
@@ -34,14 +39,22 @@ public final class AttachedResource {
   /** See {@link AttachedResources#markActive}. */
   boolean isActive;
 
+  /** The requests that this leader has authorized, which measure the resource's load. */
+  public long requestCount;
+
   AttachedResource(LeaderContext context, Resource state) {
     this.lastDisconnectMs = context.nowMs;
     this.state = state;
     this.id = state.getId();
+    this.epoch = context.state.getLocations().getEpoch(id);
     this.dependencies = new DependencyWaits(state, context.memory);
     this.binder = new DatabaseBinder(context, state, attachments);
     this.declarations = new DeclarationChanger(context, state, attachments);
     this.dispatcher = new PhaseTwoDispatcher(context, state, binder);
+  }
+
+  public List<ClientSession> listSessions() {
+    return attachments.listSessions();
   }
 
   public int countDependencyWaits() {

@@ -1,21 +1,28 @@
 package dev.quorate.coordinator.leader.lock;
 
+import dev.quorate.coordinator.format.ResourceLocation;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.coordinator.state.ResourceLocations;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.AttachRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.ResourceOwner;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Authorizes sessions for resources, and registers a resource when it is first attached. */
 public final class AttachedResources {
-  private static final int MAX_RESOURCE_COUNT = 4_096;
+  public static final int MAX_RESOURCE_COUNT = 4_096;
 
   /** A running service has connected to a new leader, or after a lost connection, by then. */
   private static final long RECONNECT_TIMEOUT_MS = 3_000;
@@ -28,6 +35,7 @@ public final class AttachedResources {
   private final List<AttachedResource> resources = new ArrayList<>();
   private final List<AttachedResource> activeResources = new ArrayList<>();
   private long lastScanMs = Long.MIN_VALUE;
+  private final LongSet transitionIds = new LongArraySet();
 
   public AttachedResources(LeaderContext context) {
     this.context = context;
@@ -37,7 +45,11 @@ public final class AttachedResources {
   /** Returns the resource if {@code request}'s session attached it, and otherwise refuses. */
   public @Nullable AttachedResource authorize(Request request, long resourceId) {
     AttachedResource resource = findAttached(request.session(), resourceId);
-    if (resource == null) {
+    if (resource != null) {
+      resource.requestCount++;
+    } else if (request.session().redirections.get(resourceId) instanceof Reply redirection) {
+      request.reply(redirection.toBuilder());
+    } else {
       request.refuse(Status.PERMISSION_DENIED, "The connection has not attached the resource");
     }
     return resource;
@@ -121,13 +133,78 @@ public final class AttachedResources {
       request.refuse(Status.INVALID_REQUEST, String.valueOf(e.getMessage()));
       return;
     }
-    if (name.computeGroupId(context.groupCount) != context.groupId) {
+    long id = name.computeId();
+    ResourceLocation location = context.state.getLocations().findLocation(id);
+    boolean isFirstGroup = name.computeGroupId(context.foundingGroupCount) == context.groupId;
+    if (location == null && !isFirstGroup && attach.getEpoch() == 0) {
       request.refuse(Status.INVALID_REQUEST, "Group " + context.groupId + " does not own " + name);
     } else if (!session.connection.isAuthorized(name)) {
       request.refuse(Status.PERMISSION_DENIED, "The client's certificate does not cover " + name);
+    } else if (findRedirection(id, attach) instanceof Reply.Builder redirection) {
+      session.redirections.put(id, redirection.build());
+      if (redirection.getOwner().getEpoch() > attach.getEpoch()) {
+        session.putTopology(context.runtime.getTopology());
+      }
+      request.reply(redirection);
     } else {
+      session.redirections.remove(id);
       attachResource(request, name, attach);
     }
+  }
+
+  /** Stops serving a resource, which must have no session, until {@link #endTransition}. */
+  public void startTransition(long resourceId) {
+    transitionIds.add(resourceId);
+    if (resourcesById.remove(resourceId) instanceof AttachedResource resource) {
+      resources.remove(resource);
+      activeResources.remove(resource);
+      context.enlistedBranches.removeResource(resourceId);
+    }
+  }
+
+  /** Follows the entry that has frozen or installed a resource. */
+  public void endTransition(long resourceId) {
+    transitionIds.remove(resourceId);
+    if (context.state.findResource(resourceId) instanceof Resource installed) {
+      var _ = addResource(installed);
+    }
+  }
+
+  /** Returns whether this leader has appended a freeze or an installation, and not applied it. */
+  public boolean isInTransition(long resourceId) {
+    return transitionIds.contains(resourceId);
+  }
+
+  /** Returns whether the resource is moving, or has moved to another group. */
+  public boolean isElsewhere(long resourceId) {
+    return isInTransition(resourceId) || context.state.getLocations().hasLeft(resourceId);
+  }
+
+  /** Answers a request that needs no attach, for a resource that {@link #isElsewhere}. */
+  public void redirectRequest(Request request, long resourceId) {
+    request.session().putTopology(context.runtime.getTopology());
+    request.reply(
+        Objects.requireNonNull(findRedirection(resourceId, AttachRequest.getDefaultInstance())));
+  }
+
+  /** Returns null if this group serves the epoch that {@code attach} names (G3). */
+  private Reply.@Nullable Builder findRedirection(long resourceId, AttachRequest attach) {
+    ResourceLocations locations = context.state.getLocations();
+    int epoch = locations.getEpoch(resourceId);
+    int ownerGroupId = locations.getRedirectGroupId(resourceId);
+    Reply.Builder reply = Reply.newBuilder().setStatus(Status.MOVED);
+    if (isInTransition(resourceId)
+        || (locations.hasLeft(resourceId) && ownerGroupId == context.groupId)) {
+      return reply.setDetail("The resource is moving to another group");
+    } else if (epoch > attach.getEpoch()) {
+      return reply.setOwner(ResourceOwner.newBuilder().setGroupId(ownerGroupId).setEpoch(epoch));
+    } else if (locations.hasLeft(resourceId)
+        || epoch < Math.max(attach.getEpoch(), attach.getStoredEpoch())) {
+      return reply.setDetail(
+          "Group %d lacks the resource's latest move; after a forced recovery, repeat `quorate resources move`"
+              .formatted(context.groupId));
+    }
+    return null;
   }
 
   private void attachResource(Request request, ResourceName name, AttachRequest attach) {

@@ -48,6 +48,7 @@ public final class DeadlockDetector {
   private final Long2IntLinkedOpenHashMap blockerVisits = new Long2IntLinkedOpenHashMap();
 
   private final Long2IntLinkedOpenHashMap memberVisits = new Long2IntLinkedOpenHashMap();
+  private final Long2IntLinkedOpenHashMap forwardedProbes = new Long2IntLinkedOpenHashMap();
   private final LongLinkedOpenHashSet recentVictimIds = new LongLinkedOpenHashSet();
   private final FanOutQueue fanOuts = new FanOutQueue(this::sendToBlocker);
   private long probeCount;
@@ -58,7 +59,8 @@ public final class DeadlockDetector {
   }
 
   void startProbe(PendingAcquire waiter) {
-    long leaderHash = HashCommon.murmurHash3(context.term * context.groupCount + context.groupId);
+    long leaderHash =
+        HashCommon.murmurHash3(context.term * context.foundingGroupCount + context.groupId);
     sendToBlockers(
         waiter,
         Probe.newBuilder()
@@ -84,6 +86,16 @@ public final class DeadlockDetector {
           hasNext;
           hasNext = waits.hasNext() && budget.tryConsume(context.nowMs)) {
         followWait(waits.next(), probe);
+      }
+    } else {
+      int ownerGroupId =
+          context.state.getLocations().getRedirectGroupId(probe.getTargetResourceId());
+      if (ownerGroupId != context.groupId
+          && recordVisit(
+              forwardedProbes,
+              probe,
+              probe.getTargetTransactionId() ^ probe.getTargetResourceId())) {
+        context.channels.get(ownerGroupId).getMessage().addProbes(probe);
       }
     }
   }

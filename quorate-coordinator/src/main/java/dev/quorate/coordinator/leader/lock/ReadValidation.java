@@ -9,6 +9,7 @@ import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.UndoHistory;
 import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.protocol.MarkHashes;
+import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.wire.Read;
 import dev.quorate.protocol.wire.ReadResult;
 import dev.quorate.protocol.wire.Reply;
@@ -195,10 +196,21 @@ final class ReadValidation {
   /** A replica that has a checkpoint has every undo that was released before its issue (V10). */
   private Read resolveCheckpoint(Read read) {
     return read.getCheckpoint() == 0
-        ? read
+        ? removeEpoch(read)
         : read.toBuilder()
             .setPosition(resource.binder.computeLogIndex(read.getCheckpoint()))
             .build();
+  }
+
+  /** A position of another epoch is an index of another log, so its read is stale (G5). */
+  private Read removeEpoch(Read read) {
+    if (resource.epoch == 0) {
+      return read;
+    }
+    boolean isCurrent = ResourceEpochs.getEpoch(read.getPosition()) == resource.epoch;
+    return read.toBuilder()
+        .setPosition(isCurrent ? ResourceEpochs.removeEpoch(read.getPosition()) : 0)
+        .build();
   }
 
   private ReadState validateRead(Read read) {

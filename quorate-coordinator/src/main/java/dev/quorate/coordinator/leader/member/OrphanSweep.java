@@ -32,6 +32,11 @@ public final class OrphanSweep {
     this.next = collectCandidates(context);
   }
 
+  /** Sweeps a resource that has just been installed. Its former leader's enlistments are lost. */
+  public void addResource(Resource resource) {
+    due.add(new Candidates(resource, LongArrayList.wrap(resource.copyOpenIds())));
+  }
+
   public void flush() {
     if (due.isEmpty() && context.nowMs >= nextSweepMs) {
       due.addAll(next);
@@ -41,7 +46,8 @@ public final class OrphanSweep {
     while (!due.isEmpty() && budget.tryConsume(context.nowMs)) {
       Candidates candidates = due.element();
       Resource resource = candidates.resource();
-      if (candidates.transactionIds().isEmpty()) {
+      if (candidates.transactionIds().isEmpty()
+          || !resource.equals(context.state.findResource(resource.getId()))) {
         due.remove();
       } else if (resource.find(candidates.transactionIds().popLong())
           instanceof Participation.Open open) {

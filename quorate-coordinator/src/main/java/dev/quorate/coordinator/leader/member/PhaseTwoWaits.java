@@ -40,7 +40,9 @@ public final class PhaseTwoWaits {
     Request request = new Request(session, message.getRequestId());
     AttachedResource resource = resources.find(message.getResourceId());
     long transactionId = message.getTransactionId();
-    if (resource == null || resource.state.find(transactionId) == null) {
+    if (resource == null && resources.isElsewhere(message.getResourceId())) {
+      resources.redirectRequest(request, message.getResourceId());
+    } else if (resource == null || resource.state.find(transactionId) == null) {
       // A replaced leader may never have seen the branch.
       context.runtime.runLinearizableRead(() -> request.reply(Status.OK));
     } else if (waits.size() >= MAX_WAIT_COUNT
@@ -58,6 +60,15 @@ public final class PhaseTwoWaits {
 
   public boolean hasWaits() {
     return !waits.isEmpty();
+  }
+
+  /** Redirects the waits of a resource that has just been frozen. Their senders need no attach. */
+  public void redirectWaits(long resourceId) {
+    for (Key key : waits.stream().map(Wait::key).distinct().toList()) {
+      if (key.resourceId() == resourceId) {
+        endWaits(resourceId, key.transactionId(), Status.MOVED);
+      }
+    }
   }
 
   public void onReleased(long resourceId, long transactionId) {

@@ -12,6 +12,7 @@ import dev.quorate.coordinator.leader.phasetwo.PhaseTwoBacklog.Claim;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.OrderBatch;
@@ -50,6 +51,7 @@ public final class PhaseTwoDispatcher {
 
   private final DatabaseBinder binder;
   private final PollQueue polls;
+  private final long fencingTerm;
   private long serverId;
   private long nextBatchId = 1;
   private long lastLatencyMs;
@@ -90,7 +92,10 @@ public final class PhaseTwoDispatcher {
   public PhaseTwoDispatcher(LeaderContext context, Resource resource, DatabaseBinder binder) {
     this.context = context;
     this.binder = binder;
-    this.polls = new PollQueue(context, binder);
+    this.fencingTerm =
+        ResourceEpochs.addEpoch(
+            context.state.getLocations().getEpoch(resource.getId()), context.term);
+    this.polls = new PollQueue(context, binder, fencingTerm);
     this.serverId = binder.getServerId();
     this.resource = resource;
     this.backlog = new PhaseTwoBacklog(resource, context.nowMs);
@@ -273,7 +278,7 @@ public final class PhaseTwoDispatcher {
       message.setPosition(session.getPosition());
     }
     return new SentBatch(
-        binder.addBinding(message).setBatchId(nextBatchId++).setTerm(context.term), content);
+        binder.addBinding(message).setBatchId(nextBatchId++).setTerm(fencingTerm), content);
   }
 
   /** A server without the first has had no deletion. One with the second has every undo. */

@@ -27,6 +27,7 @@ final class PollQueue {
 
   private final LeaderContext context;
   private final DatabaseBinder binder;
+  private final long fencingTerm;
   private final ArrayDeque<Request> polls = new ArrayDeque<>();
   private final List<Request> foreignPolls = new ArrayList<>();
 
@@ -37,7 +38,8 @@ final class PollQueue {
   private long nextVerificationMs;
   private @Nullable ClientSession preferredSession;
 
-  PollQueue(LeaderContext context, DatabaseBinder binder) {
+  PollQueue(LeaderContext context, DatabaseBinder binder, long fencingTerm) {
+    this.fencingTerm = fencingTerm;
     this.context = context;
     this.binder = binder;
   }
@@ -106,7 +108,7 @@ final class PollQueue {
     if (!foreignPolls.isEmpty() && context.nowMs >= nextVerificationMs) {
       // No database has this checkpoint, so the instance claims its database again.
       OrderBatch.Builder batch =
-          OrderBatch.newBuilder().setTerm(context.term).setMinCheckpoint(Long.MAX_VALUE);
+          OrderBatch.newBuilder().setTerm(fencingTerm).setMinCheckpoint(Long.MAX_VALUE);
       foreignPolls.forEach(poll -> poll.reply(Reply.newBuilder().setOrders(batch)));
       foreignPolls.clear();
       nextVerificationMs = context.nowMs + Timeouts.OUTAGE_MS;

@@ -8,6 +8,9 @@ import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Topology;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -30,6 +33,9 @@ public final class ClientSession {
 
   public final ClientConnection connection;
   public final LongSet resourceIds = new LongLinkedOpenHashSet(2);
+
+  /** By resource id, the reply to the requests of each resource whose attach was redirected. */
+  public final Long2ObjectMap<Reply> redirections = new Long2ObjectArrayMap<>();
 
   private final ClientSessions sessions;
   private final List<AwaitedReplies> incompleteBatches = new ArrayList<>();
@@ -125,6 +131,11 @@ public final class ClientSession {
     orderBytes += declarations.getSerializedSize();
     countReply();
     scheduleSend();
+  }
+
+  /** Adds {@code topology} to the next frame. */
+  public void putTopology(Topology topology) {
+    getReplies().setTopology(topology);
   }
 
   /** Sends a frame at the end of this turn, even an empty one. */

@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -28,6 +30,7 @@ import java.util.stream.Stream;
 final class HostCoordinators {
   private final HostContext context;
   private final Map<Integer, FaultyNode> nodes = new ConcurrentSkipListMap<>();
+  private final Set<Integer> spareNodeIds = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isStarted = new AtomicBoolean();
 
   HostCoordinators(HostContext context) {
@@ -55,7 +58,7 @@ final class HostCoordinators {
           replaceTree(source.getNodeFile(nodeId), copy.getNodeFile(nodeId));
           CoordinatorProcess node = createNode(copy.getNodeFile(nodeId), jvmOptions);
           nodes.put(nodeId, new FaultyNode(node, context.catalog()));
-          if (isFounding) {
+          if (isFounding && !spareNodeIds.contains(nodeId)) {
             node.foundNode();
           } else {
             node.restartNode();
@@ -110,6 +113,11 @@ final class HostCoordinators {
     NodeConfig original = NodeConfigFile.read(configFile);
     NodeConfig config =
         original.withRuntime(original.runtime().withRepairDelay(workload.cluster().repairDelay()));
+    if (workload.cluster().isFounder(config.cluster(), config.nodeId())) {
+      config = config.withCluster(workload.cluster().selectFounders(config.cluster()));
+    } else {
+      spareNodeIds.add(config.nodeId());
+    }
     if (workload.outcomeRetention() instanceof Duration retention) {
       config =
           config.withCoordinator(

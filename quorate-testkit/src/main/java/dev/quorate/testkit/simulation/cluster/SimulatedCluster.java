@@ -51,6 +51,7 @@ public final class SimulatedCluster implements Connector {
   private final Map<Integer, Integer> schedulingDelaysUs = new HashMap<>();
   private ClusterConfig config;
   private Duration repairDelay = RuntimeConfig.DEFAULTS.repairDelay();
+  private int addedGroupCount;
   private int lastConnectionId;
 
   /** The size of a cluster when it is founded. */
@@ -114,7 +115,12 @@ public final class SimulatedCluster implements Connector {
   }
 
   public int getGroupCount() {
-    return config.groupCount();
+    return config.groupCount() + addedGroupCount;
+  }
+
+  /** Follows the last step before clients may use a new group. */
+  public void countAddedGroup() {
+    addedGroupCount++;
   }
 
   public List<String> listSeeds() {

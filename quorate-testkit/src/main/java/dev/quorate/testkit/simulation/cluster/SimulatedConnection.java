@@ -3,6 +3,7 @@ package dev.quorate.testkit.simulation.cluster;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.client.internal.core.Connection;
 import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -143,7 +144,9 @@ final class SimulatedConnection implements Connection {
             .getHistory()
             .recordObservation(
                 new Observation.BatchReceived(
-                    clientProcess.getHostId(), hello.getGroupId(), reply.getOrders().getTerm()));
+                    clientProcess.getHostId(),
+                    hello.getGroupId(),
+                    ResourceEpochs.removeEpoch(reply.getOrders().getTerm())));
       }
     }
     listener.handleReplies(replies);
@@ -191,10 +194,13 @@ final class SimulatedConnection implements Connection {
     void sendWelcome() {
       boolean isOutdated = OutdatedClients.isOutdatedClient(hello);
       int requiredVersion = loop.getCore().getRequiredFormatVersion();
+      int groupCount = loop.getCore().getGroupCount();
       Optional<String> refusal =
-          HelloValidator.findRefusal(hello, node.getConfig(), requiredVersion);
+          HelloValidator.findRefusal(hello, node.getConfig(), requiredVersion, groupCount);
       if (refusal.isPresent()) {
-        if (!isOutdated || requiredVersion == FormatVersions.V3) {
+        boolean isGroupUnknown =
+            hello.getGroupId() >= groupCount && hello.getGroupId() < cluster.getGroupCount();
+        if (!isGroupUnknown && (!isOutdated || requiredVersion == FormatVersions.V3)) {
           throw new IllegalStateException("The node refuses " + hello + ": " + refusal.get());
         }
         Welcome refused = Welcome.newBuilder().setRefusal(refusal.get()).build();

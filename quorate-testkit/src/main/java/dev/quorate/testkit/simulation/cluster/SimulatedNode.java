@@ -174,7 +174,12 @@ public final class SimulatedNode {
 
   /** Runs {@code request} on the first event loop, as the admin API does, or drops it. */
   public void runOnFirstLoop(Consumer<LoopCore> request) {
-    if (process.isRunning() && findLoop(/* groupId= */ 0) instanceof SimulatedLoop loop) {
+    runOnLoop(/* groupId= */ 0, request);
+  }
+
+  /** Like {@link #runOnFirstLoop}, on the loop of {@code groupId}. */
+  public void runOnLoop(int groupId, Consumer<LoopCore> request) {
+    if (process.isRunning() && findLoop(groupId) instanceof SimulatedLoop loop) {
       loop.handleInput(() -> request.accept(loop.getCore()));
     }
   }

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.simulation.invariant;
 
+import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
@@ -55,7 +56,9 @@ final class ReplacedLeaderConfirmsNothing implements Invariant {
       replies.getSucceededRequestIdsList().forEach(id -> checkReply(sent, id, Status.OK));
       for (Reply reply : replies.getRepliesList()) {
         checkReply(sent, reply.getRequestId(), reply.getStatus());
-        if (reply.hasOrders() && reply.getOrders().getTerm() != replies.getPosition().getTerm()) {
+        if (reply.hasOrders()
+            && ResourceEpochs.removeEpoch(reply.getOrders().getTerm())
+                != replies.getPosition().getTerm()) {
           throw createViolation("orders lack their leader's term as fencing token: %s", sent);
         }
       }

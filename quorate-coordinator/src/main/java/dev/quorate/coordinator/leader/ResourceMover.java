@@ -1,0 +1,220 @@
+package dev.quorate.coordinator.leader;
+
+import dev.quorate.coordinator.GroupInspector.LocationView;
+import dev.quorate.coordinator.GroupInspector.ResourceChange;
+import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.coordinator.format.ResourceLocation;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.lock.AttachedResource;
+import dev.quorate.coordinator.leader.lock.AttachedResources;
+import dev.quorate.coordinator.leader.member.OrphanSweep;
+import dev.quorate.coordinator.leader.member.PhaseTwoWaits;
+import dev.quorate.coordinator.leader.session.ClientSession;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.coordinator.state.ResourceLocations;
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.ResourceEpochs;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.Timeouts;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves resources between groups, in three entries: the source freezes one, the target installs it,
+ * and the source drops its copy (G2). To the resource's clients this is a change of leader. See
+ * journal/decisions/coordinator/elastic-groups.md.
+ */
+final class ResourceMover {
+  /** A frozen resource never resumes here, so its pages must be certain to fit one entry. */
+  private static final long MAX_RESOURCE_BYTES = 8 << 20;
+
+  /** Leaves space for a forced recovery of the target, which raises checkpoints by up to 2^62. */
+  private static final long MAX_CHECKPOINT = 1L << 62;
+
+  private static final ResourceChange IN_PROGRESS = new ResourceChange(/* isDone= */ false, null);
+
+  private final LeaderContext context;
+  private final ResourceLocations locations;
+  private final AttachedResources resources;
+  private final OrphanSweep orphanSweep;
+  private final PhaseTwoWaits phaseTwoWaits;
+  private final Consumer<ClientSession> sessionCloser;
+
+  /** The frozen resources whose drop this leader has not appended. */
+  private final LongSet unacknowledgedIds = new LongArraySet();
+
+  private long retransmitMs;
+
+  ResourceMover(
+      LeaderContext context, ResourceLeader leader, Consumer<ClientSession> sessionCloser) {
+    this.context = context;
+    locations = context.state.getLocations();
+    resources = leader.resources;
+    orphanSweep = leader.orphanSweep;
+    phaseTwoWaits = leader.phaseTwoWaits;
+    this.sessionCloser = sessionCloser;
+    locations.copyLocations().stream()
+        .filter(ResourceLocation::getIsMoving)
+        .forEach(location -> unacknowledgedIds.add(computeId(location)));
+  }
+
+  LocationView locateResource(ResourceName name) {
+    return locations.findLocation(name.computeId()) instanceof ResourceLocation location
+        ? new LocationView(location.getOwnerGroupId(), location.getEpoch(), location.getIsMoving())
+        : new LocationView(name.computeGroupId(context.foundingGroupCount), 0, false);
+  }
+
+  /** Starts the move that follows {@code epoch}, unless it has started. */
+  ResourceChange moveResource(ResourceName name, int epoch, int targetGroupId) {
+    long id = name.computeId();
+    LocationView location = locateResource(name);
+    if (location.epoch() > epoch) {
+      return new ResourceChange(/* isDone= */ !location.isMoving(), null);
+    } else if (resources.isInTransition(id)) {
+      return IN_PROGRESS;
+    }
+    AttachedResource resource = resources.find(id);
+    if (resource == null || location.epoch() != epoch) {
+      return new ResourceChange(
+          /* isDone= */ false, "Group %d has no resource %s".formatted(context.groupId, name));
+    } else if (findObjection(resource, targetGroupId) instanceof String objection) {
+      return new ResourceChange(/* isDone= */ false, name + " cannot move: " + objection);
+    } else if (resource.binder.isVerified()) {
+      startTransition(
+          ResourceLocation.newBuilder()
+              .setName(name.value())
+              .setEpoch(epoch + 1)
+              .setOwnerGroupId(targetGroupId)
+              .build(),
+          () -> startTransfer(id));
+    }
+    return IN_PROGRESS;
+  }
+
+  /** Offers a resource again, without its state, to an owner whose log has lost the move. */
+  void repeatMove(ResourceName name) {
+    long id = name.computeId();
+    if (locations.findLocation(id) instanceof ResourceLocation location
+        && locations.hasLeft(id)
+        && !location.getIsMoving()) {
+      logLocation(location.toBuilder().setIsMoving(true).build(), () -> startTransfer(id));
+    }
+  }
+
+  void handleGroupMessage(GroupMessage message) {
+    for (int index = 0; index < message.getResourceTransfersCount(); index++) {
+      installResource(message.getResourceTransfers(index), message.getSourceGroupId());
+    }
+    for (int index = 0; index < message.getInstalledResourcesCount(); index++) {
+      ResourceLocation installed = message.getInstalledResources(index);
+      long id = computeId(installed);
+      if (installed.getEpoch() == locations.getEpoch(id) && unacknowledgedIds.remove(id)) {
+        logLocation(installed, () -> {});
+      }
+    }
+  }
+
+  /** A target's new leader has not seen the transfers that its predecessor got. */
+  void scheduleRetransmission() {
+    retransmitMs = 0;
+  }
+
+  void flush() {
+    if (unacknowledgedIds.isEmpty() || context.nowMs < retransmitMs) {
+      return;
+    }
+    retransmitMs = context.nowMs + Timeouts.SILENCE_MS;
+    for (long id : unacknowledgedIds.toLongArray()) {
+      if (locations.findLocation(id) instanceof ResourceLocation location
+          && location.getIsMoving()) {
+        context
+            .channels
+            .get(location.getOwnerGroupId())
+            .getMessage()
+            .addResourceTransfers(location);
+      } else {
+        unacknowledgedIds.remove(id); // It has already moved back.
+      }
+    }
+  }
+
+  private @Nullable String findObjection(AttachedResource resource, int targetGroupId) {
+    long sizeBytes = resource.state.estimateSizeBytes() + context.proposals.getUnappliedBytes();
+    if (context.runtime.getClusterFormatVersion() < FormatVersions.V4) {
+      return "that needs format version 4";
+    } else if (targetGroupId == context.groupId || targetGroupId >= context.groupCount) {
+      return "group %d is its own, or does not exist".formatted(targetGroupId);
+    } else if (sizeBytes > MAX_RESOURCE_BYTES) {
+      return "its locks and backlog take %d MiB, and the limit is %d MiB; wait until they shrink"
+          .formatted(sizeBytes >> 20, MAX_RESOURCE_BYTES >> 20);
+    } else if (!unacknowledgedIds.isEmpty()) {
+      return "group %d has not finished an earlier move".formatted(context.groupId);
+    } else if (resource.epoch == ResourceEpochs.MAX_EPOCH
+        || resource.state.getBinding().getCheckpoint() > MAX_CHECKPOINT) {
+      return "it has had too many moves, or forced recoveries in different groups";
+    } else if (!resource.binder.isVerified() && resource.listSessions().isEmpty()) {
+      return "no instance has presented its database to this leader; start one";
+    }
+    return null;
+  }
+
+  private void installResource(ResourceLocation transfer, int sourceGroupId) {
+    long id = computeId(transfer);
+    Runnable acknowledgement =
+        () ->
+            context
+                .channels
+                .get(sourceGroupId)
+                .getMessage()
+                .addInstalledResourcesBuilder()
+                .setName(transfer.getName())
+                .setEpoch(transfer.getEpoch())
+                .setOwnerGroupId(context.groupId);
+    if (transfer.getEpoch() <= locations.getEpoch(id)) {
+      acknowledgement.run();
+    } else if (!resources.isInTransition(id)) {
+      startTransition(
+          transfer,
+          () -> {
+            if (context.state.findResource(id) instanceof Resource installed) {
+              orphanSweep.addResource(installed);
+            }
+            acknowledgement.run();
+          });
+    }
+  }
+
+  /** No reply follows this call, so none is based on a state that a later command lacks. */
+  private void startTransition(ResourceLocation command, Runnable onApplied) {
+    long id = computeId(command);
+    if (resources.find(id) instanceof AttachedResource resource) {
+      resource.listSessions().forEach(sessionCloser);
+    }
+    resources.startTransition(id);
+    phaseTwoWaits.redirectWaits(id);
+    logLocation(
+        command,
+        () -> {
+          resources.endTransition(id);
+          onApplied.run();
+        });
+  }
+
+  private void startTransfer(long resourceId) {
+    unacknowledgedIds.add(resourceId);
+    scheduleRetransmission();
+  }
+
+  /** Starts an entry, because locations are applied before the entry's other commands. */
+  private void logLocation(ResourceLocation command, Runnable onApplied) {
+    context.proposals.flush();
+    context.proposals.add(command.getSerializedSize()).addResourceLocations(command);
+    context.proposals.runAfterApply(onApplied);
+  }
+
+  private static long computeId(ResourceLocation location) {
+    return new ResourceName(location.getName()).computeId();
+  }
+}

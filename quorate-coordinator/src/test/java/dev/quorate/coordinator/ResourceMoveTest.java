@@ -1,0 +1,278 @@
+package dev.quorate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.coordinator.GroupInspector.LocationView;
+import dev.quorate.coordinator.GroupInspector.ResourceChange;
+import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.ResourceEpochs;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.DatabaseClaim;
+import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.Read;
+import dev.quorate.protocol.wire.ReadResult;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.protocol.wire.Vote;
+import java.io.IOException;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Rules G2 to G5. The resource starts in group 1, and transactions begin in group 0. */
+class ResourceMoveTest {
+  private static final long SERVER_ID = 7;
+
+  private final TestCluster cluster = new TestCluster();
+  private final TestInstance source = cluster.connectInstance(1);
+  private final ResourceName name = source.resource;
+
+  @Test
+  void locksAndQueuePositionsMoveAndAnOutcomeFollowsThem() {
+    long holder = source.prepare(1);
+    long first = cluster.begin();
+    long second = cluster.begin();
+    source.lock(first, 1);
+    source.lock(second, 1);
+
+    moveResource(1, 2);
+    TestInstance target = connectInstance(2, 1);
+    Call secondLock = target.lock(second, 1);
+    Call firstLock = target.lock(first, 1);
+    assertThat(source.isDisconnected).isTrue();
+    assertThat(firstLock.isAnswered()).isFalse();
+
+    assertThat(cluster.commit(holder).getStatus()).isEqualTo(Status.COMMITTED);
+    assertThat(firstLock.getStatus()).isEqualTo(Status.OK);
+    assertThat(secondLock.isAnswered()).isFalse();
+  }
+
+  @Test
+  void outcomeOfAFrozenResourceIsRepeatedUntilItsNewOwnerHasLoggedIt() throws IOException {
+    long transactionId = source.prepare(1);
+    cluster.unreachableGroupIds = Set.of(2);
+    startMove(1, 2);
+    cluster.rollBack(transactionId);
+    cluster.runFor(1_000);
+    var _ = cluster.replaceLeader(1);
+    cluster.dropMessages();
+    assertThat(cluster.getGroup(0).coordinator.getStatistics().resolvingTransactionCount()).isOne();
+    assertThat(connectInstance(1, 0).lock(cluster.begin(), 2).getReply())
+        .returns(Status.MOVED, Reply::getStatus)
+        .returns(false, Reply::hasOwner);
+
+    cluster.unreachableGroupIds = Set.of();
+    cluster.runFor(500);
+
+    assertThat(connectInstance(2, 1).applyOrders().getUndosList())
+        .map(UndoOrder::getTransactionId)
+        .containsExactly(transactionId);
+    assertThat(connectInstance(1, 0).checkLock(1).getReply().getOwner().getGroupId()).isEqualTo(2);
+  }
+
+  @Test
+  void commitReachesAResourceThatHasLeftItsHomeGroup() {
+    TestInstance local = new TestInstance(cluster, 0, "wallet");
+    long transactionId = local.prepare(1);
+    var _ = cluster.getGroup(0).coordinator.getInspector().moveResource(local.resource, 0, 2);
+    cluster.runUntilIdle();
+
+    cluster.commit(transactionId);
+
+    assertThat(new TestInstance(cluster, 2, local.resource, 1).checkLock(1).getStatus())
+        .isEqualTo(Status.OK);
+  }
+
+  @Test
+  void acceptanceDoesNotOutliveAMoveAndBack() {
+    long transactionId = cluster.begin();
+    source.lock(transactionId, 1);
+    moveResource(1, 2);
+    cluster.rollBack(transactionId);
+    connectInstance(2, 1).applyOrders();
+    moveResource(2, 1);
+
+    assertThat(connectInstance(1, 2).lock(transactionId, 2).getStatus())
+        .isEqualTo(Status.TRANSACTION_CLOSED);
+  }
+
+  @Test
+  void heldVoteIsNotAnsweredAndItsRepetitionCounts() {
+    long transactionId = cluster.begin();
+    source.lock(transactionId, 1);
+    source.vote(transactionId, Vote.PREPARED_IMPLIED);
+    moveResource(1, 2);
+
+    connectInstance(2, 1).vote(transactionId, Vote.PREPARED);
+
+    assertThat(cluster.commit(transactionId).getStatus()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void onlyTheOwnerAnswersAWaitForPhaseTwo() {
+    long transactionId = source.prepare(1);
+    Call earlierWait = awaitPhaseTwo(1, transactionId);
+    moveResource(1, 2);
+
+    assertThat(earlierWait.getStatus()).isEqualTo(Status.MOVED);
+    assertThat(awaitPhaseTwo(1, transactionId).getReply().getOwner().getGroupId()).isEqualTo(2);
+    assertThat(awaitPhaseTwo(2, transactionId).isAnswered()).isFalse();
+  }
+
+  @Test
+  void positionOfAnEarlierEpochIsStaleWhateverItsIndex() {
+    moveResource(1, 2);
+    TestInstance target = connectInstance(2, 1);
+    long index = target.sendPing().getPosition().getIndex();
+
+    assertThat(checkRead(target, index).getReadResultsList())
+        .containsExactly(ReadResult.READ_STALE);
+    assertThat(checkRead(target, ResourceEpochs.addEpoch(1, index)).getReadResultsList()).isEmpty();
+    assertThat(checkRead(target, ResourceEpochs.addEpoch(1, 1)).getReadResultsList())
+        .containsExactly(ReadResult.READ_STALE);
+  }
+
+  @Test
+  void termsCheckpointsAndDeclarationsRiseInAGroupWithAShorterLog() {
+    for (int count = 0; count < 20; count++) {
+      source.group.electLeader();
+      cluster.runUntilIdle();
+    }
+    TestInstance before = connectInstance(1, 0);
+    assertThat(claimDatabase(before, 0, 0)).isEqualTo(Status.OK);
+    OrderBatch earlier = before.applyOrders();
+    long earlierVersion = declareContent(before, "first");
+
+    moveResource(1, 2);
+    TestInstance after = connectInstance(2, 1);
+    assertThat(claimDatabase(after, 1, earlier.getNewCheckpoint())).isEqualTo(Status.OK);
+    OrderBatch later = after.applyOrders();
+
+    assertThat(later.getTerm()).isGreaterThan(earlier.getTerm());
+    assertThat(later.getMinCheckpoint()).isEqualTo(earlier.getNewCheckpoint());
+    assertThat(later.getNewCheckpoint()).isGreaterThan(earlier.getNewCheckpoint());
+    assertThat(declareContent(after, "second")).isGreaterThan(earlierVersion);
+  }
+
+  @Test
+  void ownerThatLacksTheDatabasesEpochServesNothing() {
+    TestClient client = new TestClient(cluster, 1);
+
+    Call attach =
+        client.call(
+            (batch, id) ->
+                batch
+                    .addAttachesBuilder()
+                    .setRequestId(id)
+                    .setResourceName(name.value())
+                    .setStoredEpoch(1));
+
+    assertThat(attach.getStatus()).isEqualTo(Status.MOVED);
+    assertThat(attach.getReply().getDetail()).contains("repeat `quorate resources move`");
+  }
+
+  @Test
+  void moveThatTheTargetHasLostCanBeRepeated() throws IOException {
+    TestGroup backup =
+        new TestGroup(cluster, 2, TestCluster.GROUP_COUNT, CoordinatorSettings.DEFAULTS);
+    backup.copyState(cluster.getGroup(2));
+    moveResource(1, 2);
+    cluster.setLeader(2, backup);
+    backup.forceRecovery(1_900_000_000_000L);
+    assertThat(connectInstance(2, 1).checkLock(1).getStatus()).isEqualTo(Status.MOVED);
+
+    source.group.coordinator.getInspector().repeatMove(name);
+    cluster.runUntilIdle();
+
+    assertThat(connectInstance(2, 1).checkLock(1).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void moveIsRefusedForAnUnknownGroupALargeStateAndFormatVersion3() {
+    assertThat(startMove(1, 3).refusal()).contains("does not exist");
+    source.lock(cluster.begin(), IntStream.range(0, 99_000).toArray());
+    source.lock(cluster.begin(), IntStream.range(100_000, 199_000).toArray());
+    assertThat(startMove(1, 2).refusal()).contains("the limit is 8 MiB");
+
+    TestCluster upgraded = TestCluster.startAtFormatVersion(FormatVersions.V3);
+    TestInstance instance = upgraded.connectInstance(1);
+    assertThat(instance.group.coordinator.getInspector().moveResource(name, 0, 2).refusal())
+        .contains("format version 4");
+  }
+
+  private ResourceChange startMove(int sourceGroupId, int targetGroupId) {
+    GroupInspector inspector = cluster.getGroup(sourceGroupId).coordinator.getInspector();
+    ResourceChange change =
+        inspector.moveResource(name, inspector.locateResource(name).epoch(), targetGroupId);
+    cluster.runUntilIdle();
+    return change;
+  }
+
+  private void moveResource(int sourceGroupId, int targetGroupId) {
+    assertThat(startMove(sourceGroupId, targetGroupId).refusal()).isNull();
+    assertThat(cluster.getGroup(sourceGroupId).coordinator.getInspector().locateResource(name))
+        .returns(targetGroupId, LocationView::ownerGroupId)
+        .returns(false, LocationView::isMoving);
+  }
+
+  private TestInstance connectInstance(int groupId, int epoch) {
+    return new TestInstance(cluster, groupId, name, epoch);
+  }
+
+  private Call awaitPhaseTwo(int groupId, long transactionId) {
+    return new TestClient(cluster, groupId)
+        .call(
+            (batch, id) ->
+                batch
+                    .addPhaseTwoWaitsBuilder()
+                    .setRequestId(id)
+                    .setResourceId(name.computeId())
+                    .setTransactionId(transactionId)
+                    .setWaitMs(TestInstance.WAIT_MS));
+  }
+
+  private Reply checkRead(TestInstance instance, long position) {
+    return instance
+        .call(
+            (batch, id) ->
+                batch
+                    .addLockChecksBuilder()
+                    .setRequestId(id)
+                    .setResourceId(name.computeId())
+                    .addReads(
+                        Read.newBuilder()
+                            .setPosition(position)
+                            .addAllLockKeys(TestInstance.createKeys(1))))
+        .getReply();
+  }
+
+  private Status claimDatabase(TestInstance instance, int epoch, long checkpoint) {
+    Call claim =
+        instance.call(
+            (batch, id) ->
+                batch
+                    .addAttachesBuilder()
+                    .setRequestId(id)
+                    .setResourceName(name.value())
+                    .setEpoch(epoch)
+                    .setServerId(SERVER_ID)
+                    .setClaim(DatabaseClaim.newBuilder().setCheckpoint(checkpoint)));
+    cluster.runFor(50);
+    return claim.getStatus();
+  }
+
+  private long declareContent(TestInstance instance, String content) {
+    instance.call(
+        (batch, id) ->
+            batch
+                .addDeclaresBuilder()
+                .setRequestId(id)
+                .setResourceId(name.computeId())
+                .setExpectedVersion(instance.declarations.getVersion())
+                .setContent(content));
+    assertThat(instance.declarations.getContent()).isEqualTo(content);
+    return instance.declarations.getVersion();
+  }
+}

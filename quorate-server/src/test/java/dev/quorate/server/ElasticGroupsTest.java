@@ -1,0 +1,112 @@
+package dev.quorate.server;
+
+import static dev.quorate.server.CheckoutDriver.TIMEOUT;
+import static dev.quorate.server.CheckoutDriver.configureClient;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.Outcome;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.GroupAdmin;
+import dev.quorate.server.admin.ResourceAdmin;
+import dev.quorate.server.admin.ResourceStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ElasticGroupsTest {
+  @TempDir Path directory;
+
+  @Test
+  void resourcesMoveToNewGroupsUnderLoadAndStayThereAfterARestart() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 4, 1);
+        CheckoutDriver driver = new CheckoutDriver(configureClient(cluster.getSeeds()));
+        QuorateClient idleClient =
+            QuorateClient.connect(configureClient(cluster.getSeeds()).build())) {
+      GroupAdmin admin = new GroupAdmin(cluster.getAdminClient(), TIMEOUT);
+      driver.commitTransactions(1);
+      driver.runUnderLoad(
+          () -> {
+            try {
+              admin.addGroups(
+                  3,
+                  _ -> {
+                    throw new CancellationException();
+                  });
+            } catch (CancellationException interruption) {
+              admin.addGroups(3, _ -> {});
+            }
+            admin.moveResource(new ResourceName("stock-0"), 1);
+            admin.moveResource(new ResourceName("stock-0"), 2);
+            admin.moveResource(new ResourceName("stock-1"), 1);
+            admin.moveResource(new ResourceName("stock-2"), 2);
+            admin.moveResource(new ResourceName("stock-2"), 0);
+          });
+      // A client's transactions follow its first resource.
+      long transactionId =
+          await()
+              .atMost(TIMEOUT)
+              .pollInSameThread()
+              .until(
+                  () -> commitEmptyTransaction(driver), id -> TransactionIds.getGroupId(id) == 2);
+      assertThat(idleClient.queryOutcome(transactionId)).isEqualTo(Outcome.COMMITTED);
+      assertThat(idleClient.queryOutcome(TransactionIds.create(3, 1))).isEqualTo(Outcome.EXPIRED);
+      driver.assertAllSettledAsCommitted();
+
+      for (int nodeId = 1; nodeId <= 4; nodeId++) {
+        cluster.killNode(nodeId);
+      }
+      for (int nodeId = 1; nodeId <= 4; nodeId++) {
+        cluster.startNode(nodeId);
+      }
+      assertThat(cluster.waitUntil(ClusterStatus::isFullyReplicated).groups())
+          .hasSize(3)
+          .allSatisfy(group -> assertThat(group.voterNodeIds()).hasSize(3));
+      ResourceAdmin resources = new ResourceAdmin(cluster.getAdminClient(), TIMEOUT);
+      assertThat(resources.listResources()).map(ResourceStatus::groupId).containsExactly(2, 1, 0);
+      assertThat(resources.findResource(new ResourceName("stock-0"))).isPresent();
+      driver.close();
+      try (CheckoutDriver restarted = new CheckoutDriver(configureClient(cluster.getSeeds()))) {
+        restarted.commitTransactions(3);
+        restarted.assertAllSettledAsCommitted();
+      }
+    }
+  }
+
+  @Test
+  void groupsAreNotAddedBeforeTheSwitchOrWithoutEveryNode() throws IOException {
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.startAtFormatVersion(directory, 3, 2, FormatVersions.V3)) {
+      GroupAdmin admin = new GroupAdmin(cluster.getAdminClient(), Duration.ZERO);
+      assertThatIOException()
+          .isThrownBy(() -> admin.addGroups(3, _ -> {}))
+          .withMessageContaining("needs format version 4");
+
+      cluster.enableFormatVersion(FormatVersions.V4);
+      assertThatIOException()
+          .isThrownBy(() -> admin.addGroups(1, _ -> {}))
+          .withMessageContaining("cannot be removed");
+      cluster.killNode(3);
+      assertThatIOException()
+          .isThrownBy(() -> admin.addGroups(3, _ -> {}))
+          .withMessageContaining("[3] do not answer");
+      assertThat(cluster.getAdminClient().getClusterStatus().groups()).hasSize(2);
+    }
+  }
+
+  private static long commitEmptyTransaction(CheckoutDriver driver) {
+    try (GlobalTransaction transaction = driver.getClient().begin(TIMEOUT)) {
+      transaction.commit();
+      return transaction.getId();
+    }
+  }
+}
