@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -38,7 +39,7 @@ final class ResourcePlan {
         if (findResource(groups.get(source), loads[source], loads[target]).orElse(null)
             instanceof String name) {
           // It is not added to the target's resources, so it moves only once.
-          long count = groups.get(source).remove(name);
+          long count = Objects.requireNonNull(groups.get(source).remove(name));
           loads[source] -= count;
           loads[target] += count;
           moves.add(new Move(name, target));
