@@ -4,11 +4,17 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.QuorateSchema.Problem;
 import dev.quorate.jdbc.prepared.PreparedDataSource;
+import dev.quorate.jdbc.internal.migration.MigrationCheck;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -69,8 +75,18 @@ final class CheckCommand extends ReportingSubcommand {
       description = "Columns that are declared as modification times.")
   private List<String> modificationTimes = new ArrayList<>();
 
+  @Option(
+      names = "--migration",
+      paramLabel = "FILE",
+      description =
+          "Instead, list the global writes that each statement of this script would delay.")
+  private @Nullable Path migrationFile;
+
   @Override
-  public Integer call() throws SQLException {
+  public Integer call() throws IOException, SQLException {
+    if (migrationFile != null) {
+      return checkMigration(Files.readString(migrationFile));
+    }
     DataSourceOptions.Builder options = DataSourceOptions.builder();
     excludedTables.forEach(options::excludeTable);
     tablesWithSafeTriggers.forEach(options::declareTriggersSafe);
@@ -93,6 +109,29 @@ final class CheckCommand extends ReportingSubcommand {
       printResult(Map.of("problems", problems), () -> printProblems(problems));
       return problems.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
+  }
+
+  private int checkMigration(String script) throws SQLException {
+    List<MigrationCheck.Finding> findings =
+        MigrationCheck.checkScript(account.createDataSource(jdbcUrl), script);
+    printResult(
+        Map.of("statements", findings),
+        () ->
+            printTable(
+                findings,
+                each ->
+                    List.of(
+                        each.statement()
+                            .replaceAll("\\s+", " ")
+                            .replaceFirst("(?<=^.{57}).{4,}", "..."),
+                        each.isOnline() ? "yes" : "NO",
+                        Objects.requireNonNullElse(each.blockedWrites(), "nothing")),
+                "STATEMENT",
+                "ONLINE",
+                "DELAYS"));
+    return findings.stream().allMatch(MigrationCheck.Finding::isOnline)
+        ? ExitCode.OK
+        : ExitCode.SOFTWARE;
   }
 
   private void printProblems(List<Problem> problems) {

@@ -19,8 +19,9 @@ public final class DdlGuard {
   /**
    * Returns whether a record names the table. A record stores the schema and the table as adjacent
    * length-prefixed texts. Above READ COMMITTED the snapshot can hide records, so there the table
-   * counts as written unless a session holds one of its {@code MigrationKeys}. It runs with a
-   * superuser's rights, and therefore reads nothing but a locked plain table.
+   * counts as written unless a session holds one of its {@code MigrationKeys}. A session that holds
+   * its restore key waits for the relevant records itself. It runs with a superuser's rights, and
+   * therefore reads nothing but a locked plain table.
    */
   private static final String HAS_WRITER_SQL =
       """
@@ -35,6 +36,10 @@ public final class DdlGuard {
       BEGIN
         FOR home_schema IN SELECT nspname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
             WHERE relname = 'quorate_undo' AND relkind = 'r' AND relpersistence <> 't' LOOP
+          CONTINUE WHEN EXISTS (
+            SELECT FROM pg_locks WHERE locktype = 'advisory' AND mode = 'ExclusiveLock' AND granted AND pid = pg_backend_pid()
+              AND (classid::bigint << 32 | objid::bigint) = (('x' || left(encode(sha256(convert_to(
+                concat('quorate_migration/', home_schema, '/', schema_name, '/', table_name, '/restore'), 'UTF8')), 'hex'), 16))::bit(64) >> 1)::bigint);
           IF current_setting('transaction_isolation') NOT LIKE 'read %' THEN
             CONTINUE WHEN EXISTS (
               SELECT FROM pg_locks, unnest(ARRAY['', concat('/', schema_name, '/', table_name)]) AS suffix

@@ -50,7 +50,8 @@ record GuardedDdlStep(DirectStep ddl, MigrationGuard guard) implements Step {
             dialect,
             needsOutsideReader ? outsideReader : holder,
             effects,
-            participant.lockWaitTimeout());
+            participant.lockWaitTimeout(),
+            participant.resource().getFormatVersion());
     guard.awaitCurrentWriters();
     // Under the application's own LOCK TABLES, that wait is final.
     return connection.getMysqlCommandRunner().holdsTableLocks() ? null : guard;

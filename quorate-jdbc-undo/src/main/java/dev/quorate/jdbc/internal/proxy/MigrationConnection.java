@@ -16,6 +16,7 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import dev.quorate.jdbc.internal.undo.UndoTable;
+import dev.quorate.protocol.FormatVersions;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -53,6 +54,7 @@ public final class MigrationConnection extends JdbcProxy {
 
   private final Dialect dialect;
   private final Duration timeout;
+  private final int formatVersion;
 
   /** Set during a statement on MariaDB and MySQL, where the lock would commit {@code delegate}. */
   private @Nullable Connection lockConnection;
@@ -77,7 +79,9 @@ public final class MigrationConnection extends JdbcProxy {
       @Nullable DataSource recordPool,
       Connection delegate,
       Dialect dialect,
-      Duration timeout) {
+      Duration timeout,
+      int formatVersion) {
+    this.formatVersion = formatVersion;
     this.pool = pool;
     this.recordPool = recordPool;
     this.delegate = delegate;
@@ -113,7 +117,14 @@ public final class MigrationConnection extends JdbcProxy {
   public static Connection wrapConnection(
       DataSource pool, Connection connection, Dialect dialect, Duration timeout)
       throws SQLException {
-    return wrapConnection(pool, null, connection, dialect, timeout);
+    return wrapConnection(pool, connection, dialect, timeout, FormatVersions.V3);
+  }
+
+  /** From {@code formatVersion} 4 on, more statements let branches continue. */
+  public static Connection wrapConnection(
+      DataSource pool, Connection connection, Dialect dialect, Duration timeout, int formatVersion)
+      throws SQLException {
+    return wrapConnection(pool, null, connection, dialect, timeout, formatVersion);
   }
 
   static Connection wrapConnection(
@@ -121,10 +132,11 @@ public final class MigrationConnection extends JdbcProxy {
       @Nullable DataSource recordPool,
       Connection connection,
       Dialect dialect,
-      Duration timeout)
+      Duration timeout,
+      int formatVersion)
       throws SQLException {
     MigrationConnection migration =
-        new MigrationConnection(pool, recordPool, connection, dialect, timeout);
+        new MigrationConnection(pool, recordPool, connection, dialect, timeout, formatVersion);
     // A snapshot from before a guard could show a write that has been undone since.
     int level = connection.getTransactionIsolation();
     if (dialect.getSingleWriter().isEmpty() && level != Connection.TRANSACTION_READ_COMMITTED) {
@@ -356,7 +368,8 @@ public final class MigrationConnection extends JdbcProxy {
         dialect,
         this::readRecords,
         effects,
-        guardTimeout);
+        guardTimeout,
+        formatVersion);
   }
 
   /** DDL only stores its calls, unless it creates a table from a query. */

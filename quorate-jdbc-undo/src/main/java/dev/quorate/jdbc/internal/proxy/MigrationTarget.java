@@ -67,12 +67,12 @@ public final class MigrationTarget {
   }
 
   /** Opens a connection whose statements pass the guard of each resource. */
-  public Connection openConnection(Duration timeout) throws SQLException {
+  public Connection openConnection(Duration timeout, int formatVersion) throws SQLException {
     Connection connection = source.getConnection();
     for (Resource resource : resourcesBySchema.values()) {
       connection =
           MigrationConnection.wrapConnection(
-              source, resource.recordPool, connection, resource.dialect, timeout);
+              source, resource.recordPool, connection, resource.dialect, timeout, formatVersion);
     }
     return connection;
   }

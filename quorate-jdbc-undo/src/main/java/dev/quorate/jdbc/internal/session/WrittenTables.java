@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.session.PreparedProbes.Probe;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,18 @@ public final class WrittenTables {
     if (probes != null && !hasProbe(table)) {
       renewProbe(probes, table, null);
     }
+  }
+
+  /** Returns the definitions that satisfy {@code filter}, without allocating if there is none. */
+  public List<TableMetadata> listDefinitions(Predicate<TableMetadata> filter) {
+    List<TableMetadata> definitions = List.of();
+    for (Entry entry : entries) {
+      if (filter.test(entry.table)) {
+        definitions = new ArrayList<>(definitions);
+        definitions.add(entry.table);
+      }
+    }
+    return definitions;
   }
 
   public boolean isEmpty() {

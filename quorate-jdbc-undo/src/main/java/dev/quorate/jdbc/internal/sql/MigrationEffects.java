@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -15,12 +16,14 @@ import java.util.Set;
  * @param relations the tables or indexes concerned, and possibly other names
  * @param calls the functions that a query, a write or DDL may call
  * @param additions the additive DDL on existing tables, which the other components omit
+ * @param hazard the changes of those relations that concern the statement
  */
 public record MigrationEffects(
     Kind kind,
     List<RelationName> relations,
     List<FunctionCalls.Call> calls,
-    List<Addition> additions) {
+    List<Addition> additions,
+    UndoHazard hazard) {
   public static final MigrationEffects NONE = new MigrationEffects(Kind.NONE, List.of());
 
   /** The effects of a statement that may concern any table. */
@@ -51,7 +54,7 @@ public record MigrationEffects(
 
   private MigrationEffects(
       Kind kind, List<RelationName> relations, List<FunctionCalls.Call> calls) {
-    this(kind, relations, calls, List.of());
+    this(kind, relations, calls, List.of(), UndoHazard.ANY_CHANGE);
   }
 
   /** Returns these effects together with a change of the definition of {@code table}. */
@@ -59,7 +62,11 @@ public record MigrationEffects(
     List<RelationName> names = new ArrayList<>(relations);
     names.add(table);
     return new MigrationEffects(
-        Collections.max(List.of(kind, Kind.DEFINITION)), names, calls, additions);
+        Collections.max(List.of(kind, Kind.DEFINITION)),
+        names,
+        calls,
+        additions,
+        UndoHazard.ANY_CHANGE);
   }
 
   /** Returns the joint effects of {@code statements}, which run in one call. */
@@ -68,14 +75,21 @@ public record MigrationEffects(
     List<FunctionCalls.Call> calls = new ArrayList<>();
     List<RelationName> names = new ArrayList<>();
     List<Addition> additions = new ArrayList<>();
+    Set<UndoHazard> hazards = EnumSet.noneOf(UndoHazard.class);
     for (String sql : statements) {
       MigrationEffects effects = findEffects(sql, syntax);
+      hazards.add(effects.hazard);
       kind = Collections.max(List.of(kind, effects.kind));
       names.addAll(effects.relations);
       calls.addAll(effects.calls);
       additions.addAll(effects.additions);
     }
-    return new MigrationEffects(kind, names, calls, additions);
+    return new MigrationEffects(
+        kind,
+        names,
+        calls,
+        additions,
+        hazards.size() == 1 ? hazards.iterator().next() : UndoHazard.ANY_CHANGE);
   }
 
   /** Returns the first word of {@code sql} in upper case, or an empty text. */
@@ -98,7 +112,7 @@ public record MigrationEffects(
           || Scripts.isAnonymousBlock(tokens)) {
         return UNKNOWN;
       } else if (tokens.isKeyword(0, "CREATE", "ALTER", "DROP", "RENAME")) {
-        return findDefinitionEffects(tokens, sql, syntax);
+        return findDefinitionEffects(tokens, sql, syntax).narrowHazard(tokens);
       } else if (tokens.isKeyword(0, "SET") && tokens.isKeyword(1, "STATEMENT")) {
         return findEffects(
             tokens.sliceFrom(tokens.findKeyword(2, "FOR") + 1).toFragment().text(), syntax);
@@ -116,10 +130,15 @@ public record MigrationEffects(
         return NONE;
       }
       names.addAll(scanner.getReadNames());
-      return new MigrationEffects(kind, names, FunctionCalls.findCalls(sql, syntax).calls());
+      return new MigrationEffects(kind, names, FunctionCalls.findCalls(sql, syntax).calls())
+          .narrowHazard(tokens);
     } catch (SQLException unsupported) {
       return UNKNOWN;
     }
+  }
+
+  private MigrationEffects narrowHazard(Tokens tokens) throws SQLException {
+    return new MigrationEffects(kind, relations, calls, additions, UndoHazard.findHazard(tokens));
   }
 
   private static MigrationEffects findDefinitionEffects(Tokens tokens, String sql, SqlSyntax syntax)
@@ -226,7 +245,8 @@ public record MigrationEffects(
         Kind.NONE,
         List.of(),
         List.of(),
-        names.stream().map(name -> new Addition(name, addsColumn)).toList());
+        names.stream().map(name -> new Addition(name, addsColumn)).toList(),
+        UndoHazard.ANY_CHANGE);
   }
 
   private static boolean addsColumn(Tokens action) {

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.transaction;
 import dev.quorate.client.BranchVote;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
@@ -13,6 +14,7 @@ import dev.quorate.jdbc.internal.session.PreconditionException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.session.WrittenTables;
+import dev.quorate.jdbc.internal.undo.HazardousChanges;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -116,6 +118,10 @@ final class DatabaseCommit {
     Dialect dialect = participant.sessions().getDialect();
     if (branch != null && dialect.getSingleWriter().isEmpty()) {
       migrationKeys = branch.createMigrationKeys(dialect);
+      if (dialect.getConstraintControl() == ConstraintControl.POSTGRESQL) {
+        HazardousChanges.addUniqueValueKeys(
+            migrationKeys, holder.getSession(), branch.getUndoRecord());
+      }
     }
     CommitPreconditions combined =
         kind == Kind.SCHEMA_CHANGE || hasRejectedPreconditions
@@ -157,6 +163,10 @@ final class DatabaseCommit {
       Schema schema = participant.catalog().getSchema();
       boolean mayHideOrphans = branch.completeUndoRecord(session, schema);
       UndoTrial.verifyUndo(session, schema, branch.getUndoRecord(), mayHideOrphans);
+      if (session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL
+          && HazardousChanges.addOrphanKeys(migrationKeys, branch.getUndoRecord())) {
+        verifyPreconditionsSeparately();
+      }
     }
     transaction.getEvents().insertEvents(session, branch);
   }

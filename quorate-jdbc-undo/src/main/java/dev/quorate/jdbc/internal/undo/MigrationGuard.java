@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.product.Identifier;
@@ -17,16 +18,21 @@ import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.sql.MigrationEffects.Kind;
+import dev.quorate.jdbc.internal.sql.UndoHazard;
 import dev.quorate.jdbc.internal.undo.MigrationLock.Scope;
+import dev.quorate.protocol.FormatVersions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +79,10 @@ public final class MigrationGuard {
   private final CatalogReader recordReader;
   private final long deadlineNanos;
   private final Kind kind;
-  private final Set<TableName> tables = new HashSet<>();
+  private final boolean buildsUniqueIndex;
+  private final Map<TableName, TableMetadata> tables = new HashMap<>();
   private boolean mayConcernAnyTable;
+  private UndoHazard hazard;
 
   /**
    * {@code recordReader} must see all committed rows, whatever {@code connection} has locked.
@@ -88,12 +96,29 @@ public final class MigrationGuard {
       MigrationEffects effects,
       Duration timeout)
       throws SQLException {
+    this(connection, lockPool, dialect, recordReader, effects, timeout, FormatVersions.V3);
+  }
+
+  /** From {@code formatVersion} 4 on, every instance checks the restore keys. */
+  public MigrationGuard(
+      Connection connection,
+      DataSource lockPool,
+      Dialect dialect,
+      CatalogReader recordReader,
+      MigrationEffects effects,
+      Duration timeout,
+      int formatVersion)
+      throws SQLException {
     this.connection = connection;
     this.lockPool = lockPool;
     this.dialect = dialect;
     this.recordReader = recordReader;
     deadlineNanos = System.nanoTime() + timeout.toNanos();
     kind = effects.kind();
+    hazard = effects.hazard();
+    buildsUniqueIndex =
+        hazard == UndoHazard.REMOVED_UNIQUE_VALUE
+            && dialect.getConstraintControl() == ConstraintControl.POSTGRESQL;
     mayConcernAnyTable = kind == Kind.UNKNOWN;
     for (RelationName name : Set.copyOf(effects.relations())) {
       TableName resolved =
@@ -105,6 +130,12 @@ public final class MigrationGuard {
       }
     }
     mayConcernAnyTable = mayConcernAnyTable || callsStoredFunction(effects.calls());
+    if (hazard == UndoHazard.KEY_CHANGE) {
+      addParentTables();
+    }
+    if (mayConcernAnyTable || (usesRestoreKey() && !canUseRestoreKey(formatVersion))) {
+      hazard = UndoHazard.ANY_CHANGE;
+    }
   }
 
   /**
@@ -180,6 +211,30 @@ public final class MigrationGuard {
     return tables.isEmpty() && !mayConcernAnyTable;
   }
 
+  /** Returns what waits for the statement, or null if nothing does. It takes no lock. */
+  public @Nullable String describeBlocking() {
+    if (isEmpty()) {
+      return null;
+    }
+    String names =
+        tables.keySet().stream()
+            .map(TableName::toString)
+            .sorted()
+            .collect(Collectors.joining(", "));
+    return switch (hazard) {
+      case ANY_CHANGE -> "every global write to " + (mayConcernAnyTable ? "any table" : names);
+      case KEY_CHANGE -> "every global write to " + names + ", briefly";
+      case REMOVED_UNIQUE_VALUE ->
+          "global writes to " + names + " that delete a row or change an indexed column";
+      case REMOVED_ORPHAN -> "global writes that repair an orphan in " + names;
+    };
+  }
+
+  /** Returns whether ordinary writes wait both for earlier ones to settle and for the statement. */
+  public boolean blocksAllWrites() {
+    return !isEmpty() && hazard == UndoHazard.ANY_CHANGE;
+  }
+
   /** Waits, without a lock, for the transactions that have a record of the tables now. */
   public void awaitCurrentWriters() throws SQLException {
     Set<Long> transactionIds = findWriters();
@@ -227,7 +282,9 @@ public final class MigrationGuard {
       case MYSQL -> runLocked(lockConnection, Scope.SESSION, statement);
       case SQLITE -> statement.runStatement();
       case POSTGRESQL -> {
-        if (isEmpty()
+        if (hazard == UndoHazard.REMOVED_UNIQUE_VALUE && tryBuildIndexOnline(statement)) {
+          return;
+        } else if (isEmpty()
             || Dialects.findProvider(lockConnection.getMetaData())
                 .getServerInspector()
                 .keepsServer(lockConnection)) {
@@ -262,6 +319,68 @@ public final class MigrationGuard {
     }
   }
 
+  private boolean usesRestoreKey() {
+    return hazard == UndoHazard.REMOVED_UNIQUE_VALUE || hazard == UndoHazard.REMOVED_ORPHAN;
+  }
+
+  private boolean canUseRestoreKey(int formatVersion) throws SQLException {
+    return formatVersion >= FormatVersions.V4
+        && dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
+        && tables.size() == 1
+        && (hazard == UndoHazard.REMOVED_ORPHAN
+            || Dialects.findProvider(connection.getMetaData())
+                .getServerInspector()
+                .keepsServer(connection));
+  }
+
+  /** Returns false, and widens the guard to all changes, if it gets no second connection. */
+  private boolean tryBuildIndexOnline(GuardedStatement statement) throws SQLException {
+    TableName table = tables.keySet().iterator().next();
+    try (IndexBuildGate gate =
+        IndexBuildGate.tryOpenGate(lockPool, connection, dialect.quoteTable(table))) {
+      if (gate == null) {
+        hazard = UndoHazard.ANY_CHANGE;
+        awaitCurrentWriters();
+        return false;
+      }
+      runLocked(
+          connection,
+          Scope.SESSION,
+          () -> gate.runBuild(connection, statement, other -> awaitRemovedValues(other, table)));
+      return true;
+    }
+  }
+
+  /**
+   * Runs on the gate's thread while this guard's connection is busy, with the new index visible.
+   */
+  private void awaitRemovedValues(Connection other, TableName table) throws SQLException {
+    dialect.loadTable(other, table).ifPresent(definition -> tables.put(table, definition));
+    while (!readWriters(other, /* includesAnyTable= */ false).isEmpty()) {
+      pauseBeforePoll();
+    }
+  }
+
+  private MigrationKeys createKeys(boolean locksAnyTable) {
+    if (!usesRestoreKey()) {
+      return new MigrationKeys(dialect, locksAnyTable ? Set.of() : tables.keySet(), locksAnyTable);
+    }
+    MigrationKeys keys = MigrationKeys.createEmpty(dialect);
+    tables.keySet().forEach(keys::addRestoreKey);
+    return keys;
+  }
+
+  /** An inserted row depends on the existence of its parents. */
+  private void addParentTables() throws SQLException {
+    for (TableMetadata table : List.copyOf(tables.values())) {
+      for (ForeignKey key : table.foreignKeys()) {
+        if (key.childTable().equals(table.name())) {
+          addTable(key.parentTable());
+        }
+      }
+    }
+  }
+
   private void runLocked(Connection lockConnection, Scope scope, GuardedStatement statement)
       throws SQLException {
     if (isEmpty()) {
@@ -272,9 +391,8 @@ public final class MigrationGuard {
     for (long waitNanos = MIN_LOCKED_WAIT.toNanos();
         ;
         waitNanos = Math.min(2 * waitNanos, MAX_LOCKED_WAIT.toNanos())) {
-      MigrationKeys keys =
-          new MigrationKeys(dialect, locksAnyTable ? Set.of() : tables, locksAnyTable);
-      MigrationLock lock = new MigrationLock(lockConnection, dialect, keys, scope);
+      MigrationLock lock =
+          new MigrationLock(lockConnection, dialect, createKeys(locksAnyTable), scope);
       if (tryRunLocked(lock, locksAnyTable, waitNanos, statement)) {
         lock.releaseLock(/* keepsChanges= */ true);
         return;
@@ -305,6 +423,14 @@ public final class MigrationGuard {
       }
       lock.keepLock();
       statement.runStatement();
+      if (buildsUniqueIndex) {
+        // A branch that wrote while the index was invalid has other lock keys for its values. It
+        // must
+        // still find the key held, so that it is replayed.
+        for (TableName table : tables.keySet()) {
+          IndexBuildGate.awaitOpenWriters(connection, dialect.quoteTable(table), () -> false);
+        }
+      }
       return true;
     } catch (SQLException | RuntimeException | Error failure) {
       lock.releaseAfterFailure(failure);
@@ -335,7 +461,7 @@ public final class MigrationGuard {
   }
 
   private void addTable(TableName name) throws SQLException {
-    if (tables.contains(name)
+    if (tables.containsKey(name)
         || SYSTEM_TABLE.matcher(name.schema() + "." + name.name()).matches()) {
       return;
     }
@@ -346,9 +472,9 @@ public final class MigrationGuard {
     // A view or a partition stands for other tables.
     mayConcernAnyTable |= !table.readDefinition().sources().isEmpty();
     if (table.refusalReason() == null) {
-      tables.add(table.name());
-      mayConcernAnyTable |=
-          kind == Kind.DATA && !(table.foreignKeys().isEmpty() && table.triggerNames().isEmpty());
+      tables.put(table.name(), table);
+      boolean mayCascade = !table.foreignKeys().isEmpty() && hazard != UndoHazard.KEY_CHANGE;
+      mayConcernAnyTable |= kind == Kind.DATA && (mayCascade || !table.triggerNames().isEmpty());
     }
   }
 
@@ -380,36 +506,39 @@ public final class MigrationGuard {
   }
 
   private Set<Long> findWriters(boolean includesAnyTable) throws SQLException {
+    return includesAnyTable || !tables.isEmpty()
+        ? recordReader.readCatalog(reader -> readWriters(reader, includesAnyTable))
+        : new HashSet<>();
+  }
+
+  private Set<Long> readWriters(Connection reader, boolean includesAnyTable) throws SQLException {
     Set<Long> transactionIds = new HashSet<>();
-    if (includesAnyTable || !tables.isEmpty()) {
-      String sql =
-          "SELECT transaction_id, payload FROM %s WHERE payload IS NOT NULL"
-              .formatted(
-                  dialect.quoteTable(new TableName(dialect.getHomeSchema(), UndoTable.NAME)));
-      recordReader.readCatalog(
-          reader ->
-              Queries.queryRows(
-                  reader,
-                  sql,
-                  row ->
-                      (includesAnyTable || namesTable(row.getBytes(2)))
-                          && transactionIds.add(row.getLong(1))));
-    }
+    Queries.queryRows(
+        reader,
+        "SELECT transaction_id, payload FROM %s WHERE payload IS NOT NULL"
+            .formatted(dialect.quoteTable(new TableName(dialect.getHomeSchema(), UndoTable.NAME))),
+        row ->
+            (includesAnyTable || hasHazard(row.getBytes(2))) && transactionIds.add(row.getLong(1)));
     return transactionIds;
   }
 
-  private boolean namesTable(byte[] payload) throws SQLException {
-    return UndoEncoding.decodeInHomeSchema(payload, dialect.getHomeSchema())
-        .listChanges(Change.class)
-        .stream()
-        .anyMatch(change -> tables.contains(change.layout().table()));
+  private boolean hasHazard(byte[] payload) throws SQLException {
+    for (Change change :
+        UndoEncoding.decodeInHomeSchema(payload, dialect.getHomeSchema())
+            .listChanges(Change.class)) {
+      TableMetadata table = tables.get(change.layout().table());
+      if (table != null && HazardousChanges.isHazard(hazard, change, table)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void pauseBeforePoll() throws SQLException {
     if (hasTimedOut()) {
       throw new WriterTimeoutException(
           "The statement could invalidate the undo of a global transaction that has written %s, and that did not end within the lock wait timeout"
-              .formatted(mayConcernAnyTable ? "this database" : tables));
+              .formatted(mayConcernAnyTable ? "this database" : tables.keySet()));
     }
     sleepPollInterval();
   }

@@ -63,6 +63,14 @@ public final class MigrationKeys {
     return new MigrationKeys(dialect, List.of(), /* includesAnyTable= */ false);
   }
 
+  /**
+   * Adds the key that only those branches check whose undo could restore a duplicate or an orphan
+   * in {@code table}. Instances of release 0.3 do not check it.
+   */
+  void addRestoreKey(TableName table) {
+    keys.add(getKey(new Subject(dialect.getHomeSchema(), new TableName(table.schema(), table.name() + "/restore"))));
+  }
+
   public List<Long> listKeys() {
     return List.copyOf(keys);
   }

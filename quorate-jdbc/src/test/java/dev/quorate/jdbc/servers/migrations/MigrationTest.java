@@ -22,6 +22,7 @@ import dev.quorate.jdbc.servers.EngineTest;
 import dev.quorate.jdbc.servers.PausePoint;
 import dev.quorate.jdbc.servers.TestCluster;
 import dev.quorate.jdbc.servers.WrappedDatabase;
+import dev.quorate.protocol.FormatVersions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -471,7 +472,7 @@ final class MigrationTest extends EngineTest {
         MigrationTarget target = MigrationTarget.findTarget(pool);
         target.tryAddResource(database.createDataSource(""));
         target.tryAddResource(other.getDatabase().createDataSource(""));
-        try (Connection connection = target.openConnection(TIMEOUT)) {
+        try (Connection connection = target.openConnection(TIMEOUT, FormatVersions.V4)) {
           assertThatCode(() -> executeSql(connection, "INSERT INTO line VALUES (1)"))
               .doesNotThrowAnyException();
 

@@ -250,6 +250,10 @@ public final class ManagedDataSource extends DelegatingDataSource {
     }
   }
 
+  int getFormatVersion() {
+    return client.getFormatVersion();
+  }
+
   Duration getLockWaitTimeout() {
     return options.lockWaitTimeout();
   }
@@ -288,7 +292,8 @@ public final class ManagedDataSource extends DelegatingDataSource {
     startPendingPhaseTwo();
     Connection pooled = openSourceConnection(factory, source);
     Connection migration =
-        MigrationConnection.wrapConnection(source, pooled, dialect, options.lockWaitTimeout());
+        MigrationConnection.wrapConnection(
+            source, pooled, dialect, options.lockWaitTimeout(), getFormatVersion());
     return IS_SCHEMA_TOOL.get()
         ? SchemaToolConnection.wrapConnection(pooled, migration)
         : migration;

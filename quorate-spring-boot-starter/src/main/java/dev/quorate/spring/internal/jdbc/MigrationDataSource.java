@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.proxy.MigrationTarget;
+import dev.quorate.protocol.FormatVersions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -75,7 +76,12 @@ final class MigrationDataSource extends DelegatingDataSource {
             .map(ManagedDataSource::getLockWaitTimeout)
             .max(Comparator.naturalOrder())
             .orElse(DataSourceOptions.DEFAULTS.lockWaitTimeout());
-    return target.openConnection(timeout);
+    int formatVersion =
+        sources.stream()
+            .mapToInt(ManagedDataSource::getFormatVersion)
+            .min()
+            .orElse(FormatVersions.V3);
+    return target.openConnection(timeout, formatVersion);
   }
 
   private static boolean isGuarded(DataSource source) {

@@ -41,6 +41,10 @@ public final class SchemaEpoch {
           CREATE FUNCTION quorate_guard.renew_epoch() RETURNS event_trigger
           LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
           BEGIN
+            -- setval assigns a transaction id, after which DROP INDEX CONCURRENTLY refuses to run.
+            IF TG_EVENT = 'ddl_command_start' AND TG_TAG = 'DROP INDEX' AND current_query() ~* 'concurrently' THEN
+              RETURN;
+            END IF;
             PERFORM pg_advisory_xact_lock_shared(%s);
             PERFORM setval('quorate_guard.epoch', uuid_hash_extended(gen_random_uuid(), 0) & 9223372036854775807);
           END $$\
@@ -61,6 +65,9 @@ public final class SchemaEpoch {
           "CREATE EVENT TRIGGER %s ON ddl_command_start EXECUTE FUNCTION quorate_guard.renew_epoch()"
               .formatted(TRIGGER_NAME),
           "ALTER EVENT TRIGGER %s ENABLE ALWAYS".formatted(TRIGGER_NAME),
+          "CREATE EVENT TRIGGER %s_after_drop ON ddl_command_end WHEN TAG IN ('DROP INDEX') EXECUTE FUNCTION quorate_guard.renew_epoch()"
+              .formatted(TRIGGER_NAME),
+          "ALTER EVENT TRIGGER %s_after_drop ENABLE ALWAYS".formatted(TRIGGER_NAME),
           "GRANT EXECUTE ON FUNCTION quorate_guard.has_epoch, quorate_guard.read_trigger_version TO PUBLIC");
 
   /**
