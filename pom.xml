@@ -37,6 +37,7 @@
     <module>quorate-sdk</module>
     <module>quorate-spring-boot-starter</module>
     <module>quorate-spring-boot-4-tests</module>
+    <module>quorate-junit</module>
     <module>examples/checkout</module>
   </modules>
 

@@ -61,6 +61,24 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "More than 5% of the transactions time out"}
+      - alert: QuorateSlowCommits
+        # The duration includes the services' own work. Set the limit to your objective.
+        expr: histogram_quantile(0.99, sum by (le) (rate(quorate_commit_duration_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "1% of the transactions take over {{ $value | humanizeDuration }} to commit"}
+      - alert: QuorateRollbackRateHigh
+        expr: sum(rate(quorate_transactions_rolled_back_total[5m])) / sum(rate(quorate_transactions_begun_total[5m])) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the transactions roll back"}
+      - alert: QuorateLockRefusals
+        expr: >-
+          (sum(rate(quorate_lock_queue_refusals_total[5m])) + sum(rate(quorate_lock_wait_timeouts_total[5m]))
+          + sum(rate(quorate_deadlock_victims_total[5m]))) / sum(rate(quorate_transactions_begun_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Lock requests fail for {{ $value | humanizePercentage }} of the transactions"}
       - alert: QuorateSlowDisk
         expr: rate(quorate_log_sync_seconds_total[5m]) / rate(quorate_log_syncs_total[5m]) > 0.01
         for: 5m

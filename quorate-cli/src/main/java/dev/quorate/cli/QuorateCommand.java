@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       TransactionsCommand.class,
       ActionsCommand.class,
+      TestNodeCommand.class,
       ResourcesCommand.class,
       NodeCommand.class,
       GroupsCommand.class,

@@ -1,5 +1,6 @@
 package dev.quorate.client.tcc;
 
+import dev.quorate.client.PhaseTwoTracing;
 import dev.quorate.client.tcc.BranchRecord.TryState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -168,11 +169,14 @@ final class BranchFinisher {
     String idempotencyKey = ActionRegistry.formatIdempotencyKey(record);
     try {
       RegisteredAction action = actions.getAction(record.actionName());
-      if (callback == CallbackFailure.Callback.CONFIRM) {
-        action.confirm(idempotencyKey, record);
-      } else {
-        action.cancel(idempotencyKey, record);
-      }
+      boolean isConfirm = callback == CallbackFailure.Callback.CONFIRM;
+      PhaseTwoTracing.runInSpan(
+          (isConfirm ? "quorate confirm " : "quorate cancel ") + record.actionName(),
+          record.transactionId(),
+          record.findTraceParent(),
+          isConfirm
+              ? () -> action.confirm(idempotencyKey, record)
+              : () -> action.cancel(idempotencyKey, record));
       return null;
     } catch (PermanentFailureException failure) {
       LOGGER.error(

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * callbacks and never determine an outcome.
  *
  * @param sequenceNumber orders the branches of one transaction
- * @param request JSON
+ * @param request JSON on one line. From format version 4 on, a second line may have the branch's
+ *     {@code traceparent}
  * @param result JSON; null until the try has returned
  */
 public record BranchRecord(
@@ -59,6 +60,15 @@ public record BranchRecord(
   static BranchRecord createBarrier(long transactionId, long branchId) {
     return new BranchRecord(
         transactionId, branchId, -1, 0, "", "", TryState.BARRIER, null, Progress.INITIAL);
+  }
+
+  String getRequestJson() {
+    return request.split("\n", 2)[0];
+  }
+
+  @Nullable String findTraceParent() {
+    int offset = request.indexOf('\n');
+    return offset < 0 ? null : request.substring(offset + 1);
   }
 
   BranchRecord toBarrier() {

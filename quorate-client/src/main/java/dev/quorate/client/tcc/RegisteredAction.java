@@ -50,7 +50,7 @@ final class RegisteredAction {
 
   @SuppressWarnings("unchecked") // Values are decoded as the action's own type arguments.
   void confirm(String idempotencyKey, BranchRecord record) throws Exception {
-    Object request = codecs.get(0).decodeValue(record.request());
+    Object request = codecs.get(0).decodeValue(record.getRequestJson());
     try (TransactionContext.Scope ignored = TransactionContext.suspendTransaction()) {
       if (hasTry()) {
         Object result = Objects.requireNonNull(decodeResult(record), "The try has no result");
@@ -64,7 +64,7 @@ final class RegisteredAction {
   @SuppressWarnings("unchecked") // As in confirm.
   void cancel(String idempotencyKey, BranchRecord record) throws Exception {
     if (hasTry()) {
-      Object request = codecs.get(0).decodeValue(record.request());
+      Object request = codecs.get(0).decodeValue(record.getRequestJson());
       try (TransactionContext.Scope ignored = TransactionContext.suspendTransaction()) {
         ((TccAction<Object, Object>) action).cancel(idempotencyKey, request, decodeResult(record));
       }

@@ -1,11 +1,17 @@
 package dev.quorate.client.tcc;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.client.PhaseTwoTracing;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.FormatVersions;
 import java.util.Collection;
+import java.util.UUID;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link BranchAction}s as branches of the calling thread's global transaction, and confirms
@@ -16,10 +22,12 @@ import java.util.function.Function;
  */
 public final class TccParticipant implements AutoCloseable {
 
-  private final TccStore store;
-  private final ActionRegistry actions;
-  private final PhaseTwoWorkers workers;
-  private final Resource resource;
+  private record Backend(
+      TccStore store, ActionRegistry actions, PhaseTwoWorkers workers, Resource resource) {}
+
+  /** Null in a result of {@link #createLocal}. */
+  private final @Nullable Backend backend;
+
   private final Function<TransactionContext, Suspension> suspender;
 
   /** For framework integrations: hides the calling thread's local transactions until closed. */
@@ -36,8 +44,6 @@ public final class TccParticipant implements AutoCloseable {
       TccOptions options,
       Function<TransactionContext, Suspension> suspender) {
     this.suspender = suspender;
-    this.store = store;
-    this.actions = actions;
     String storedClusterId = client.allowsDeferredStart() ? store.findClusterId() : null;
     if (storedClusterId != null) {
       client.expectClusterId(storedClusterId);
@@ -46,9 +52,24 @@ public final class TccParticipant implements AutoCloseable {
     // After a claim that the coordinator has not answered, the store refuses every statement.
     long storedTerm = store.raiseTerm(0);
     store.claimDatabase(client);
-    workers = new PhaseTwoWorkers(store, new BranchFinisher(store, actions, options), options);
-    resource = client.openResource(store.getResourceName(), workers);
+    PhaseTwoWorkers workers =
+        new PhaseTwoWorkers(store, new BranchFinisher(store, actions, options), options);
+    Resource resource = client.openResource(store.getResourceName(), workers);
     resource.witnessTerm(storedTerm);
+    backend = new Backend(store, actions, workers, resource);
+  }
+
+  private TccParticipant() {
+    backend = null;
+    suspender = context -> () -> {};
+  }
+
+  /**
+   * For a unit test without a cluster: returns a participant that confirms each action at once, on
+   * the calling thread. It stores nothing and never cancels.
+   */
+  public static TccParticipant createLocal() {
+    return new TccParticipant();
   }
 
   /**
@@ -88,6 +109,12 @@ public final class TccParticipant implements AutoCloseable {
    * @throws TccStoreException if the branch could not be stored
    */
   public <Q, R> R executeTry(TccAction<Q, R> action, Q request) {
+    if (backend == null) {
+      String key = UUID.randomUUID().toString();
+      R result = action.executeTry(key, request);
+      confirmLocally(action, () -> action.confirm(key, request, result));
+      return result;
+    }
     TransactionContext context = requireContext(action);
     return openBranch(action, context)
         .executeTry(
@@ -108,14 +135,29 @@ public final class TccParticipant implements AutoCloseable {
    * like {@link #executeTry}.
    */
   public <Q> void confirmAfterCommit(ConfirmOnlyAction<Q> action, Q request) {
-    openBranch(action, requireContext(action)).deferConfirm(request);
+    if (backend == null) {
+      confirmLocally(action, () -> action.confirm(UUID.randomUUID().toString(), request));
+    } else {
+      openBranch(action, requireContext(action)).deferConfirm(request);
+    }
   }
 
   /** Stops taking orders, and waits up to 5 s for running callbacks. */
   @Override
   public void close() {
-    resource.close();
-    workers.close();
+    if (backend != null) {
+      backend.resource.close();
+      backend.workers.close();
+    }
+  }
+
+  private static void confirmLocally(BranchAction action, PhaseTwoTracing.Work<Exception> confirm) {
+    try {
+      confirm.runWork();
+    } catch (Exception failure) {
+      throw new IllegalStateException(
+          "The confirm of action " + action.getName() + " failed", failure);
+    }
   }
 
   private static TransactionContext requireContext(BranchAction action) {
@@ -128,13 +170,20 @@ public final class TccParticipant implements AutoCloseable {
   }
 
   private TryExecutor openBranch(BranchAction action, TransactionContext context) {
+    Backend started = requireNonNull(backend);
     RegisteredAction registeredAction;
     try {
-      registeredAction = actions.getAction(action.getName());
+      registeredAction = started.actions.getAction(action.getName());
     } catch (IllegalArgumentException e) {
       context.markRollbackOnly("action " + action.getName() + " is not registered");
       throw e;
     }
-    return new TryExecutor(store, resource.openBranch(context), registeredAction);
+    // An instance of release 0.3 could not decode a request with a trace.
+    String traceParent =
+        started.resource.getFormatVersion() >= FormatVersions.V4
+            ? PhaseTwoTracing.findTraceParent()
+            : null;
+    return new TryExecutor(
+        started.store, started.resource.openBranch(context), registeredAction, traceParent);
   }
 }

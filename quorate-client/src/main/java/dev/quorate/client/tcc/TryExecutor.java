@@ -21,11 +21,14 @@ final class TryExecutor {
 
   private final Branch branch;
   private final RegisteredAction action;
+  private final @Nullable String traceParent;
 
   /** Null while a record may exist that only an undo order would cancel. */
   private @Nullable BranchVote vote = BranchVote.FAILED;
 
-  TryExecutor(TccStore store, Branch branch, RegisteredAction action) {
+  TryExecutor(
+      TccStore store, Branch branch, RegisteredAction action, @Nullable String traceParent) {
+    this.traceParent = traceParent;
     this.store = store;
 
     this.branch = branch;
@@ -65,7 +68,7 @@ final class TryExecutor {
             0,
             lastSequenceNumber + 1,
             action.getName(),
-            requestJson,
+            traceParent == null ? requestJson : requestJson + "\n" + traceParent,
             action.hasTry() ? TryState.RUNNING : TryState.SUCCEEDED,
             null,
             BranchRecord.Progress.INITIAL);

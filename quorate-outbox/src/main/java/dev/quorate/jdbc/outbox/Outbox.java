@@ -2,6 +2,7 @@ package dev.quorate.jdbc.outbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.quorate.client.PhaseTwoTracing;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.core.OutboxDatabase;
 import java.sql.Connection;
@@ -106,7 +107,17 @@ public final class Outbox implements AutoCloseable {
 
   /** Starts to deliver the events of {@code destination}, including those of earlier processes. */
   public void addListener(String destination, OutboxListener listener) {
-    startRelay(destination, 1, events -> listener.handleEvent(events.get(0)));
+    startRelay(
+        destination,
+        1,
+        events -> {
+          OutboxEvent event = events.get(0);
+          PhaseTwoTracing.runInSpan(
+              "quorate deliver " + destination,
+              event.transactionId(),
+              event.traceParent(),
+              () -> listener.handleEvent(event));
+        });
   }
 
   /** Like {@link #addListener}, with up to 512 events in a call. */

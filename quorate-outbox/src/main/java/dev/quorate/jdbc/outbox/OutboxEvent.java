@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param transactionId the global transaction that published it, or 0 for a local one
  * @param key null if the event is unordered
  * @param failureCount the number of recorded failures; a crash can repeat a delivery without one
+ * @param traceParent the W3C trace context of the publishing thread, if that was traced
  */
 @SuppressWarnings("ArrayRecordComponent") // Each delivery has its own array.
 public record OutboxEvent(
@@ -18,4 +19,5 @@ public record OutboxEvent(
     String topic,
     @Nullable String key,
     byte[] payload,
-    int failureCount) {}
+    int failureCount,
+    @Nullable String traceParent) {}

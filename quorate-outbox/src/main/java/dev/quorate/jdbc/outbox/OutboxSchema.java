@@ -99,6 +99,7 @@ enum OutboxSchema {
       destination VARCHAR(255) NOT NULL,
       topic VARCHAR(255) NOT NULL,
       event_key %2$s,
+      trace_parent %2$s,
       payload %2$s NOT NULL%4$s
     )\
     """

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.outbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.quorate.client.PhaseTwoTracing;
 import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.core.OutboxDatabase;
 import java.nio.ByteBuffer;
@@ -73,6 +74,7 @@ final class OutboxTables {
   static EventRow createRow(
       UUID id, String destination, String topic, @Nullable String key, byte[] payload) {
     byte[] keyBytes = key == null ? null : key.getBytes(UTF_8);
+    String traceParent = PhaseTwoTracing.findTraceParent();
     return new EventRow(
         Arrays.<@Nullable Object>asList(
             computeHash(destination),
@@ -81,7 +83,8 @@ final class OutboxTables {
             destination,
             topic,
             keyBytes,
-            payload.clone()),
+            payload.clone(),
+            traceParent == null ? null : traceParent.getBytes(UTF_8)),
         1_024 + (keyBytes == null ? 0 : keyBytes.length) + payload.length);
   }
 
@@ -178,18 +181,20 @@ final class OutboxTables {
   /** Returns those of {@code entries} that are still stored, in any order. */
   List<OutboxEvent> readEvents(long destinationHash, List<Entry> entries) throws SQLException {
     return queryRows(
-        "SELECT event_id, transaction_id, topic, event_key, payload, failure_count FROM "
+        "SELECT event_id, transaction_id, topic, event_key, payload, failure_count, trace_parent FROM "
             + eventTable
             + formatCondition(destinationHash, entries),
         row -> {
           byte[] key = row.getBytes(4);
+          byte[] traceParent = row.getBytes(7);
           return new OutboxEvent(
               UUID.fromString(row.getString(1)),
               row.getLong(2),
               row.getString(3),
               key == null ? null : new String(key, UTF_8),
               Objects.requireNonNullElse(row.getBytes(5), new byte[0]),
-              row.getInt(6));
+              row.getInt(6),
+              traceParent == null ? null : new String(traceParent, UTF_8));
         });
   }
 

@@ -20,5 +20,6 @@ public record EventRow(List<@Nullable Object> values, int sizeBytes) {
           "destination",
           "topic",
           "event_key",
-          "payload");
+          "payload",
+          "trace_parent");
 }

@@ -1,11 +1,13 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.client.PhaseTwoTracing;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.EventRows;
 import dev.quorate.jdbc.internal.undo.LargeObjects;
+import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import dev.quorate.jdbc.internal.undo.References;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
@@ -50,7 +52,24 @@ final class OrderApplier {
       boolean restoresReportedRows,
       @Nullable Long fingerprint)
       throws SQLException {
-    UndoRecord record = UndoRecord.combineRecords(records);
+    PhaseTwoTracing.runInSpan(
+        "quorate undo",
+        transactionId,
+        RecordedTypes.findTraceParent(records),
+        () ->
+            undoRecord(
+                transactionId,
+                UndoRecord.combineRecords(records),
+                restoresReportedRows,
+                fingerprint));
+  }
+
+  private void undoRecord(
+      long transactionId,
+      UndoRecord record,
+      boolean restoresReportedRows,
+      @Nullable Long fingerprint)
+      throws SQLException {
     UndoPlanner.UndoPlan plan = UndoPlanner.planUndo(session, schema, record, restoresReportedRows);
     if (!plan.report().isEmpty()) {
       checkReport(transactionId, record, plan.report(), restoresReportedRows, fingerprint);

@@ -68,7 +68,11 @@ public final class MigrationKeys {
    * in {@code table}. Instances of release 0.3 do not check it.
    */
   void addRestoreKey(TableName table) {
-    keys.add(getKey(new Subject(dialect.getHomeSchema(), new TableName(table.schema(), table.name() + "/restore"))));
+    keys.add(
+        getKey(
+            new Subject(
+                dialect.getHomeSchema(),
+                new TableName(table.schema(), table.name() + "/restore"))));
   }
 
   public List<Long> listKeys() {

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.undo;
 
+import dev.quorate.client.PhaseTwoTracing;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -40,7 +41,38 @@ public final class RecordedTypes {
   /** The same for a PostgreSQL session. Release 0.3 ignores it, but would fail on the other. */
   private static final List<String> CHECK_TIME_ZONE_MARKER = List.of("~check_time_zone");
 
+  /** Its type is the branch's {@code traceparent}. Release 0.3 ignores it. */
+  private static final List<String> TRACE_MARKER = List.of("~trace");
+
   private RecordedTypes() {}
+
+  /** Returns the mark for {@link #findTraceParent}, if the calling thread is traced. */
+  static List<Change> listTraceMarks(UndoRecord record) {
+    String traceParent = PhaseTwoTracing.findTraceParent();
+    return traceParent == null
+        ? List.of()
+        : record.listChanges(Change.class).stream()
+            .filter(change -> !(change instanceof Change.StoredEvents))
+            .limit(1)
+            .<Change>map(
+                change ->
+                    new ColumnTypes(
+                        new Layout(change.layout().table(), TRACE_MARKER, 1),
+                        new Tuple(new Object[] {traceParent})))
+            .toList();
+  }
+
+  /** Returns that of the first of {@code records} that was traced. */
+  public static @Nullable String findTraceParent(List<UndoRecord> records) {
+    for (UndoRecord record : records) {
+      for (ColumnTypes types : record.listChanges(ColumnTypes.class)) {
+        if (types.layout().columns().equals(TRACE_MARKER)) {
+          return String.valueOf(types.key().getValue(0));
+        }
+      }
+    }
+    return null;
+  }
 
   /** Returns the mark for {@link #findTimeZone}, if a check of a written table uses the zone. */
   static List<Change> listCheckTimeZoneMarks(Session session, Schema schema, UndoRecord record)

@@ -151,6 +151,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     additions.addAll(RecordedTypes.listSafeTriggerMarks(tables));
     additions.addAll(RecordedTypes.listTimeZoneMarks(session.getDialect(), tables));
     additions.addAll(RecordedTypes.listCheckTimeZoneMarks(session, schema, this));
+    additions.addAll(RecordedTypes.listTraceMarks(this));
     if (!additions.isEmpty()) {
       statements.add(additions);
     }

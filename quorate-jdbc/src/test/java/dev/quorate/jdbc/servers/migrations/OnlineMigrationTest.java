@@ -111,18 +111,20 @@ final class OnlineMigrationTest {
       wrapped.getDatabase().execute("INSERT INTO purchase VALUES (3, 'a', 0)");
       GlobalTransaction removal = wrapped.beginTransaction();
       List<Future<?>> builds = new ArrayList<>();
-      var unused = catchThrowable(
-          () ->
-              wrapped.runInTransaction(
-                  removal,
-                  connection -> {
-                    connection.setAutoCommit(false);
-                    Queries.executeSql(connection, "DELETE FROM purchase WHERE id = 3");
-                    builds.add(startBuild(wrapped, SHORT_TIMEOUT, FormatVersions.V4));
-                    createWait()
-                        .until(() -> !wrapped.getDatabase().queryRows(INDEX_STATE_SQL).isEmpty());
-                    connection.commit();
-                  }));
+      var unused =
+          catchThrowable(
+              () ->
+                  wrapped.runInTransaction(
+                      removal,
+                      connection -> {
+                        connection.setAutoCommit(false);
+                        Queries.executeSql(connection, "DELETE FROM purchase WHERE id = 3");
+                        builds.add(startBuild(wrapped, SHORT_TIMEOUT, FormatVersions.V4));
+                        createWait()
+                            .until(
+                                () -> !wrapped.getDatabase().queryRows(INDEX_STATE_SQL).isEmpty());
+                        connection.commit();
+                      }));
 
       assertThatThrownBy(builds.get(0)::get)
           .hasMessageFindingMatch("could invalidate the undo|could not create unique");

@@ -53,6 +53,9 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
         new ProducerRecord<>(
             event.topic(), key == null ? null : key.getBytes(UTF_8), event.payload());
     record.headers().add(EVENT_ID_HEADER, event.id().toString().getBytes(UTF_8));
+    if (event.traceParent() != null) {
+      record.headers().add("traceparent", event.traceParent().getBytes(UTF_8));
+    }
     return producer.send(record);
   }
 
