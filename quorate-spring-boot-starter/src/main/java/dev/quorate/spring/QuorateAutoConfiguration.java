@@ -12,6 +12,7 @@ import dev.quorate.spring.internal.events.CallbackPolicy;
 import dev.quorate.spring.internal.events.DurableEvents;
 import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import dev.quorate.spring.internal.jdbc.ManagedDataSource;
+import dev.quorate.spring.internal.jdbc.RefreshExclusion;
 import dev.quorate.spring.internal.local.GlobalEventListenerFactory;
 import dev.quorate.spring.internal.local.LocalSuspension;
 import dev.quorate.spring.internal.local.OutcomeCallbacks;
@@ -39,6 +40,7 @@ import org.springframework.aop.config.AopConfigUtils;
 import org.springframework.aop.support.NameMatchMethodPointcutAdvisor;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanDefinition;
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.beans.factory.support.BeanDefinitionRegistryPostProcessor;
@@ -54,6 +56,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.DependsOn;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.context.annotation.Role;
+import org.springframework.core.env.ConfigurableEnvironment;
 import org.springframework.core.env.Environment;
 import org.springframework.jdbc.support.incrementer.MySQLMaxValueIncrementer;
 import org.springframework.scheduling.annotation.AsyncConfigurer;
@@ -227,6 +230,13 @@ public final class QuorateAutoConfiguration {
   static DataSourcePostProcessor quorateDataSourcePostProcessor(
       ConfigurableListableBeanFactory beanFactory) {
     return new DataSourcePostProcessor(beanFactory);
+  }
+
+  @Bean
+  @ConditionalOnClass(
+      name = "org.springframework.cloud.context.properties.ConfigurationPropertiesRebinder")
+  static BeanFactoryPostProcessor quorateRefreshExclusion(ConfigurableEnvironment environment) {
+    return beanFactory -> RefreshExclusion.excludeDataSources(environment);
   }
 
   @Bean

@@ -27,6 +27,8 @@ public final class ConnectionLease {
 
   private final AtomicReference<@Nullable Connection> ownerHandle = new AtomicReference<>();
 
+  private volatile boolean wasReclaimed;
+
   private ConnectionLease() {}
 
   /** Returns a connection of {@code pool} that no session is using. */
@@ -39,6 +41,9 @@ public final class ConnectionLease {
       try (handle) {
         throw failure;
       }
+    }
+    if (lease.tryEvictConnection(handle)) {
+      return borrowConnection(pool);
     }
     lease.acquireLease(handle);
     lease.releaseLease(handle);
@@ -53,6 +58,26 @@ public final class ConnectionLease {
     // Spring's proxies unwrap to themselves, but return the metadata of their target.
     Connection unwrapped = handle.unwrap(Connection.class);
     return requireNonNullElse(unwrapped.getMetaData().getConnection(), unwrapped);
+  }
+
+  /**
+   * Ends the connection behind the new {@code handle} and returns true, if its pool has taken it
+   * from an earlier session as abandoned. That session could not restore its settings.
+   */
+  public boolean tryEvictConnection(Connection handle) throws SQLException {
+    Connection owner = ownerHandle.get();
+    if (!wasReclaimed && (owner == null || !isClosed(owner))) {
+      return false;
+    }
+    try (handle) {
+      findPhysicalConnection(handle).close();
+    } catch (SQLException closed) {
+      // A pool that fails to reset a connection discards it.
+    }
+    ownerHandle.set(null);
+    wasReclaimed =
+        false; // A pool that lends it again gets the driver's error, not an endless loop.
+    return true;
   }
 
   /** After a refusal {@code handle} must stay open, since closing it can end the owner's work. */
@@ -71,6 +96,9 @@ public final class ConnectionLease {
 
   /** Precedes the return of {@code handle} to its pool. */
   public void releaseLease(Connection handle) {
+    if (isClosed(handle)) {
+      wasReclaimed = true;
+    }
     ownerHandle.compareAndSet(handle, null);
   }
 

@@ -214,6 +214,10 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
   private boolean isUsable(S session, boolean wasIdle) {
     try {
       Connection connection = session.getConnectionForSettings();
+      if (connection.isClosed()) {
+        return false; // A handle that Druid has reclaimed fails other calls with an unchecked
+        // exception.
+      }
       applyNetworkTimeout(connection);
       return !wasIdle || connection.isValid(VALIDATION_SECONDS);
     } catch (SQLException closed) {
@@ -236,7 +240,10 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
     try {
       try {
         Connection connection = current.session.getConnectionForSettings();
-        if (closesConnection) {
+        if (connection.isClosed()) {
+          return; // If its pool has reclaimed it, the physical connection may have another
+          // borrower.
+        } else if (closesConnection) {
           // The failure of the next call makes the pool evict the connection.
           connection.unwrap(Connection.class).close();
         }
@@ -245,7 +252,7 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
       } finally {
         sessions.closeSession(current.session);
       }
-    } catch (SQLException failure) {
+    } catch (SQLException | RuntimeException failure) {
       LOGGER.debug("Returning the connection of phase two failed", failure);
     }
   }

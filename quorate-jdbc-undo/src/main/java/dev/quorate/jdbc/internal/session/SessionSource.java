@@ -102,6 +102,9 @@ public final class SessionSource {
     } catch (SQLException failure) {
       throw abortBorrow(connection, failure);
     }
+    if (known.lease.tryEvictConnection(connection)) {
+      return openSession();
+    }
     known.lease.acquireLease(connection);
     try {
       return new Session(

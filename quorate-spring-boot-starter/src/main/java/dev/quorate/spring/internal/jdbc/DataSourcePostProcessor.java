@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.BeanInitializationException;
@@ -27,7 +26,6 @@ import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.beans.factory.config.DestructionAwareBeanPostProcessor;
 import org.springframework.boot.sql.init.dependency.DatabaseInitializerDetector;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
-import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.util.StringUtils;
 
 /**
@@ -43,6 +41,11 @@ public final class DataSourcePostProcessor
   private final Set<String> pendingInitializerNames = ConcurrentHashMap.newKeySet();
   private final Map<String, ManagedDataSource> sourcesByBeanName = new ConcurrentHashMap<>();
   private final Map<String, ManagedReplica> replicasByBeanName = new ConcurrentHashMap<>();
+
+  /** A target of dynamic-datasource, whose name counts as a bean name in the other maps. */
+  private record DynamicTarget(String routerBeanName, boolean isPrimary) {}
+
+  private final Map<String, DynamicTarget> dynamicTargetsByName = new ConcurrentHashMap<>();
 
   public DataSourcePostProcessor(ConfigurableListableBeanFactory beanFactory) {
     this.beanFactory = beanFactory;
@@ -69,6 +72,9 @@ public final class DataSourcePostProcessor
     }
     if (source instanceof QuorateDataSource) {
       TransactionAwareProxies.verifyDataSource(source, beanName);
+    }
+    if (Routers.isDynamicRouter(source)) {
+      wrapDynamicTargets(source, beanName);
     }
     UnaryOperator<DataSource> wrapper =
         target -> TransactionAwareProxies.insertWrapper(target, pool -> wrapPool(pool, beanName));
@@ -113,6 +119,31 @@ public final class DataSourcePostProcessor
 
   @Override
   public void postProcessBeforeDestruction(Object bean, String beanName) {
+    closeSource(beanName);
+    dynamicTargetsByName.forEach(
+        (name, target) -> {
+          if (target.routerBeanName.equals(beanName)) {
+            closeSource(name);
+          }
+        });
+  }
+
+  private void wrapDynamicTargets(DataSource router, String beanName) {
+    var unused = obtainClient(beanName);
+    String primaryName = Routers.getPrimaryName(router);
+    Routers.wrapDynamicTargets(
+        router,
+        (pool, name) -> {
+          if (sourcesByBeanName.containsKey(name) && !isWrapped(pool)) {
+            throw new IllegalArgumentException(
+                "Two data sources have the name '" + name + "'; rename one");
+          }
+          dynamicTargetsByName.put(name, new DynamicTarget(beanName, name.equals(primaryName)));
+          return isWrapped(pool) ? pool : wrapPool(pool, name);
+        });
+  }
+
+  private void closeSource(String beanName) {
     ManagedDataSource source = sourcesByBeanName.remove(beanName);
     if (source != null) {
       source.closeWrapper();
@@ -192,7 +223,10 @@ public final class DataSourcePostProcessor
           new ManagedReplica(
               pool,
               () ->
-                  WrappedDatabases.findTargets(beanFactory.getBean(primaryName, DataSource.class))
+                  WrappedDatabases.findTargets(
+                          dynamicTargetsByName.containsKey(primaryName)
+                              ? sourcesByBeanName.get(primaryName)
+                              : beanFactory.getBean(primaryName, DataSource.class))
                       .getPrimaryOf(beanName));
       replicasByBeanName.put(beanName, replica);
       return replica;
@@ -236,6 +270,10 @@ public final class DataSourcePostProcessor
   }
 
   private boolean isDefaultBean(String beanName) {
+    DynamicTarget target = dynamicTargetsByName.get(beanName);
+    if (target != null && !target.routerBeanName.equals(beanName)) {
+      return target.isPrimary && isDefaultBean(target.routerBeanName);
+    }
     return beanFactory.getBeanNamesForType(DataSource.class, true, false).length == 1
         || (beanFactory.containsBeanDefinition(beanName)
             && beanFactory.getBeanDefinition(beanName).isPrimary());
@@ -243,12 +281,16 @@ public final class DataSourcePostProcessor
 
   private String describeMissingName(String beanName) {
     String prefix = "quorate.data-sources." + beanName;
+    if (dynamicTargetsByName.containsKey(beanName) && !isDefaultBean(beanName)) {
+      return "Target '%s' of dynamic-datasource has no resource name. Set %2$s.resource-name, or %2$s.replica-of for a read replica"
+          .formatted(beanName, prefix);
+    }
     return "Data source bean '%s' has no resource name. Set %s.resource-name, or set %s.enabled to false"
         .formatted(beanName, isDefaultBean(beanName) ? "quorate" : prefix, prefix);
   }
 
   private static boolean hasRouter(@Nullable DataSource source) {
-    return source instanceof AbstractRoutingDataSource
+    return Routers.isRouter(source)
         || (source instanceof DelegatingDataSource proxy && hasRouter(proxy.getTargetDataSource()));
   }
 
@@ -260,11 +302,8 @@ public final class DataSourcePostProcessor
         || source instanceof ReplicaDataSource) {
       return true;
     }
-    if (source instanceof AbstractRoutingDataSource router) {
-      return Stream.concat(
-              router.getResolvedDataSources().values().stream(),
-              Stream.ofNullable(router.getResolvedDefaultDataSource()))
-          .allMatch(DataSourcePostProcessor::isWrapped);
+    if (source != null && Routers.isRouter(source)) {
+      return Routers.streamTargets(source).allMatch(DataSourcePostProcessor::isWrapped);
     }
     return source instanceof DelegatingDataSource proxy && isWrapped(proxy.getTargetDataSource());
   }

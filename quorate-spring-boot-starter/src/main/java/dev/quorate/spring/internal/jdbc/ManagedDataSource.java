@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ public final class ManagedDataSource extends DelegatingDataSource {
   private final BooleanSupplier isMigrationRunning;
   private final Lock creationLock = new ReentrantLock();
   private final List<VersionColumn> mappedVersions = new ArrayList<>();
+  private final UnaryOperator<Connection> wall;
   private volatile @Nullable DataSource wrapper;
 
   ManagedDataSource(
@@ -68,6 +70,7 @@ public final class ManagedDataSource extends DelegatingDataSource {
       BooleanSupplier isMigrationPending,
       BooleanSupplier isMigrationRunning) {
     super(pool);
+    wall = DruidWall.takeFilter(pool);
     this.client = client;
     this.resourceName = resourceName;
     this.mode = mode;
@@ -107,12 +110,12 @@ public final class ManagedDataSource extends DelegatingDataSource {
 
   @Override
   public Connection getConnection() throws SQLException {
-    return openConnection(DataSource::getConnection);
+    return wall.apply(openConnection(DataSource::getConnection));
   }
 
   @Override
   public Connection getConnection(String username, String password) throws SQLException {
-    return openConnection(source -> source.getConnection(username, password));
+    return wall.apply(openConnection(source -> source.getConnection(username, password)));
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.quorate.jdbc.prepared.PreparedDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
@@ -16,11 +17,13 @@ import org.springframework.util.function.SingletonSupplier;
 /** Replaces a read replica's pool, and wraps it once the wrapper of its primary exists. */
 final class ManagedReplica extends DelegatingDataSource {
   private final SingletonSupplier<DataSource> primary;
+  private final UnaryOperator<Connection> wall;
   private volatile @Nullable DataSource wrapper;
 
   /** {@code primary} returns a {@link ManagedDataSource} or a {@link QuorateDataSource}. */
   ManagedReplica(DataSource pool, Supplier<DataSource> primary) {
     super(pool);
+    wall = DruidWall.takeFilter(pool);
     this.primary = SingletonSupplier.of(primary);
   }
 
@@ -30,12 +33,12 @@ final class ManagedReplica extends DelegatingDataSource {
 
   @Override
   public Connection getConnection() throws SQLException {
-    return selectSource().getConnection();
+    return wall.apply(selectSource().getConnection());
   }
 
   @Override
   public Connection getConnection(String username, String password) throws SQLException {
-    return selectSource().getConnection(username, password);
+    return wall.apply(selectSource().getConnection(username, password));
   }
 
   private DataSource selectSource() throws SQLException {

@@ -23,7 +23,6 @@ import org.springframework.aop.support.AopUtils;
 import org.springframework.jdbc.datasource.ConnectionProxy;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
-import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 
 /**
  * Verifies the targets of a routing or delegating data source for each connection, because they can
@@ -60,8 +59,7 @@ final class RouterGuards {
 
   /** Returns whether {@code source} needs a guard even as the target of another data source. */
   private static boolean needsOwnGuard(DataSource source) {
-    return source instanceof AbstractRoutingDataSource
-        || source instanceof TransactionAwareDataSourceProxy;
+    return Routers.isRouter(source) || source instanceof TransactionAwareDataSourceProxy;
   }
 
   private static DataSource createGuard(DataSource router, String beanName) {

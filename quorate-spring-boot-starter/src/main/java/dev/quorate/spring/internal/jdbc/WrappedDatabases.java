@@ -14,7 +14,6 @@ import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.jdbc.UncategorizedSQLException;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
-import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.util.StringUtils;
 
 /** The wrapped databases that one data source reaches, also through proxies and routers. */
@@ -89,11 +88,8 @@ public final class WrappedDatabases {
       return Stream.ofNullable(source);
     } else if (source instanceof ManagedReplica replica) {
       return Stream.of(replica.resolvePrimary());
-    } else if (source instanceof AbstractRoutingDataSource router) {
-      return Stream.concat(
-              router.getResolvedDataSources().values().stream(),
-              Stream.ofNullable(router.getResolvedDefaultDataSource()))
-          .flatMap(WrappedDatabases::streamTargets);
+    } else if (Routers.isRouter(source)) {
+      return Routers.streamTargets(source).flatMap(WrappedDatabases::streamTargets);
     } else if (source instanceof DelegatingDataSource proxy) {
       return streamTargets(proxy.getTargetDataSource());
     }
