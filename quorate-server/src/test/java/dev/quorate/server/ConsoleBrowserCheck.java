@@ -99,6 +99,11 @@ class ConsoleBrowserCheck {
     waitForText("#resources", "1 parked");
     searchTransaction("0000000000000001");
     waitForText("#transaction", "NOT_ISSUED", "never issued");
+    GlobalTransaction keyed = client.beginWithKeyAsync("checkout/a b#1", LONG_TIMEOUT).join();
+    browser.getDriver().findElement(By.id("search-id")).clear();
+    browser.getDriver().findElement(By.id("search-id")).sendKeys("checkout/a b#1");
+    browser.getDriver().findElement(By.cssSelector("button[value=key]")).click();
+    waitForText("#transaction-title", keyed.toString());
   }
 
   @Test

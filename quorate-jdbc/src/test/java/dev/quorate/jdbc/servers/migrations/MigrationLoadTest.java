@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
@@ -78,11 +79,21 @@ final class MigrationLoadTest {
     try (Connection connection = wrapped.getInstance().getDataSource().getConnection();
         PreparedStatement update =
             connection.prepareStatement(
-                "UPDATE purchase SET note = upper(reference) WHERE id > ? AND id <= ? AND note IS NULL")) {
-      for (int startId = 0; startId < rowCount; startId += BATCH_SIZE) {
-        update.setInt(1, startId);
-        update.setInt(2, Math.min(rowCount, startId + BATCH_SIZE));
-        update.executeUpdate();
+                "UPDATE purchase SET note = upper(reference) WHERE id = ? AND note IS NULL")) {
+      for (int startId = 0; startId < rowCount; ) {
+        String sql =
+            "SELECT id FROM purchase WHERE id > %d AND id <= %d ORDER BY id LIMIT %d"
+                .formatted(startId, rowCount, BATCH_SIZE);
+        List<Integer> ids = Queries.queryRows(connection, sql, row -> row.getInt(1));
+        connection.setAutoCommit(false);
+        for (int id : ids) {
+          update.setInt(1, id);
+          update.addBatch();
+          startId = id;
+        }
+        update.executeBatch();
+        connection.commit();
+        connection.setAutoCommit(true);
       }
     }
   }
