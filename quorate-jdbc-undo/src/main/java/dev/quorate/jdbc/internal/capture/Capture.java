@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.jdbc.internal.catalog.ColumnList;
+import dev.quorate.jdbc.internal.catalog.KeyHints;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
@@ -35,15 +36,16 @@ public final class Capture implements SessionSupplier {
     void runAction() throws SQLException;
   }
 
-  /** Sends a write whose before images are locked. */
+  /** Sends a write. */
   @FunctionalInterface
   public interface Write {
     WriteResult runWrite() throws SQLException;
   }
 
   /** Hides the time of a write behind the request for its global locks. */
-  @FunctionalInterface
   public interface LockRequester {
+    KeyHints getKeyHints();
+
     /** Runs {@code write} once, and may request and modify {@code predicted} meanwhile. */
     WriteResult requestDuringWrite(LockSet predicted, Write write) throws SQLException;
   }

@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.jdbc.internal.capture.WriteExecutor.Outcome;
+import dev.quorate.jdbc.internal.catalog.KeyHints;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -31,16 +32,28 @@ import org.jspecify.annotations.Nullable;
  * to their keys, so that it cannot change a row that has no before image.
  */
 final class ModificationPlan implements KeyedBatch.KeyedWrite {
+  /** A write whose rows are locked. {@code afterImages} is null if only the database knows them. */
+  private record ConfinedWrite(
+      List<Tuple> images, @Nullable List<Tuple> afterImages, Capture.Write write)
+      implements Capture.Write {
+    @Override
+    public WriteResult runWrite() throws SQLException {
+      return write.runWrite();
+    }
+  }
+
   private final Modification statement;
   private final RowSelector selector;
   private final Table table;
   private final Assignments assignments;
   private final boolean assignsKey;
-  private final boolean namesUniqueKey;
   private final boolean takesOneRoundTrip;
   private final UpdateClock.@Nullable Target clockTarget;
   private final String additionColumn;
   private final @Nullable TypedOperands typedOperands;
+
+  /** Null for any other predicate, which the request after the write validates. */
+  private final @Nullable UniqueKeyLocks uniqueKeyLocks;
 
   ModificationPlan(Modification statement, RowSelector selector, Assignments assignments)
       throws SQLException {
@@ -49,7 +62,6 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     this.table = selector.getTable();
     this.assignments = assignments;
     assignsKey = assignments.getValues().keySet().stream().anyMatch(table.getKey()::contains);
-    namesUniqueKey = selector.namesUniqueKey();
     typedOperands = TypedOperands.findOperands(statement, selector, assignments);
     clockTarget =
         assignments.areImagesComputable() ? UpdateClock.findTarget(table, statement) : null;
@@ -57,6 +69,10 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
         statement.selection().isJoin()
             ? ""
             : ReservationShape.findCandidateColumn(table, assignments);
+    uniqueKeyLocks =
+        typedOperands == null || assignsKey || statement.kind() != WriteKind.UPDATE
+            ? null
+            : UniqueKeyLocks.findLocks(statement, table, assignments, additionColumn);
     takesOneRoundTrip =
         table.getMetadata().validityCondition() != null
             && !statement.selection().isJoin()
@@ -66,7 +82,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
                     && table.getChildKeys().stream()
                         .allMatch(key -> key.deleteAction() == ForeignKey.Action.RESTRICT)
                 : WriteExecutor.returnsFinalRows(table)
-                    && namesUniqueKey
+                    && selector.namesUniqueKey()
                     && !selector.getTraits().getVolatility().isAtLeast(Volatility.RANDOM));
   }
 
@@ -103,18 +119,59 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     }
     Parameters typed = typedOperands == null ? null : typedOperands.bindValues(parameters);
     if (typed == null) {
-      return executeConfined(capture, keys, parameters, /* isTyped= */ false, keyRequest);
+      return prepareWrite(capture, keys, parameters, /* isTyped= */ false, keyRequest).runWrite();
     }
     session.setTypedTable(table.getMetadata());
     try {
-      return executeConfined(capture, keys, typed, /* isTyped= */ true, keyRequest);
+      Capture.LockRequester requester = capture.findLockRequester();
+      return requester != null && keys == null && uniqueKeyLocks != null
+          ? executeDuringRequest(capture, requester, uniqueKeyLocks, typed, keyRequest)
+          : prepareWrite(capture, keys, typed, /* isTyped= */ true, keyRequest).runWrite();
     } finally {
       session.setTypedTable(null);
     }
   }
 
-  /** {@code isTyped} is true if {@code parameters} are those of {@link TypedOperands}. */
-  private WriteResult executeConfined(
+  /**
+   * The request overlaps the update, and with a hint for the row's key also the query before it.
+   */
+  private WriteResult executeDuringRequest(
+      Capture capture,
+      Capture.LockRequester requester,
+      UniqueKeyLocks predictor,
+      Parameters parameters,
+      KeyRequest keyRequest)
+      throws SQLException {
+    KeyHints hints = requester.getKeyHints();
+    long hash = predictor.computeHash(parameters);
+    long hintedKey = hints.findKey(hash);
+    if (hintedKey != KeyHints.NO_KEY) {
+      return requester.requestDuringWrite(
+          predictor.predictLocks(hintedKey, parameters),
+          () -> {
+            ConfinedWrite write =
+                prepareWrite(capture, null, parameters, /* isTyped= */ true, keyRequest);
+            if (write.images.size() != 1 || !predictor.hasKey(write.images.get(0), hintedKey)) {
+              hints.putKey(hash, KeyHints.NO_KEY);
+            }
+            return write.runWrite();
+          });
+    }
+    ConfinedWrite write = prepareWrite(capture, null, parameters, /* isTyped= */ true, keyRequest);
+    List<Tuple> afterImages = write.afterImages;
+    if (afterImages == null || afterImages.size() != 1 || afterImages.equals(write.images)) {
+      return write.runWrite();
+    }
+    LockSet locks = predictor.computeLocks(write.images.get(0), afterImages.get(0));
+    hints.putKey(hash, predictor.findHint(write.images.get(0), locks, parameters));
+    return requester.requestDuringWrite(locks, write);
+  }
+
+  /**
+   * Locks the selected rows. {@code isTyped} is true if {@code parameters} are those of {@link
+   * TypedOperands}.
+   */
+  private ConfinedWrite prepareWrite(
       Capture capture,
       @Nullable List<Tuple> keys,
       Parameters parameters,
@@ -149,34 +206,15 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     }
     SqlFragment returningList =
         WriteExecutor.getReturningList(session.getDialect(), statement.returningList(), keyRequest);
-    if (statement.kind() == WriteKind.DELETE) {
-      return executeDelete(capture, sql, images, returningList, parameters, keyRequest);
-    }
     List<Tuple> afterImages = computed;
-    Capture.Write write =
+    return new ConfinedWrite(
+        images,
+        afterImages,
         () ->
-            executeUpdate(capture, sql, images, afterImages, returningList, parameters, keyRequest);
-    Capture.LockRequester requester = capture.findLockRequester();
-    // Any other predicate is validated by the request after the write.
-    return requester != null
-            && isTyped
-            && keys == null
-            && namesUniqueKey
-            && !assignsKey
-            && afterImages != null
-            && afterImages.size() == 1
-        ? requester.requestDuringWrite(computeLocks(images.get(0), afterImages.get(0)), write)
-        : write.runWrite();
-  }
-
-  private LockSet computeLocks(Tuple before, Tuple after) {
-    LockSet locks = new LockSet();
-    locks.setAdditionColumn(additionColumn);
-    table.getLockKeyFormat().addLocks(before, after, locks);
-    if (!before.equals(after)) {
-      table.getMarkFormat().addMarks(before, after, locks);
-    }
-    return locks;
+            statement.kind() == WriteKind.DELETE
+                ? executeDelete(capture, sql, images, returningList, parameters, keyRequest)
+                : executeUpdate(
+                    capture, sql, images, afterImages, returningList, parameters, keyRequest));
   }
 
   @Override

@@ -54,6 +54,7 @@ public final class Catalog {
   private final Supplier<Declarations> declarations;
   private final List<String> versionQueries;
   private final CodeGuards codeGuards;
+  private final KeyHints keyHints = new KeyHints();
   private final AtomicReference<Generation> current = new AtomicReference<>();
   private volatile @Nullable CatalogRefresher refresher;
 
@@ -134,6 +135,10 @@ public final class Catalog {
     current.compareAndSet(
         source,
         new Generation(schema, source.version, startNanos, preload, new AtomicBoolean(true)));
+  }
+
+  public KeyHints getKeyHints() {
+    return keyHints;
   }
 
   public CodeGuards getCodeGuards() {

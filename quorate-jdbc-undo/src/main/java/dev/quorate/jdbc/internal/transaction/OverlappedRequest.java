@@ -4,25 +4,28 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.WriteResult;
+import dev.quorate.jdbc.internal.catalog.KeyHints;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lock request that would follow one update, sent while the database runs that update. The row
- * is locked in the database by then. Safety does not depend on the prediction, because the step
- * still confirms the locks of what it has written. See
- * journal/decisions/jdbc/overlapped-lock-request.md.
+ * The lock request that would follow one update, sent while the database runs that update. Safety
+ * does not depend on the prediction, because the step still confirms the locks of what it has
+ * written. See journal/decisions/jdbc/overlapped-lock-request.md.
  */
 final class OverlappedRequest implements Capture.LockRequester {
   private final CommitConditions conditions;
   private final BranchLocks branch;
+  private final KeyHints keyHints;
   private final boolean precedesCommit;
   private boolean isDeclined;
   private @Nullable WriteResult result;
   private @Nullable SQLException failure;
 
-  OverlappedRequest(CommitConditions conditions, BranchLocks branch, boolean precedesCommit) {
+  OverlappedRequest(
+      CommitConditions conditions, BranchLocks branch, KeyHints keyHints, boolean precedesCommit) {
+    this.keyHints = keyHints;
     this.conditions = conditions;
     this.branch = branch;
     this.precedesCommit = precedesCommit;
@@ -31,6 +34,11 @@ final class OverlappedRequest implements Capture.LockRequester {
   /** Returns whether the request has met another holder, or other declarations. */
   boolean isDeclined() {
     return isDeclined;
+  }
+
+  @Override
+  public KeyHints getKeyHints() {
+    return keyHints;
   }
 
   @Override

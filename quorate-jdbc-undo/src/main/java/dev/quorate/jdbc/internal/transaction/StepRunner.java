@@ -346,7 +346,9 @@ final class StepRunner {
         && write != null
         && write.hasOneCommand()
         && !mayReturnProvisionally()) {
-      overlappedRequest = new OverlappedRequest(conditions, branch, precedesCommit);
+      overlappedRequest =
+          new OverlappedRequest(
+              conditions, branch, participant.catalog().getKeyHints(), precedesCommit);
       capture.setLockRequester(overlappedRequest);
     }
   }

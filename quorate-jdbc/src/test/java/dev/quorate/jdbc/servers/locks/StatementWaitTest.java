@@ -223,6 +223,62 @@ final class StatementWaitTest extends UndecidedWriteTest {
   }
 
   @Test
+  void requestPrecedesTheRowLockOnceTheKeyIsKnownOnMysql() throws Exception {
+    runBranch(connection -> debitStock(connection, 1, 1));
+    List<List<String>> unlockedIds = new CopyOnWriteArrayList<>();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (method.getName().equals("acquire")) {
+                unlockedIds.add(
+                    database.queryRows("SELECT id FROM stock WHERE id = 1 FOR UPDATE SKIP LOCKED"));
+              }
+              return invocation.call();
+            });
+
+    runBranch(connection -> debitStock(connection, 1, 1));
+
+    assertThat(unlockedIds).containsExactly(engine.isMysql() ? List.of("1") : List.of());
+    assertThat(readQuantities()).containsExactly("8", "20", "30");
+  }
+
+  @Test
+  void updateWaitsForTheRowToWhichItsUniqueValueHasMoved() throws Exception {
+    runBranch(connection -> debitStock(connection, 1, 1));
+    database.execute(
+        "UPDATE stock SET sku = 4 WHERE id = 1", "UPDATE stock SET sku = 1 WHERE id = 2");
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 99 WHERE id = 2");
+    CompletableFuture<Integer> updateCount = new CompletableFuture<>();
+
+    CompletableFuture<Void> debit =
+        startWaiter(
+            Scope.GLOBAL,
+            inTransaction(connection -> updateCount.complete(debitStock(connection, 1, 50))));
+
+    writer.rollback();
+    debit.join();
+    assertThat(updateCount).isCompletedWithValue(0);
+    assertThat(readQuantities()).containsExactly("9", "20", "30");
+  }
+
+  @Test
+  void updateDoesNotWaitForTheRowThatHadItsUniqueValue() throws Exception {
+    runBranch(connection -> debitStock(connection, 1, 1));
+    database.execute(
+        "UPDATE stock SET sku = 4 WHERE id = 1", "UPDATE stock SET sku = 1 WHERE id = 2");
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 99 WHERE id = 1");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+
+    wrapped.runInTransaction(
+        transaction, inTransaction(connection -> debitStock(connection, 1, 1)));
+
+    transaction.commit();
+    wrapped.rollBack(writer);
+    assertThat(readQuantities()).containsExactly("9", "19", "30");
+  }
+
+  @Test
   void updateByUniqueKeyQueuesAfterOneDeclinedRequest() throws Exception {
     GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 99 WHERE id = 1");
     requests.clear();
