@@ -13,6 +13,8 @@ import org.springframework.web.client.RestClient;
 class OrderController {
   private record Payment(long customerId, long orderId, long amount) {}
 
+  private record Shipment(long customerId, long orderId) {}
+
   private final OrderRepository orders;
   private final RestClient http;
 
@@ -21,6 +23,9 @@ class OrderController {
 
   @Value("${checkout.wallet-url}")
   private String walletUrl;
+
+  @Value("${checkout.shipping-url:}")
+  private String shippingUrl;
 
   OrderController(OrderRepository orders, RestClient http) {
     this.orders = orders;
@@ -33,6 +38,9 @@ class OrderController {
   public long placeOrder(@RequestBody Cart cart) {
     long orderId = orders.createOrder(cart);
     sendPost(stockUrl + "/debits", cart.items());
+    if (!shippingUrl.isEmpty()) {
+      sendPost(shippingUrl + "/shipments", new Shipment(cart.customerId(), orderId));
+    }
     sendPost(walletUrl + "/payments", new Payment(cart.customerId(), orderId, cart.computeTotal()));
     orders.markPaid(orderId);
     return orderId;
