@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A resource's rows of {@code quorate_checkpoint}, which show how recent the database is.
@@ -31,6 +32,9 @@ public final class CheckpointTable {
   private final String clusterId;
   private final String positionRowName;
 
+  /** Updates both rows with one sync, if the database can. */
+  private final @Nullable String combinedSql;
+
   /** The position that this instance stored last. Another instance may have replaced it. */
   private volatile String cachedPosition = "";
 
@@ -40,6 +44,15 @@ public final class CheckpointTable {
     this.checkpointPlaceholder = dialect.formatDurableValue("?");
     this.resourceName = resourceName;
     this.clusterId = clusterId;
+    this.combinedSql =
+        dialect.supportsWritingWith()
+            ? """
+            WITH replaced AS (UPDATE %s SET cluster_id = ?, log_index = ?%s AND log_index < ? RETURNING 1)
+            UPDATE %1$s SET log_index = %s%2$s AND log_index >= ? AND log_index < ?
+              AND EXISTS (SELECT FROM replaced)
+            """
+                .formatted(sqlName, KEY_PREDICATE, checkpointPlaceholder)
+            : null;
     this.positionRowName =
         "~position:%016x".formatted(Digests.computeHash(clusterId + "/" + resourceName));
   }
@@ -113,6 +126,34 @@ public final class CheckpointTable {
     }
     throw new SQLTransientException(
         "Row %s of %s was changed concurrently".formatted(positionRowName, NAME), "40001");
+  }
+
+  /** Like {@link #storePosition} followed by {@link #raiseCheckpoint}. */
+  boolean storePositionAndCheckpoint(
+      CoreSession session, String signedPosition, long minCheckpoint, long newCheckpoint)
+      throws SQLException {
+    String expectedPosition = cachedPosition;
+    if (combinedSql != null
+        && !signedPosition.isEmpty()
+        && !expectedPosition.isEmpty()
+        && writeRow(
+            session,
+            combinedSql,
+            signedPosition,
+            newCheckpoint,
+            positionRowName,
+            expectedPosition,
+            newCheckpoint,
+            newCheckpoint,
+            resourceName,
+            clusterId,
+            minCheckpoint,
+            newCheckpoint)) {
+      cachedPosition = signedPosition;
+      return true;
+    }
+    storePosition(session, signedPosition, newCheckpoint);
+    return raiseCheckpoint(session, minCheckpoint, newCheckpoint);
   }
 
   /** Names the whole primary key: MySQL's gap locks for a prefix could deadlock two resources. */

@@ -316,8 +316,8 @@ public final class DatabaseGuard {
         && isAccepted(connection)
         && !mayChangeServer(connection)
         && binding.newCheckpoint() > 0) {
-      checkpoints.storePosition(session, binding.signedPosition(), binding.newCheckpoint());
-      if (checkpoints.raiseCheckpoint(session, binding.minCheckpoint(), binding.newCheckpoint())) {
+      if (checkpoints.storePositionAndCheckpoint(
+          session, binding.signedPosition(), binding.minCheckpoint(), binding.newCheckpoint())) {
         verifiedCheckpoint = binding.newCheckpoint();
         return;
       }

@@ -50,6 +50,11 @@ public interface CoreDialect {
     return valueSql;
   }
 
+  /** Returns whether a {@code WITH} query can be an {@code UPDATE}. */
+  default boolean supportsWritingWith() {
+    return false;
+  }
+
   /** Returns whether the database has one write lock, and no replication. */
   default boolean hasSingleWriter() {
     return false;

@@ -90,6 +90,11 @@ public class PostgresqlCoreDialect implements CoreDialect {
   }
 
   @Override
+  public boolean supportsWritingWith() {
+    return true;
+  }
+
+  @Override
   public FailureKind classifyFailure(SQLException failure) {
     String state = Objects.requireNonNullElse(failure.getSQLState(), "");
     return switch (state) {

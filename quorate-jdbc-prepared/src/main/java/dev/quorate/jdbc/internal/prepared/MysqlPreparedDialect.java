@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.prepared;
 
+import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
@@ -20,10 +21,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 
 /** MySQL's XA statements. See journal/decisions/jdbc/prepared-branches.md. */
 final class MysqlPreparedDialect implements PreparedDialect {
   private static final int[] MIN_VERSION = {8, 0, 30};
+
+  /** All instances must agree on it. */
+  private static final int FENCE_COUNT = 16;
+
   private static final int XAER_NOTA = 1397;
   private static final int XAER_RMFAIL = 1399;
   private static final int XAER_RMERR = 1401;
@@ -239,25 +246,53 @@ final class MysqlPreparedDialect implements PreparedDialect {
     };
   }
 
-  /** A named lock is exclusive, so each worker has its own. */
+  /**
+   * With a plain condition, MySQL scans a small table, and waits for the witnesses of prepared
+   * branches.
+   */
   @Override
-  public void lockFence(Connection connection, int workerIndex) throws SQLException {
-    String name = ids.prefix() + "fence:" + workerIndex;
-    if (!"1".equals(Queries.queryString(connection, "SELECT GET_LOCK(?, 1)", name))) {
-      throw new SQLTransientException("Another instance holds the lock " + name, "55000");
+  public String formatDeletion(List<PhaseTwoBatch.EndedBranch> branches) {
+    return "DELETE %s FROM (VALUES %s) AS ended (t, b) STRAIGHT_JOIN %1$s FORCE INDEX (PRIMARY) ON transaction_id = t AND branch_id = b"
+        .formatted(
+            WitnessTable.quoteName(core),
+            branches.stream()
+                .map(each -> "ROW(" + each.transactionId() + "," + each.branchId() + ")")
+                .collect(Collectors.joining(",")));
+  }
+
+  /** A named lock is exclusive, so a session takes any free one. */
+  @Override
+  public void lockFence(Connection connection) throws SQLException {
+    int firstIndex = ThreadLocalRandom.current().nextInt(FENCE_COUNT);
+    for (int offset = 0; offset < FENCE_COUNT; offset++) {
+      if (tryLockFence(connection, (firstIndex + offset) % FENCE_COUNT, /* timeoutS= */ 0)) {
+        return;
+      }
     }
+    awaitFence(connection, firstIndex);
   }
 
   @Override
-  public void lockAllFences(Connection connection, int workerCount) throws SQLException {
-    for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
-      lockFence(connection, workerIndex);
+  public void lockAllFences(Connection connection) throws SQLException {
+    for (int index = 0; index < FENCE_COUNT; index++) {
+      awaitFence(connection, index);
     }
   }
 
   @Override
   public void unlockFences(Connection connection) throws SQLException {
     Queries.executeSql(connection, "DO RELEASE_ALL_LOCKS()");
+  }
+
+  private void awaitFence(Connection connection, int index) throws SQLException {
+    if (!tryLockFence(connection, index, /* timeoutS= */ 1)) {
+      throw new SQLTransientException("Another instance holds a fence of phase two", "55000");
+    }
+  }
+
+  private boolean tryLockFence(Connection connection, int index, int timeoutS) throws SQLException {
+    String sql = "SELECT GET_LOCK('" + ids.prefix() + "fence:" + index + "', " + timeoutS + ")";
+    return "1".equals(Queries.queryString(connection, sql));
   }
 
   private static String formatTimeoutsSql(long lockTimeoutMs, long idleTimeoutMs) {

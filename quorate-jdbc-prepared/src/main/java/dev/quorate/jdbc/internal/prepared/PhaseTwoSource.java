@@ -29,6 +29,7 @@ record PhaseTwoSource(DataSource pool, PreparedDatabase database)
     database.dialect.checkPhaseTwoConnection(connection);
     PhaseTwoConnection.Reset reset = database.dialect.configurePhaseTwo(connection, IDLE_TIMEOUT);
     return () -> {
+      database.dialect.unlockFences(connection);
       reset.resetSession();
       connection.setAutoCommit(wasAutoCommit);
     };

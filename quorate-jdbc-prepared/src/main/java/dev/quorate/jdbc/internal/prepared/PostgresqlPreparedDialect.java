@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.prepared;
 
+import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** {@code PREPARE TRANSACTION}. See journal/decisions/jdbc/prepared-branches.md. */
 final class PostgresqlPreparedDialect implements PreparedDialect {
@@ -228,6 +230,20 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   }
 
   @Override
+  public String formatDeletion(List<PhaseTwoBatch.EndedBranch> branches) {
+    // The addition keeps the planner from searching the index for every combination.
+    return "DELETE FROM %s WHERE transaction_id = ANY ('{%s}') AND branch_id + 0 = ANY ('{%s}')"
+        .formatted(
+            WitnessTable.quoteName(core),
+            branches.stream()
+                .map(each -> Long.toString(each.transactionId()))
+                .collect(Collectors.joining(",")),
+            branches.stream()
+                .map(each -> Long.toString(each.branchId()))
+                .collect(Collectors.joining(",")));
+  }
+
+  @Override
   public PhaseTwoConnection.Reset configurePhaseTwo(Connection connection, Duration idleTimeout)
       throws SQLException {
     String[] previous =
@@ -254,12 +270,12 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   }
 
   @Override
-  public void lockFence(Connection connection, int workerIndex) throws SQLException {
+  public void lockFence(Connection connection) throws SQLException {
     Queries.queryStrings(connection, "SELECT pg_advisory_lock_shared(" + formatFenceKey() + ")");
   }
 
   @Override
-  public void lockAllFences(Connection connection, int workerCount) throws SQLException {
+  public void lockAllFences(Connection connection) throws SQLException {
     Queries.queryStrings(connection, "SELECT pg_advisory_lock(" + formatFenceKey() + ")");
   }
 

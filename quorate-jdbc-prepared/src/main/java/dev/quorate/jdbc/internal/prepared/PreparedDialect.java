@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.prepared;
 
+import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
@@ -85,14 +86,17 @@ interface PreparedDialect {
   /** Returns the age of each prepared transaction by its id; zero if the server does not say. */
   Map<Long, Duration> listPrepared(Connection connection) throws SQLException;
 
+  /** Returns a deletion that locks no row but those of {@code branches}. */
+  String formatDeletion(List<PhaseTwoBatch.EndedBranch> branches);
+
   /** Sets the timeouts and the isolation of phase two. */
   PhaseTwoConnection.Reset configurePhaseTwo(Connection connection, Duration idleTimeout)
       throws SQLException;
 
   /** Takes a lock of the session that {@link #lockAllFences} waits for. */
-  void lockFence(Connection connection, int workerIndex) throws SQLException;
+  void lockFence(Connection connection) throws SQLException;
 
-  void lockAllFences(Connection connection, int workerCount) throws SQLException;
+  void lockAllFences(Connection connection) throws SQLException;
 
   /** Frees every lock of the two methods above. */
   void unlockFences(Connection connection) throws SQLException;

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Lists a resource's prepared transactions every second, and reports old ones. No timeout of the
  * database ends them, and they block writers, DDL and the reclamation of old row versions. The
- * query also keeps the connection of phase two from its idle timeout. Thread-safe.
+ * query also keeps the connection of phase two from its idle timeout, and is followed by the
+ * deletion of ended rows. Thread-safe.
  */
 public final class PreparedMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PreparedMonitor.class);
@@ -66,8 +67,9 @@ public final class PreparedMonitor implements AutoCloseable {
               current.put(id, prepareNanosById.getOrDefault(id, nowNanos - age.toNanos())));
       prepareNanosById = current;
       logOldTransactions(nowNanos);
+      worker.deleteEndedRows();
     } catch (SQLException failure) {
-      LOGGER.debug("Listing the prepared transactions of {} failed", name, failure);
+      LOGGER.debug("The periodic scan of {} failed", name, failure);
     } finally {
       var unused = Timers.scheduleTask(INTERVAL, this::scanDatabase);
     }

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.prepared;
 
-import dev.quorate.client.PhaseTwoBatch;
-import dev.quorate.jdbc.internal.core.BranchPredicate;
 import dev.quorate.jdbc.internal.core.CheckpointTable;
 import dev.quorate.jdbc.internal.core.CoreSession;
 import dev.quorate.jdbc.internal.product.CoreDialect;
@@ -77,14 +75,5 @@ public final class WitnessTable {
         "SELECT COUNT(*) FROM " + sqlName + " WHERE transaction_id = ? AND NOT is_barrier",
         rows -> rows.next() ? rows.getInt(1) : 0,
         transactionId);
-  }
-
-  /** Deletes the rows of branches whose report or late vote is logged. */
-  void deleteRows(CoreSession session, List<PhaseTwoBatch.EndedBranch> branches)
-      throws SQLException {
-    for (BranchPredicate predicate : BranchPredicate.splitBranches(branches)) {
-      session.updateRows(
-          "DELETE FROM " + sqlName + " WHERE " + predicate.sql(), predicate.parameters().toArray());
-    }
   }
 }

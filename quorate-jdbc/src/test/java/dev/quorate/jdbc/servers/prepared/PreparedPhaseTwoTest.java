@@ -24,6 +24,7 @@ import dev.quorate.protocol.wire.UndoOrder;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -206,6 +207,19 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
       assertThat(waitForTerm()).isEqualTo(term);
       otherDeliveries.complete(null);
     }
+  }
+
+  @Test
+  void deletionOfWitnessesDoesNotWaitForPreparedBranch() throws Exception {
+    GlobalTransaction undecided = instance.client.beginAsync(Duration.ofMinutes(5)).join();
+    instance.serveCall(undecided, OTHER_DEBIT_SQL);
+    for (int index = 0; index < 5; index++) {
+      GlobalTransaction transaction = instance.beginTransaction();
+      instance.serveCall(transaction, DEBIT_SQL);
+      transaction.commit();
+    }
+    waitUntilRowsAreDeleted();
+    undecided.commit();
   }
 
   @Test
