@@ -84,6 +84,7 @@ final class ShippingDeployment {
               "--server.port=" + getPort(service.getKey()),
               "--spring.datasource.url=" + service.getValue(),
               "--spring.datasource.hikari.maximum-pool-size=48",
+              "--quorate.seeds=",
               "--quorate.client-file=cluster/client.toml",
               "--quorate.data-source.mode=" + mode,
               "--checkout.stock-url=" + getUrl("stock"),
