@@ -41,9 +41,7 @@ final class SchemaCommand implements Runnable {
                 ? PreparedDataSource.getSchemaStatements(dialectName)
                 : QuorateSchema.getStatements(dialectName));
     statements.addAll(JdbcTccStore.getSchemaStatements(dialectName));
-    if (!isPrepared) {
-      statements.addAll(Outbox.getSchemaStatements(dialectName));
-    }
+    statements.addAll(Outbox.getSchemaStatements(dialectName));
     for (String statement : statements) {
       // The mysql client splits its input at every semicolon, also inside a procedure.
       boolean needsDelimiter = dialectName.equals("mysql") && statement.contains(";");

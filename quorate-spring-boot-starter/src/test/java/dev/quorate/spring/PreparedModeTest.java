@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,12 +20,20 @@ import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Import;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.transaction.event.TransactionalEventListener;
 
 /** Services whose only setting for prepared branches is {@code quorate.data-source.mode}. */
 class PreparedModeTest {
   @EnableAutoConfiguration
   @Import(Transactions.class)
-  static class Ledger {}
+  static class Ledger {
+    final List<String> events = new CopyOnWriteArrayList<>();
+
+    @TransactionalEventListener
+    void recordEvent(String event) {
+      events.add(event);
+    }
+  }
 
   static Stream<DatabaseProduct> listProducts() {
     return DatabaseServers.listProducts().filter(product -> product != DatabaseProduct.MARIADB);
@@ -112,6 +121,11 @@ class PreparedModeTest {
       transactions.runGlobal(
           () -> transactions.runIndependent(() -> Applications.insertEntry(database, "inner")));
 
+      transactions.runAndRollBack(() -> application.publishEvent("rolled back"));
+      transactions.runGlobalAndLocal(() -> application.publishEvent("committed"));
+
+      Applications.waitUntilAsserted(
+          () -> assertThat(application.getBean(Ledger.class).events).containsExactly("committed"));
       assertThat(jdbc.queryForList("SELECT name FROM entry", String.class))
           .containsExactlyInAnyOrder("paid", "both", "inner");
       assertThatThrownBy(() -> Applications.insertEntry(database, "undeclared"))

@@ -30,9 +30,12 @@ public interface OutboxDatabase {
               : connection;
       if (unwrapped instanceof Provider provider) {
         return provider.createOutboxDatabase();
+      } else if (connection.isWrapperFor(Provider.class)) {
+        return connection.unwrap(Provider.class).createOutboxDatabase();
       }
       throw new IllegalArgumentException(
-          "An outbox needs a QuorateDataSource, and got a " + source.getClass().getName());
+          "An outbox needs a QuorateDataSource or a PreparedDataSource, and got a "
+              + source.getClass().getName());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.prepared;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.product.SqlStates;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -29,6 +30,7 @@ public final class LogicalConnection implements InvocationHandler {
   private final PreparedConnection proxy;
   private final Map<String, DriverCall> settings = new LinkedHashMap<>();
   private final Set<StatementHandler> statements = new HashSet<>();
+  private final PendingEvents events = new PendingEvents();
   private @Nullable LocalTarget localTarget;
   private @Nullable LocalTransaction transaction;
   private boolean isAutoCommit;
@@ -63,6 +65,7 @@ public final class LogicalConnection implements InvocationHandler {
       case "equals" -> self == call.arguments()[0];
       case "hashCode" -> System.identityHashCode(self);
       case "toString" -> "a connection to resource " + resource.handle().getName();
+      case "createOutboxDatabase" -> new PreparedOutboxDatabase(resource);
       case "isClosed" -> isClosed;
       case "close", "abort" -> {
         closeConnection();
@@ -71,6 +74,37 @@ public final class LogicalConnection implements InvocationHandler {
       case "isValid" -> !isClosed && Boolean.TRUE.equals(callTarget(call));
       default -> invokeOpen(call);
     };
+  }
+
+  /** Returns null unless {@code connection} is one of these, or delegates to one. */
+  static @Nullable LogicalConnection findConnection(Connection connection) throws SQLException {
+    return connection.isWrapperFor(PreparedConnection.class)
+        ? (LogicalConnection)
+            Proxy.getInvocationHandler(connection.unwrap(PreparedConnection.class))
+        : null;
+  }
+
+  PreparedResource getResource() {
+    return resource;
+  }
+
+  void addEvent(EventRow row) throws SQLException {
+    checkOpen();
+    if (!isAutoCommit) {
+      executeCall(DriverCall.BORROW); // It begins the local transaction in the caller's scope.
+    }
+    events.addEvent(row);
+    if (isAutoCommit) {
+      insertEvents();
+    }
+  }
+
+  /** Precedes each execution of {@code sql}. */
+  void checkEvents(String sql) throws SQLException {
+    if (!events.isEmpty() && TransactionStatements.controlsTransaction(sql)) {
+      throw SqlStates.createRefusal(
+          "a savepoint, commit or rollback as SQL in a local transaction that has published an event; publish it afterwards");
+    }
   }
 
   Connection getProxy() {
@@ -101,9 +135,7 @@ public final class LogicalConnection implements InvocationHandler {
   }
 
   private @Nullable Object invokeOpen(DriverCall call) throws SQLException {
-    if (isClosed) {
-      throw new SQLException("The connection is closed", "08003");
-    }
+    checkOpen();
     String name = call.method().getName();
     return switch (name) {
       case "getAutoCommit" -> isAutoCommit;
@@ -114,7 +146,12 @@ public final class LogicalConnection implements InvocationHandler {
       case "createStatement", "prepareStatement", "prepareCall" -> createStatement(call);
       case "isWrapperFor" -> isWrapperFor(call);
       case "unwrap" -> unwrapConnection(call);
-      case "setSavepoint", "releaseSavepoint" -> executeCall(call);
+      case "releaseSavepoint" -> executeCall(call);
+      case "setSavepoint" -> {
+        Object savepoint = Objects.requireNonNull(executeCall(call));
+        events.recordSavepoint(savepoint);
+        yield savepoint;
+      }
       case "setAutoCommit", "setReadOnly", "setTransactionIsolation", "commit", "rollback" -> {
         controlTransaction(call);
         yield null;
@@ -148,12 +185,33 @@ public final class LogicalConnection implements InvocationHandler {
             transaction.target.checkSavepointRollback(transaction);
           }
           executeCall(call);
+          events.rollBackTo(call.getArgument(0));
         }
       }
     }
   }
 
+  private void checkOpen() throws SQLException {
+    if (isClosed) {
+      throw new SQLException("The connection is closed", "08003");
+    }
+  }
+
+  private void insertEvents() throws SQLException {
+    events.insertEvents(
+        proxy, new PreparedOutboxDatabase(resource).quoteTable(EventRow.TABLE_NAME));
+  }
+
   private void endTransaction(boolean commits) throws SQLException {
+    if (commits && !events.isEmpty()) {
+      try {
+        insertEvents();
+      } catch (SQLException failure) {
+        endTransaction(/* commits= */ false);
+        throw failure;
+      }
+    }
+    events.clearEvents();
     LocalTransaction current = transaction;
     transaction = null;
     if (current != null && commits) {
@@ -165,13 +223,14 @@ public final class LogicalConnection implements InvocationHandler {
 
   private Statement createStatement(DriverCall call) throws SQLException {
     Target target = selectTarget();
-    if (call.arguments().length > 0 && call.arguments()[0] instanceof String sql) {
-      TransactionStatements.checkStatement(target, sql);
-    }
+    String sql =
+        call.arguments().length > 0 && call.arguments()[0] instanceof String text ? text : "";
+    TransactionStatements.checkStatement(target, sql);
     StatementHandler handler =
         new StatementHandler(
             this,
             target,
+            sql,
             (Statement) Objects.requireNonNull(target.callConnection(call, settings)));
     statements.add(handler);
     return handler.createProxy(call.method().getReturnType());

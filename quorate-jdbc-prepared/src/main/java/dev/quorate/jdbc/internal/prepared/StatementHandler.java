@@ -13,11 +13,14 @@ final class StatementHandler implements InvocationHandler {
 
   private final LogicalConnection connection;
   private final Target target;
+  private final String preparedSql;
   private final Statement statement;
 
-  StatementHandler(LogicalConnection connection, Target target, Statement statement) {
+  StatementHandler(
+      LogicalConnection connection, Target target, String preparedSql, Statement statement) {
     this.connection = connection;
     this.target = target;
+    this.preparedSql = preparedSql;
     this.statement = statement;
   }
 
@@ -38,8 +41,10 @@ final class StatementHandler implements InvocationHandler {
         && call.arguments().length > 0
         && call.arguments()[0] instanceof String sql) {
       TransactionStatements.checkStatement(target, sql);
+      connection.checkEvents(sql);
     }
     if (isExecution) {
+      connection.checkEvents(preparedSql);
       return connection.executeStatement(target, statement, () -> call.invokeOn(statement));
     }
     return switch (name) {

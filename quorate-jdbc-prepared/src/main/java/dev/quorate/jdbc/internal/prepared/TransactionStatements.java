@@ -22,7 +22,17 @@ final class TransactionStatements {
               + "(?:\\s++(?:WORK|TRANSACTION|AND|NO|CHAIN))*+\\s*+(?:;|--|/\\*|$)",
           Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
+  private static final Pattern CONTROL =
+      Pattern.compile(
+          "(?:^|;)(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+(?:BEGIN|START|COMMIT|END|ABORT|ROLLBACK|SAVEPOINT)\\b",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
   private TransactionStatements() {}
+
+  /** Returns whether {@code sql} may end a transaction, or set or return to a savepoint. */
+  static boolean controlsTransaction(String sql) {
+    return CONTROL.matcher(sql).find();
+  }
 
   static void checkStatement(Target target, String sql) throws SQLException {
     if (target instanceof BranchTarget branch) {

@@ -13,6 +13,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.TestCluster;
 import dev.quorate.jdbc.servers.WrappedDatabase;
@@ -23,6 +24,7 @@ import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -146,6 +148,43 @@ class PreparedBranchTest extends PreparedEngineTest {
       assertThat(readQuantities()).containsExactly(commits ? "9" : "10", "20");
       assertThat(undo.getDatabase().queryRows("SELECT * FROM ledger")).hasSize(commits ? 1 : 0);
     }
+  }
+
+  @Test
+  void eventsFollowOutcomeAndSavepoints() throws Exception {
+    List<String> topics = new CopyOnWriteArrayList<>();
+    try (Outbox outbox = Outbox.open(instance.dataSource)) {
+      outbox.addListener("mail", event -> topics.add(event.topic()));
+      for (boolean commits : List.of(false, true)) {
+        GlobalTransaction transaction = instance.beginTransaction();
+        instance.runBound(
+            transaction.getContext(),
+            connection -> {
+              outbox.publishEvent(connection, "mail", "first-" + commits, "key", new byte[1]);
+              connection.setAutoCommit(false);
+              outbox.publishEvent(connection, "mail", "rolled-back", "key", new byte[1]);
+              assertThatThrownBy(() -> Queries.executeSql(connection, "SAVEPOINT other"))
+                  .hasMessageContaining("has published an event");
+              connection.rollback();
+              outbox.publishEvent(connection, "mail", "second-" + commits, "key", new byte[1]);
+              Savepoint savepoint = connection.setSavepoint();
+              outbox.publishEvent(connection, "mail", "after-savepoint", "key", new byte[1]);
+              connection.rollback(savepoint);
+              connection.commit();
+            });
+        endTransaction(transaction, commits);
+      }
+      try (Connection connection = instance.dataSource.getConnection()) {
+        assertThatThrownBy(
+                () -> outbox.publishEvent(connection, "mail", "undeclared", null, new byte[1]))
+            .hasMessageContaining("without a declared scope");
+        createWait().until(() -> topics.size() == 2);
+        TransactionContext.runLocal(
+            () -> outbox.publishEvent(connection, "mail", "local", null, new byte[1]));
+      }
+      createWait().until(() -> topics.contains("local"));
+    }
+    assertThat(topics).containsExactly("first-true", "second-true", "local");
   }
 
   @Test

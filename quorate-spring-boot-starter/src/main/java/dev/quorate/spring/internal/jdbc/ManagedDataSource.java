@@ -155,11 +155,6 @@ public final class ManagedDataSource extends DelegatingDataSource {
   }
 
   public Outbox openOutbox() throws SQLException {
-    if (mode == DataSourceProperties.Mode.PREPARED) {
-      throw new IllegalStateException(
-          "Resource %s has the mode prepared, which has no outbox for durable events. See \"Limits\" in docs/guides/prepared.md"
-              .formatted(resourceName));
-    }
     return options.createsTables()
         ? Outbox.open(obtainWrapper())
         : Outbox.openExisting(obtainWrapper());
