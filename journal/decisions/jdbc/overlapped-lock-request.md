@@ -5,17 +5,22 @@ Status: current.
 **Problem.** On MariaDB and MySQL, an update by a secondary unique key takes three steps in series: a query locks the row and reveals its primary key, the update runs,
 and the coordinator grants the lock. The stock branch of the Spring checkout does that three times while it holds a connection, which [limits the rate](../../measurements/spring-checkout-bottleneck.md).
 
-**Roofline.** The count [must wait for the grant](statement-waits.md), and the request needs the key. So a statement takes at least the query and one wait, and only the update's own time can be hidden.
+**Roofline.** The count [must wait for the grant](statement-waits.md), and the request needs the key. So a statement takes at least one wait, and the query too unless the key is known.
 
 **Decision.** If the wrapper can compute the row's after image, it sends the request after the query, and runs the update while the request is under way. The request is the one that would have followed, with the same marks.
 A declined one is not repeated: the step rolls back and queues, as before. A branch with pending reads keeps the old order, because the request after the write validates them too.
 
+`KeyHints` remembers the integer primary key that a statement found for a unique value, in 262,144 entries of 8 bytes for each data source. With a hint, the request precedes the query.
+A hint is stored only if it predicts the row's locks and marks exactly, because a missing mark would cost the commit another wait. It is removed when the statement finds another row or none.
+
 Safety does not depend on the prediction. The step still confirms the locks of what it has written, which then normally sends nothing. The number of requests and log records is unchanged.
+A wrong hint costs one request and a surplus lock, or one replay if that lock is taken.
 
 | Option | Verdict |
 |---|---|
-| A cache from the unique value to the row's lock, so that the request overlaps the query too | Not built. It would hide about 0.55 ms more per statement, but only on a hit, and needs memory for each product |
 | Overlapping a `SELECT ... FOR UPDATE` by primary key with its request | Not built. The query could block on the holder's database lock, where the coordinator detects no deadlock |
 | An answer of the leader before the fsync | Not built. Without a quorum round, a replaced leader could let a locking read return an undecided value. With one, only the fsync is saved |
 
-**Tests.** `StatementWaitTest#requestOverlapsAnUpdateByUniqueKeyOnMysql` and `StatementWaitTest#updateByUniqueKeyQueuesAfterOneDeclinedRequest`.
+**Wrong guess.** I first sent every request of the wrapper through the new form of `acquire`. The fixture of `ReadValidationPropertyTest` takes the last argument for the lock wait, and no longer decided its writers.
+
+**Tests.** `StatementWaitTest`, from `requestOverlapsAnUpdateByUniqueKeyOnMysql` on, and `KeyHintsTest`.
