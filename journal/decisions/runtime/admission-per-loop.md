@@ -43,6 +43,18 @@ The home leader sees the real time between a transaction's branches, so that rep
 
 The last real run still lost about 900 transactions to one overshoot at the end of its step.
 
+### Windows that diverged
+
+The cap on a branch's duration used the loop's own delay target, which falls as its window grows. So a large window measured less congestion than a small one, although their transactions waited in the same queues.
+A trace of six loops showed windows of 6 and of 5,163 at the same time. The transactions of the large one timed out, and the small ones still refused begins after the step. The cap now uses the highest target in every loop.
+
+`overload_fifty_branches.toml --participants memory --scale 0.4` with 12 groups on 14 cores, with fsync and on loopback, one run each. The builds also differ in other changes to batching.
+
+| | Commits/s in the step | Rollbacks/s at most, of which 3% of the commits are scripted | p99 in the step | Commit share afterwards |
+|---|---|---|---|---|
+| The loop's own target | 2,647 | 594 | 4.8 s | 0.85 |
+| **One target** | 3,221 | 109 | 2.5 s | 0.998 |
+
 ## Rejected
 
 | Option | Verdict |

@@ -175,8 +175,8 @@ public final class LoopAdmission implements AdmissionWindow.Listener<LoopAdmissi
       peakEntryLatencyMs = -1;
     }
     double queueLevel = Math.max(beginMeter.takeLevel(), branchMeter.takeLevel());
-    double waitMs =
-        logLatencyMs + computeTargetDelayMs() * queueLevel / CongestionMeter.TARGET_LEVEL;
+    // With this loop's own target, a larger window would see less congestion than a smaller one.
+    double waitMs = logLatencyMs + MAX_TARGET_DELAY_MS * queueLevel / CongestionMeter.TARGET_LEVEL;
     beginMeter.setTargetDelayMs(computeTargetDelayMs());
     double durationLevel =
         Math.max(size.computeDurationLevel(waitMs), completionMeter.takeLevel(logLatencyMs));
