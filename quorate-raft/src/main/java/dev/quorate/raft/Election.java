@@ -10,6 +10,7 @@ import dev.quorate.raft.message.MessageBody.VoteRequest;
 import dev.quorate.raft.message.MessageBody.VoteResponse;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.SplittableRandom;
 
 /**
  * The election timer, and both sides of pre-votes and votes, of a replica that does not lead.
@@ -23,6 +24,9 @@ final class Election {
   private final HardState hardState;
   private final TimeoutClock clock;
   private final Applier applier;
+
+  /** Every request of the leader draws a number, for which a secure generator is too slow. */
+  private final SplittableRandom jitter;
 
   // The nodes that have granted each kind of vote, including this one; empty outside that phase.
   private final IntSet preVoterIds = new IntArraySet();
@@ -42,6 +46,7 @@ final class Election {
     this.hardState = context.hardState();
     this.clock = context.clock();
     this.applier = applier;
+    this.jitter = new SplittableRandom(context.random().nextLong());
     resetDeadline();
     int firstLeaderNodeId = log.getLastIndex() == 1 ? context.options().firstLeaderNodeId() : 0;
     if (firstLeaderNodeId == context.getNodeId() || log.getMembership().getQuorumSize() == 1) {
@@ -244,9 +249,6 @@ final class Election {
     int timeoutMs = settings.electionTimeoutMs();
 
     deadlineMs =
-        clock.getNowMs()
-            + timeoutMs
-            + getLoadingDelayMs()
-            + context.random().nextInt(timeoutMs * 2 / 5 + 1);
+        clock.getNowMs() + timeoutMs + getLoadingDelayMs() + jitter.nextInt(timeoutMs * 2 / 5 + 1);
   }
 }

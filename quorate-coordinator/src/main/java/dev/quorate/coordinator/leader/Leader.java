@@ -45,7 +45,7 @@ public final class Leader {
   public Leader(LeaderContext.Environment environment, GroupState state, long term) {
     context = new LeaderContext(environment, state, term);
     long appliedIndex = state.getAppliedIndex();
-    signer = new PositionSigner(state.getTermHistory(), term, appliedIndex, environment.random());
+    signer = new PositionSigner(state, term, appliedIndex, environment.random());
     context
         .proposals
         .add()

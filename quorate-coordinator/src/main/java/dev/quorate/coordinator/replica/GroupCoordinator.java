@@ -53,6 +53,10 @@ public final class GroupCoordinator {
   private final Counters counters = new Counters();
   private GroupState state;
   private long chargedBytes;
+
+  /** The last estimate of the state's size, or -1 if the state has changed since. */
+  private long stateBytes = -1;
+
   private @Nullable Leader leader;
 
   public GroupCoordinator(
@@ -72,6 +76,7 @@ public final class GroupCoordinator {
 
   /** Applies the next committed entry. {@code payload} is empty for Raft's own entries. */
   public void apply(long index, long term, long timeMs, byte[] payload) {
+    stateBytes = -1;
     if (leader != null && payload.length > 0) {
       leader.applyOwnEntry(index, term, timeMs);
     } else {
@@ -90,6 +95,7 @@ public final class GroupCoordinator {
     return () -> {
       stopLeading();
       state = restored;
+      stateBytes = -1;
     };
   }
 
@@ -167,11 +173,19 @@ public final class GroupCoordinator {
     }
   }
 
+  /** Estimates the heap that the state uses. That visits every resource, so it is cached. */
+  public long estimateSizeBytes() {
+    if (stateBytes < 0) {
+      stateBytes = state.estimateSizeBytes();
+    }
+    return stateBytes;
+  }
+
   /** Charges the current size of the state to the node's budget. Called every 10 ms at least. */
   public void chargeMemoryBudget() {
     MemoryBudget budget = runtime.getMemoryBudget();
     state.limitUndoHistories(budget.getCacheBytesPerGroup());
-    long sizeBytes = state.estimateSizeBytes();
+    long sizeBytes = estimateSizeBytes();
     budget.addUsedBytes(sizeBytes - chargedBytes);
     chargedBytes = sizeBytes;
   }
@@ -196,6 +210,7 @@ public final class GroupCoordinator {
   public void discardState() {
     stopLeading();
     state = new GroupState(groupId);
+    stateBytes = -1;
     chargeMemoryBudget();
   }
 

@@ -405,6 +405,13 @@ public final class Resource {
     return holder != null || pending.isEmpty() ? holder : pending.get(transactionId);
   }
 
+  /** Returns whether the transaction may get no more marks or amounts. A compact one always may. */
+  public boolean hasMaxMarkCount(long transactionId) {
+    return compact.findSlot(transactionId) == NO_SLOT
+        && find(transactionId) instanceof Participation holder
+        && holder.marks().length + holder.amounts().length >= Limits.MAX_MARK_COUNT;
+  }
+
   /** Returns the open and the pending participations in no particular order, as of now. */
   public List<Object[]> copyParticipations() {
     // Untyped arrays are filled without a type check, which would read millions of objects.

@@ -302,7 +302,7 @@ public final class HostedGroup {
 
     @Override
     public long estimateSizeBytes() {
-      return coordinator.getState().estimateSizeBytes();
+      return coordinator.estimateSizeBytes();
     }
 
     @Override

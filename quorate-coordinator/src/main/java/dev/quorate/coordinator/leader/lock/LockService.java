@@ -292,8 +292,7 @@ public final class LockService {
   private static boolean checkMarkCount(
       Request request, AttachedResource resource, AcquireRequest acquire) {
     if (acquire.getMarksCount() + acquire.getAmountsCount() > 0
-        && resource.state.find(acquire.getTransactionId()) instanceof Participation holder
-        && holder.marks().length + holder.amounts().length >= Limits.MAX_MARK_COUNT) {
+        && resource.state.hasMaxMarkCount(acquire.getTransactionId())) {
       request.refuse(Status.LIMIT_EXCEEDED, describeHoldingLimit(Limits.MAX_MARK_COUNT, "marks"));
       return false;
     }

@@ -2,7 +2,9 @@ package dev.quorate.coordinator.leader.session;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.format.TermStart;
-import dev.quorate.coordinator.state.TermHistory;
+import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.SipHash;
 import dev.quorate.protocol.wire.LogPosition;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +16,21 @@ import org.jspecify.annotations.Nullable;
 public final class PositionSigner {
   private static final int KEY_BYTES = 16;
 
-  private final TermHistory history;
+  private final GroupState state;
   private final MessageSigner signer;
+  private final SipHash sipHash;
   private final TermStart start;
   private @Nullable LogPosition signedPosition;
 
-  public PositionSigner(TermHistory history, long term, long firstIndex, RandomGenerator random) {
-    this.history = history;
-    byte[] key = history.getSigningKey().toByteArray();
+  public PositionSigner(GroupState state, long term, long firstIndex, RandomGenerator random) {
+    this.state = state;
+    byte[] key = state.getTermHistory().getSigningKey().toByteArray();
     if (key.length == 0) {
       key = new byte[KEY_BYTES];
       random.nextBytes(key);
     }
     signer = new MessageSigner(ByteString.copyFrom(key));
+    sipHash = new SipHash(signer.computeSignature(1, 0), signer.computeSignature(1, 1));
     start =
         TermStart.newBuilder()
             .setTerm(term)
@@ -47,9 +51,12 @@ public final class PositionSigner {
     return start;
   }
 
+  /** Accepts the signature of either format version, because databases store positions. */
   public boolean hasValidSignature(LogPosition position) {
     return position.getSignature()
-        == computeSignature(position.getTerm(), position.getTermId(), position.getIndex());
+            == computeSipHash(position.getTerm(), position.getTermId(), position.getIndex())
+        || position.getSignature()
+            == computeSignature(position.getTerm(), position.getTermId(), position.getIndex());
   }
 
   LogPosition createPosition(long index) {
@@ -58,11 +65,14 @@ public final class PositionSigner {
     }
     LogPosition.Builder position =
         LogPosition.newBuilder().setTerm(start.getTerm()).setIndex(index);
-    if (history.containsTerm(start.getTerm())) {
+    if (signedPosition != null || state.getTermHistory().containsTerm(start.getTerm())) {
       signedPosition =
           position
               .setTermId(start.getTermId())
-              .setSignature(computeSignature(start.getTerm(), start.getTermId(), index))
+              .setSignature(
+                  state.getFormatVersion() >= FormatVersions.V4
+                      ? computeSipHash(start.getTerm(), start.getTermId(), index)
+                      : computeSignature(start.getTerm(), start.getTermId(), index))
               .build();
       return signedPosition;
     }
@@ -71,5 +81,10 @@ public final class PositionSigner {
 
   private long computeSignature(long term, long termId, long index) {
     return signer.computeSignature(term, termId, index);
+  }
+
+  /** A CBC-MAC of three blocks. A node of release 0.3 verifies only the HMAC. */
+  private long computeSipHash(long term, long termId, long index) {
+    return sipHash.computeHash(sipHash.computeHash(sipHash.computeHash(term) ^ termId) ^ index);
   }
 }
