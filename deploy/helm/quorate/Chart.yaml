@@ -1,0 +1,6 @@
+apiVersion: v2
+name: quorate
+description: A Raft-replicated global transaction coordinator
+version: 0.4.0
+appVersion: 0.4.0
+kubeVersion: ">=1.27.0-0"
