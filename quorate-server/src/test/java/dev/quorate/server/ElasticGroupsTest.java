@@ -4,8 +4,10 @@ import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.CheckoutDriver.configureClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.quorate.client.DuplicateTransactionException;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
@@ -19,7 +21,9 @@ import dev.quorate.server.admin.ResourceStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -78,6 +82,32 @@ class ElasticGroupsTest {
       try (CheckoutDriver restarted = new CheckoutDriver(configureClient(cluster.getSeeds()))) {
         restarted.commitTransactions(3);
         restarted.assertAllSettledAsCommitted();
+      }
+    }
+  }
+
+  @Test
+  void committedBusinessKeysAreStillRefusedAfterGroupsAreAdded() throws Exception {
+    List<String> keys = IntStream.range(0, 12).mapToObj(index -> "order-" + index).toList();
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, 2);
+        QuorateClient oldClient =
+            QuorateClient.connect(configureClient(cluster.getSeeds()).build())) {
+      for (String key : keys) {
+        try (GlobalTransaction transaction = oldClient.beginWithKey(key, TIMEOUT)) {
+          transaction.commit();
+        }
+      }
+
+      new GroupAdmin(cluster.getAdminClient(), TIMEOUT).addGroups(3, _ -> {});
+
+      try (QuorateClient newClient =
+          QuorateClient.connect(configureClient(cluster.getSeeds()).build())) {
+        for (String key : keys) {
+          assertThatThrownBy(() -> oldClient.beginWithKey(key, TIMEOUT))
+              .isInstanceOf(DuplicateTransactionException.class);
+          assertThatThrownBy(() -> newClient.beginWithKey(key, TIMEOUT))
+              .isInstanceOf(DuplicateTransactionException.class);
+        }
       }
     }
   }
