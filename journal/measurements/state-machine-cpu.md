@@ -52,3 +52,62 @@ The shares are those of the profile before the change. The first five were timed
 
 The profile is flat. No method has over 8%, and the largest are cache misses: a held vote's session and frame, the 144 channels' buffers, and the tables of participations, keys and mark holders. Parsing Protocol Buffers
 is 9%, so encoding entries as words was not built. A further factor needs one flat table per group for participations, keys and enlisted branches, and deliveries per node instead of per pair of groups.
+
+## Second round
+
+The harness was rebuilt in the same way: 12 groups of three coordinators on one thread, 400 connections, 120 resources, and all builds in one JVM, alternating every 15,000 or 9,000 checkouts. It includes parsing and
+encoding, and excludes Raft, sockets and disks. The machine had a load average of 50 on 32 cores. Cells are medians of 20 slices, in µs per checkout for all three replicas, with the two followers' part in parentheses.
+
+| Build, each with the ones above | 150,000/s | Allocation | 9,000/s | Allocation |
+|---|---|---|---|---|
+| Before | 43.9 (10.3) | 18.5 KB | 51.2 (17.3) | 35.7 KB |
+| [Compact participations](../decisions/coordinator/compact-participations.md) | 42.1 (9.5) | 16.3 | 44.3 (13.2) | 33.5 |
+| [Prefetching](../decisions/coordinator/prefetching.md) of entries | 39.5 (8.4) | 17.8 | 44.3 (13.1) | 35.1 |
+| The leader's prefetching; reply ids in an array; no size estimate far from the memory budget; no lookup for a timely vote's diagnosis | 32.9 (7.3) | 17.3 | 44.9 (13.6) | 34.8 |
+| Followers apply every 25 ms instead of 10 | 32.1 (6.4) | 17.3 | 41.7 (11.3) | 34.4 |
+| Words are read in place; a turn flushes only active resources; three lookups fewer | 32.3 (6.6) | 14.6 | 40.5 (11.1) | 33.7 |
+
+So the module takes 27% and 21% less. Three further changes came from profiles of real nodes, and were not timed: a secure random number for each append (0.4% of a node), an HMAC for each applied entry (0.4 to 0.6%),
+and two size estimates of every group per tick (1.5% at 3,000/s).
+
+A follower interval of 100 ms gained nothing more at the high rate. A leadership transfer waits for the target's apply, so a request without entries shortens the interval to 10 ms, and a transfer sends one every 5 ms.
+
+### Where a node's time goes
+
+Profiles of all three nodes, with `memory` participants, fsync on, loopback, and 14 cores of a busy machine. That machine ran the same code at half the harness's speed.
+
+| Part | 50,000/s, 104 µs, after the first three changes | 9,000/s, 456 µs, before |
+|---|---|---|
+| Leader's logic, its apply, and encoding | 38% | 29% |
+| Followers' apply | 15% | 7% |
+| Sending: system calls and Netty | 15% | 19% |
+| Receiving, epoll, Raft and ticks | 15% | 26% |
+| Log thread | 9% | 13% |
+| Compilers, collector and snapshots | 8% | 5% |
+
+Thirty seconds after a start the compilers still took a fifth. There was no regression against release 0.3: at 60,000/s it took 111 µs, and the build before this round 107.
+
+**Roofline.** With every miss overlapped and no objects, the module would take about 10 µs. The log and about one frame in each direction per checkout add 25 µs on this machine, and only if a frame carries ten requests.
+
+**CPU per checkout at a fixed rate mostly measures batching.** A node that gets faster runs more and smaller turns until its thread is busy again. Both builds ran at once at 20,000/s, on seven cores each, and twice:
+162 and 163 µs before, and 160 and 162 after. Compare the rate in overload instead.
+
+### The number of groups
+
+| Groups on the harness's thread, at 20,000/s | 3 | 6 | 12 | 48 |
+|---|---|---|---|---|
+| µs per checkout | 30 | 32 | 41 | 82 |
+| Messages between leaders | 0.4 | 1.6 | 5.3 | 10.4 |
+| Log entries | 0.15 | 0.3 | 0.6 | 1.7 |
+
+These are separate processes that ran at once. The cost still grows with the groups that a thread leads, until each command has its own message and entry. Removing that needs one log and one channel per thread, and was not built.
+
+### No gain, or not built
+
+| Option | Result |
+|---|---|
+| Holding an outcome's acknowledgement for the channel's next message, again | 17% fewer messages at 9,000/s, and 49.0 µs for 48.7. Removed |
+| The parallel collector, which has no write barrier | 6% less, but it was rejected for its full collections |
+| Less inlining, to shorten the warm-up | About 30% slower afterwards, in one run |
+| Own codecs for requests, replies, messages and entries | Protocol Buffers are 8% of a node in five places, of which half could go. Not built |
+| Followers that do not apply, and get snapshots instead | At most a tenth of a node, for a slower failover. Not built |

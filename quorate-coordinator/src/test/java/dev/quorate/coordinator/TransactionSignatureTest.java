@@ -2,7 +2,9 @@ package dev.quorate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.CheckLocksRequest;
+import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
@@ -103,5 +105,26 @@ class TransactionSignatureTest {
     assertThat(calls.getFirst().isAnswered()).isFalse();
     assertThat(calls.getLast().getStatus()).isEqualTo(Status.OVERLOADED);
     assertThat(instance.begin(TestCluster.TIMEOUT_MS).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void positionsFromBothSidesOfTheFormatSwitchAreValidAtTheNextLeader() {
+    TestCluster upgraded = TestCluster.startAtFormatVersion(FormatVersions.V3);
+    upgraded.begin();
+    LogPosition earlier = upgraded.connectToHome().sendPing().getPosition();
+    upgraded.enableFormatVersion(FormatVersions.V4);
+    LogPosition later = upgraded.connectToHome().sendPing().getPosition();
+    TestGroup home = upgraded.getGroup(0);
+    home.electLeader();
+
+    for (LogPosition position : List.of(earlier, later)) {
+      assertThat(home.coordinator.hasValidSignature(position)).isTrue();
+      assertThat(
+              List.of(
+                  position.toBuilder().setIndex(position.getIndex() + 1).build(),
+                  position.toBuilder().setTerm(position.getTerm() + 1).build(),
+                  position.toBuilder().setTermId(position.getTermId() + 1).build()))
+          .noneMatch(home.coordinator::hasValidSignature);
+    }
   }
 }
