@@ -2,8 +2,10 @@ package dev.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -31,6 +33,31 @@ class CheckCommandTest {
     assertThat(output.toString())
         .contains("no two-phase commit", "quorate_prepared")
         .doesNotContain("quorate_undo");
+  }
+
+  @Test
+  void failsForAMigrationThatDelaysGlobalWritesAndDoesNotRunIt(@TempDir Path directory)
+      throws IOException, SQLException {
+    String url = "jdbc:sqlite:" + directory.resolve("shop.db") + "?journal_mode=WAL";
+    Path script =
+        Files.writeString(
+            directory.resolve("V2.sql"),
+            "CREATE TABLE tag (id INTEGER PRIMARY KEY); DROP TABLE stock;");
+    StringWriter output = new StringWriter();
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE stock (id INTEGER PRIMARY KEY)");
+
+      assertThat(
+              QuorateCommand.createCommandLine()
+                  .setOut(new PrintWriter(output))
+                  .execute("check", url, "--migration", script.toString()))
+          .isEqualTo(1);
+
+      assertThat(output.toString())
+          .containsSubsequence("CREATE TABLE tag", "yes", "DROP TABLE stock", "NO");
+      assertThat(statement.executeUpdate("INSERT INTO stock VALUES (1)")).isEqualTo(1);
+    }
   }
 
   @Test
