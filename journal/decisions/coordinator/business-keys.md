@@ -30,4 +30,6 @@ These were compared on paper; only the chosen one was built.
 ## Cost
 
 A keyed transaction waits for its begin, and its home is usually not the group of its first resource. Without a key, the leader tests one presence bit per begin, and the log is unchanged.
+The table alone, with 36 million keys (one of four groups at 40,000/s and one hour), took 31.8 bytes of heap per key, and 1.9 µs of CPU to look up, add and expire one. The slowest batch of 100 keys took 7.8 ms of CPU.
+That was one run on a loaded machine, without a cluster.
 At 40,000/s and one hour, snapshots hold 3.5 GB, which the 512 MiB cap of the log makes a node rewrite often. That was computed, not measured. Storing the immutable chunks as files that snapshots share would remove it.
