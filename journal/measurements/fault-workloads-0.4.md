@@ -1,0 +1,52 @@
+# Overload, hot rows and faults before release 0.4
+
+Every run of these workloads while they were being fixed, with the misses. The files are unchanged, and each run has a new seed. All are single runs on virtual AMD EPYC cores, with three replicas,
+fsync and loopback. The host was shared, and none had a safety violation. The builds are from one hour in which batching and the coordinators' CPU changed too, so two rows do not measure one change.
+
+A run with 14 or 16 cores has a scale of 0.4 or 0.5, which is about its share of 32 cores.
+
+## Overload, with `memory` participants
+
+| Workload, groups | Build, cores, scale | Commits/s in the step | Required expectations that it misses |
+|---|---|---|---|
+| `overload`, 192 | 4bc4b5a7, 14, 0.4 | 21,200 | A share of 0.97 in the cold start, for 0.99; a p99 of 275 ms after the step, for 100 |
+| `overload`, 192 | 5f3b5f08, 14, 0.4 | 31,600 | A p99 of 286 ms after the step |
+| Fifty branches, 12 | 4bc4b5a7, 14, 0.4 | 2,197 | That rate, for 3,200 |
+| Fifty branches, 12 | ff820713, 14, 0.4 | 2,647 | That rate; 494/s after the step, for 520 |
+| Fifty branches, 12 | 5f3b5f08, 14, 0.4 | 3,221 | None |
+| Fifty branches, 96 | 5f3b5f08, 14, 0.4 | 1,924 | That rate |
+| Fifty branches, 192 | 4bc4b5a7, 14, 0.4 | 1,264 | That rate; 488/s after the step |
+
+The runs with fifty branches found [windows that diverged](../decisions/runtime/admission-per-loop.md#windows-that-diverged). The builds ff820713 and 5f3b5f08 also printed a trace of their windows, and the second ran before a rebase.
+
+Since that fix, no run collapses or times out its admitted transactions. What remains is the cost of a group: a transaction with fifty branches takes 2.5 ms of the coordinators' CPU with 12 groups, and 3.8 ms with 96.
+With 192 groups, `overload` committed 25,000, 23,100, 38,000 and 37,800 per second in the four quarters of its step. The mean is 83% of the best quarter, and the worst is 61%. Its windows were alike and full throughout.
+
+## Faults and contention, with `memory` participants
+
+| Workload | Build, cores, scale | Result | Required expectations that it misses |
+|---|---|---|---|
+| `mixed_faults` | 0d40ab26, 16, 0.5 | Longest begin 767 ms, longest outage 956 ms, and 0.9992 of the undecided transactions commit | None |
+| `failover_undecided` | 0d40ab26, 16, 0.5 | Longest begin 903 ms, and all eligible ones of 338,000 undecided transactions commit | A p99 of 452 ms, for 50 |
+| `failover_undecided` | ff820713, 14, 0.4 | The load ended, but a time limit stopped the checks | Unknown; it would miss the p99 |
+| `deadlock_and_timeout_storm` | 0d40ab26, 16, 0.5 | Every unrelated checkout commits, and each lock order 423/s in the storm | Shares of 0.78 and 0.79 for the two orders, for 0.8; an unrelated p99 of 102 ms, for 75 |
+| `flash_sale --reservable` | 10 cores at a load average of 70, 0.025 | Every eligible sale commits: 4,839/s at a p99 of 96 ms | Unrelated p99s of 55 and 94 ms, for 50 |
+
+The history of the second `failover_undecided` shows where its tail is. The p99 of a second is about 100 ms before the fault, with young collections of 25 to 130 ms. It is 0.9 s at the kill, 0.5 s while the node replays its log,
+and 1.3 to 1.6 s for two seconds when three groups return to the cold node within 1.1 s. Those two seconds alone are over 1% of the run. Returning the groups one by one was not tried.
+
+## `marketplace.toml --reservable`
+
+| Participants | Build, cores, scale | Commit share of all, of refunds | p50, p99 (ms) | CPU per checkout |
+|---|---|---|---|---|
+| `memory` | dc917d67, 14, 1 | 0.998, 0.998 | 269, 648 | 263 µs |
+| SQLite, `--audit` | dc917d67, 14, 0.1 | 0.996, 0.994 | 92, 702 | 2.0 ms |
+| PostgreSQL, `--audit` | dc917d67, 14, 0.025 | 0.996, 0.993 | 97, 818 | 11.2 ms |
+
+Each meets the commit shares and misses the p99 of 100 ms. The `memory` and PostgreSQL runs used three quarters of their processors or more, and the four service loops of the SQLite run were 90% busy.
+Thread dumps showed no wait for an amount or a row. They did show that each debit borrowed two connections, which [has ended](../decisions/hot-rows/combined-debits.md#debits-that-meet-no-other).
+
+## A sold-out row
+
+[escrow.md](../decisions/hot-rows/escrow.md#a-sold-out-row-with-refunds) has the runs of `hot_row_sold_out.toml` with `memory`, which then had half of its present length. That version missed on PostgreSQL, on ten busy cores:
+0.69 of the refunds committed, and 143 sales per second, and the log reports an overloaded pool.
