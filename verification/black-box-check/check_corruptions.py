@@ -177,11 +177,19 @@ def delete_undo_of_credit(record):
 
 @expect_violation(sqlite.check_lock_exclusion)
 def apply_credit_before_its_lock(record):
+    """The credit then overlaps the lock of an earlier exclusive write of its row."""
+    committed = list(filter(record.is_committed, record.transactions))
+    exclusive_rows = {
+        (write["database"], write["itemId"])
+        for transaction in committed[: len(committed) // 2]
+        for write in transaction["writes"]
+        if write["kind"] == "EXCLUSIVE"
+    }
     write = next(
         write
-        for transaction in filter(record.is_committed, reversed(record.transactions))
+        for transaction in reversed(committed)
         for write in transaction["writes"]
-        if (write["kind"], write["itemId"]) == ("CREDIT", 0)
+        if write["kind"] == "CREDIT" and (write["database"], write["itemId"]) in exclusive_rows
     )
     change_audit_row(record, write, 1, "UPDATE audit SET time_us = 0")
 

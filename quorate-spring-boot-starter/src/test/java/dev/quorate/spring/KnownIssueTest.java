@@ -19,7 +19,7 @@ import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Import;
 
-/** Writes at the limits of a context. The README lists the expected failures. */
+/** Writes at the limits of a context. The manual lists the expected failures. */
 @SuppressWarnings("removal") // Spring Boot 4 deprecates RestTemplate.
 class KnownIssueTest {
   private static ConfigurableApplicationContext application;

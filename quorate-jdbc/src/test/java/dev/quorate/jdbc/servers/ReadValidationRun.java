@@ -360,9 +360,11 @@ public final class ReadValidationRun implements AutoCloseable {
     new Thread(request).start();
     while (true) {
       try {
-        return request.get(20, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException waiting) {
-        if (!undecidedWriters.isEmpty()) {
+        return request.get(2, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException pending) {
+        if (!undecidedWriters.isEmpty()
+            && wrapped.readStatus().waiterCount() > 0
+            && !request.isDone()) {
           decideWriter();
         }
       } catch (ExecutionException failure) {
