@@ -47,7 +47,7 @@ class PreparedModeTest {
         ConfigurableApplicationContext undo = startBank(product, "undo")) {
       List<ConfigurableApplicationContext> banks = List.of(prepared, undo);
       for (Style style : EnumSet.complementOf(EnumSet.of(Style.JPA_APPLICATION_LOCK))) {
-        int id = style.ordinal();
+        int id = List.of(Style.values()).indexOf(style);
         boolean isVersioned = style.name().startsWith("JPA_VERSION");
         String table = isVersioned ? "versioned_account" : "account";
         for (ConfigurableApplicationContext bank : banks) {

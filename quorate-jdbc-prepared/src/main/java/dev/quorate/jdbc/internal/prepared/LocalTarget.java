@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.prepared;
 
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.client.internal.participant.IndependentWork;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalTarget implements Target, AutoCloseable {
   private final PreparedDatabase database;
+  private final Resource handle;
   private final boolean isStrict;
   private final Connection connection;
   private final Map<String, DriverCall> appliedSettings = new HashMap<>();
@@ -27,8 +29,12 @@ final class LocalTarget implements Target, AutoCloseable {
   private boolean isWriteRefused;
   private boolean isUndeclared;
 
+  /** After a switchover, the pool would lend such a connection again and again. */
+  private boolean isOnWrongServer;
+
   LocalTarget(PreparedResource resource) throws SQLException {
     database = resource.database();
+    handle = resource.handle();
     isStrict = resource.options().isStrict();
     isolation = database.defaultIsolation;
     connection = resource.pool().getConnection();
@@ -104,6 +110,9 @@ final class LocalTarget implements Target, AutoCloseable {
         }
         applyMode(/* refusesWrites= */ false, database.defaultIsolation);
         connection.setAutoCommit(database.isAutoCommitDefault);
+        if (isOnWrongServer) {
+          PooledConnections.evictConnection(connection);
+        }
       } catch (SQLException failure) {
         PooledConnections.evictConnection(connection);
       }
@@ -117,7 +126,12 @@ final class LocalTarget implements Target, AutoCloseable {
             : TransactionContext.isInUnscopedCoroutine();
     connection.setAutoCommit(true);
     if (!isUndeclared && !transaction.isReadOnly) {
-      prepareWrite();
+      try {
+        prepareWrite();
+      } catch (SQLException failure) {
+        isOnWrongServer = database.guard.isOnFormerServer(connection);
+        throw failure;
+      }
     }
     applyMode(isUndeclared || transaction.isReadOnly, transaction.isolation);
     connection.setAutoCommit(
@@ -135,9 +149,14 @@ final class LocalTarget implements Target, AutoCloseable {
           refusal);
     }
     IndependentWork.recordStart();
-    if (database.dialect.losesLocksInCrash()) {
+    // Without strict mode and a scope, most transactions only read, which any server may serve.
+    boolean isDeclared = TransactionContext.isInLocalScope();
+    if (isDeclared || database.dialect.losesLocksInCrash()) {
       database.guard.verifyConnection(connection);
       database.recoveredBranches.awaitBranches(connection);
+    }
+    if (isDeclared) {
+      database.guard.verifyCheckpoint(connection, handle.getMinCheckpoint());
     }
   }
 

@@ -6,18 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.prepared.PreparedDataSource;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.servers.TestCluster;
+import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.testdatabases.DatabaseProduct;
 import dev.quorate.testdatabases.DatabaseServer;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -199,6 +206,49 @@ class PostgresqlPreparedTest {
         .hasMessageContaining("lock timeout");
     transaction.commit();
     assertThat(readQuantity()).isEqualTo("9");
+  }
+
+  @Test
+  void idleInstanceThatStartedDuringOutageAppliesPhaseTwo(@TempDir Path directory)
+      throws Exception {
+    instance.close();
+    execute("DELETE FROM quorate_resource");
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, 1);
+        HikariDataSource pool = new HikariDataSource()) {
+      pool.setJdbcUrl(url);
+      ClientConfig.Builder config =
+          ClientConfig.builder()
+              .setSeeds(cluster.getSeeds())
+              .setConnectTimeout(TestCluster.TIMEOUT)
+              .setBeginTimeout(TestCluster.TIMEOUT)
+              .setRequestTimeout(TestCluster.TIMEOUT);
+      try (QuorateClient client = QuorateClient.connect(config.build());
+          GlobalTransaction transaction = client.begin(TestCluster.TIMEOUT)) {
+        try (PreparedDataSource first = PreparedDataSource.wrap(client, "outage", pool);
+            Connection connection = first.getConnection()) {
+          Queries.executeSql(connection, DEBIT_SQL);
+          assertThat(transaction.getContext().createReceipt()).endsWith(";outage");
+          createWait()
+              .until(
+                  () ->
+                      queryStrings("SELECT resource_name FROM quorate_checkpoint")
+                          .contains("outage"));
+        }
+        transaction.rollback();
+      }
+      cluster.killNode(1);
+
+      config.setConnectTimeout(Duration.ofMillis(100)).setRequestTimeout(Duration.ofMillis(500));
+      try (QuorateClient client = QuorateClient.connectOrDefer(config.build());
+          PreparedDataSource second = PreparedDataSource.wrap(client, "outage", pool);
+          Connection connection = second.getConnection()) {
+        assertThat(Queries.queryString(connection, "SELECT quantity FROM stock WHERE id = 1"))
+            .isEqualTo("10");
+        assertThat(queryStrings("SELECT gid FROM pg_prepared_xacts")).hasSize(1);
+        cluster.startNode(1);
+        createWait().until(() -> queryStrings("SELECT gid FROM pg_prepared_xacts"), List::isEmpty);
+      }
+    }
   }
 
   @Test

@@ -39,7 +39,8 @@ final class PreparedInstance implements AutoCloseable {
   volatile SqlInterceptor sqlInterceptor = (sql, execution) -> execution.call();
 
   private volatile PhaseTwoHandler handler;
-  private volatile CompletableFuture<Void> deliveryGate = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> deliveryGate = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> lastDelivery = deliveryGate;
 
   PreparedInstance(String url, String resourceName) throws SQLException {
     this(url, resourceName, DataSourceOptions.DEFAULTS);
@@ -90,8 +91,9 @@ final class PreparedInstance implements AutoCloseable {
     }
   }
 
-  /** Delays the cluster's batches until the result is completed. */
-  CompletableFuture<Void> holdDeliveries() {
+  /** Waits for the current batch, and delays later ones until the result is completed. */
+  synchronized CompletableFuture<Void> holdDeliveries() {
+    lastDelivery.join();
     deliveryGate = new CompletableFuture<>();
     return deliveryGate;
   }
@@ -117,13 +119,17 @@ final class PreparedInstance implements AutoCloseable {
             return invocation.call();
           }
           handler = (PhaseTwoHandler) arguments[1];
-          return client.openResource(
-              (ResourceName) arguments[0],
-              batch ->
-                  deliveryGate
-                      .thenCompose(open -> handler.applyBatch(batch))
-                      .thenApply(this::recordConflicts));
+          return client.openResource((ResourceName) arguments[0], this::receiveBatch);
         });
+  }
+
+  private synchronized CompletableFuture<PhaseTwoReport> receiveBatch(PhaseTwoBatch batch) {
+    CompletableFuture<PhaseTwoReport> delivery =
+        deliveryGate
+            .thenCompose(open -> handler.applyBatch(batch))
+            .thenApply(this::recordConflicts);
+    lastDelivery = delivery;
+    return delivery;
   }
 
   private PhaseTwoReport recordConflicts(PhaseTwoReport report) {

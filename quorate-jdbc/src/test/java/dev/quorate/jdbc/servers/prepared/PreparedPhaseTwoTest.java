@@ -44,9 +44,10 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
     GlobalTransaction transaction = instance.beginTransaction();
     instance.sqlInterceptor =
         (sql, execution) -> {
-          if (sql.contains("quorate_prepared")) {
+          if (sql.contains("INSERT INTO")) {
             instance.client.abortTransaction(transaction.getContext());
-            TestCluster.waitUntilIdle(database.getName());
+            createWait()
+                .until(() -> database.queryRows("SELECT * FROM quorate_prepared").size() == 1);
           }
           return execution.call();
         };
@@ -64,10 +65,13 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
     AtomicInteger attemptCount = new AtomicInteger();
     instance.sqlInterceptor =
         (sql, execution) -> {
-          if (sql.startsWith("ROLLBACK PREPARED") || sql.startsWith("XA ROLLBACK")) {
-            attemptCount.incrementAndGet();
+          try {
+            return execution.call();
+          } finally {
+            if (sql.startsWith("ROLLBACK PREPARED") || sql.startsWith("XA ROLLBACK")) {
+              attemptCount.incrementAndGet();
+            }
           }
-          return execution.call();
         };
     OutgoingCall call = transaction.getContext().beginCall();
     TransactionContext callee = TransactionContext.fromHeader(call.getHeaderValue());
@@ -93,7 +97,7 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
     call.recordReceipt(callee.createReceipt());
 
     waitUntilSettled();
-    assertThat(attemptCount).hasValueGreaterThan(2);
+    createWait().until(() -> attemptCount.get() > 2);
     assertThat(readQuantities()).containsExactly("10", "20");
   }
 
@@ -276,6 +280,36 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
     }
     assertThat(readQuantities())
         .containsExactly(resolution == Resolution.COMMIT ? "9" : "10", "20");
+  }
+
+  @Test
+  void databaseThatLacksCommitsTakesNoWrite() throws Exception {
+    GlobalTransaction first = instance.beginTransaction();
+    instance.serveCall(first, OTHER_DEBIT_SQL);
+    first.commit();
+    waitUntilSettled();
+    CompletableFuture<Void> deliveries = instance.holdDeliveries();
+    String checkpoint = database.queryRows("SELECT MAX(log_index) FROM quorate_checkpoint").get(0);
+    // As after a restore of an old backup into the same server.
+    database.execute("UPDATE quorate_checkpoint SET log_index = 1");
+
+    GlobalTransaction second = instance.beginTransaction();
+    assertThatThrownBy(
+            () -> {
+              instance.execute(second.getContext(), DEBIT_SQL);
+              second.commit();
+            })
+        .hasStackTraceContaining("lacks commits");
+    try (Connection connection = instance.dataSource.getConnection()) {
+      assertThatThrownBy(
+              () -> TransactionContext.runLocal(() -> Queries.executeSql(connection, DEBIT_SQL)))
+          .hasMessageContaining("lacks commits");
+    }
+    database.execute("UPDATE quorate_checkpoint SET log_index = " + checkpoint);
+    deliveries.complete(null);
+    second.close();
+    waitUntilSettled();
+    assertThat(readQuantities()).containsExactly("10", "19");
   }
 
   @Test
