@@ -3,10 +3,15 @@ package dev.quorate.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.BankService.Style;
 import dev.quorate.testdatabases.DatabaseProduct;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -14,8 +19,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Import;
@@ -130,6 +137,47 @@ class PreparedModeTest {
           .containsExactlyInAnyOrder("paid", "both", "inner");
       assertThatThrownBy(() -> Applications.insertEntry(database, "undeclared"))
           .hasStackTraceContaining("without a declared scope");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void migrationDoesNotWaitForBranchOfFormerInstance(boolean hasOwnUrl, @TempDir Path directory)
+      throws Exception {
+    String name = "prepared_migration_" + hasOwnUrl;
+    String url = DatabaseServers.createDatabase(DatabaseProduct.POSTGRESQL, name);
+    String[] properties = {
+      "spring.datasource.url=" + url,
+      "quorate.data-source.mode=prepared",
+      "quorate.resource-name=" + name,
+      "spring.flyway.enabled=true",
+      "spring.flyway.locations=filesystem:" + directory,
+      hasOwnUrl ? "spring.flyway.url=" + url : "spring.flyway.url"
+    };
+    Files.writeString(
+        directory.resolve("V1__entry.sql"), "CREATE TABLE entry (name TEXT PRIMARY KEY)");
+    try (QuorateClient initiator =
+        QuorateClient.connect(
+            ClientConfig.builder()
+                .setSeeds(List.of(DevelopmentCluster.SEED))
+                .setBeginTimeout(Applications.TIMEOUT)
+                .setRequestTimeout(Applications.TIMEOUT)
+                .build())) {
+      GlobalTransaction transaction;
+      try (var former = Applications.startApplication(Ledger.class, properties)) {
+        transaction = initiator.begin(Applications.TIMEOUT);
+        Applications.insertEntry(former.getBean(DataSource.class), "rolled back");
+        assertThat(transaction.getContext().createReceipt()).endsWith(name);
+      }
+      transaction.rollback();
+    }
+    Files.writeString(
+        directory.resolve("V2__note.sql"),
+        "SET lock_timeout = '60s'; ALTER TABLE entry ADD note TEXT");
+
+    try (var application = Applications.startApplication(Ledger.class, properties)) {
+      assertThat(application.getBean(JdbcTemplate.class).queryForList("SELECT note FROM entry"))
+          .isEmpty();
     }
   }
 

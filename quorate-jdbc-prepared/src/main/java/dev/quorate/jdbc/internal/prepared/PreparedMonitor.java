@@ -67,7 +67,6 @@ public final class PreparedMonitor implements AutoCloseable {
               current.put(id, prepareNanosById.getOrDefault(id, nowNanos - age.toNanos())));
       prepareNanosById = current;
       logOldTransactions(nowNanos);
-      worker.claimIfDeferred();
       worker.deleteEndedRows();
     } catch (SQLException failure) {
       LOGGER.debug("The periodic scan of {} failed", name, failure);

@@ -51,6 +51,13 @@ public final class PreparedRepair implements BranchRepair {
     }
   }
 
+  /** Returns whether {@code database} records the mode prepared, and has a branch to finish. */
+  public static boolean hasPreparedBranches(DataSource database, String resourceName)
+      throws SQLException {
+    return hasPreparedMode(database)
+        && !new PreparedRepair(database, resourceName).listPrepared().isEmpty();
+  }
+
   @Override
   public void checkCluster(String expectedClusterId) throws SQLException {
     BranchRepair.checkIdentity("cluster", clusterId, expectedClusterId);

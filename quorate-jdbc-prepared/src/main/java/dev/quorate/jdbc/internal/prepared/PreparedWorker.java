@@ -82,15 +82,6 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
         });
   }
 
-  /**
-   * Claims the database of an instance that has started during an outage, so that it gets batches.
-   */
-  void claimIfDeferred() throws SQLException {
-    if (!database.guard.hasAcceptedServer()) {
-      runOrDiscard(mainConnection, database.guard::verifySession);
-    }
-  }
-
   /** Returns the age of each prepared transaction by its id. */
   Map<Long, Duration> listPrepared() throws SQLException {
     return mainConnection.runAction(

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers.prepared;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.OutgoingCall;
@@ -42,17 +43,22 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
   @Test
   void barrierRefusesPrepareAfterRollback() throws Exception {
     GlobalTransaction transaction = instance.beginTransaction();
+    List<SQLException> failures = new ArrayList<>();
     instance.sqlInterceptor =
         (sql, execution) -> {
           if (sql.contains("INSERT INTO")) {
             instance.client.abortTransaction(transaction.getContext());
             createWait()
                 .until(() -> database.queryRows("SELECT * FROM quorate_prepared").size() == 1);
+            SQLException failure = catchThrowableOfType(SQLException.class, execution::call);
+            failures.add(failure);
+            throw failure;
           }
           return execution.call();
         };
     instance.serveCall(transaction, DEBIT_SQL);
 
+    assertThat(failures).singleElement().matches(WrappedDatabase::isConstraintViolation);
     assertThat(listPrepared()).isEmpty();
     assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1 FOR UPDATE NOWAIT"))
         .containsExactly("10");

@@ -11,6 +11,7 @@ import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.core.PoolWrapper;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.prepared.PreparedRepair;
 import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.prepared.PreparedDataSource;
@@ -29,6 +30,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.util.StringUtils;
 
@@ -239,6 +241,28 @@ public final class ManagedDataSource extends DelegatingDataSource {
     }
   }
 
+  /**
+   * Precedes a migration, whose DDL would wait for the branches that a former instance prepared.
+   */
+  void startPhaseTwoIfPrepared() throws SQLException {
+    if (mode == DataSourceProperties.Mode.PREPARED && wrapper == null && hasPreparedBranches()) {
+      obtainWrapper();
+    }
+  }
+
+  /**
+   * The migration may create the account or the schema. The later start repeats any other failure.
+   */
+  private boolean hasPreparedBranches() {
+    try {
+      return PreparedRepair.hasPreparedBranches(getPool(), resourceName.value());
+    } catch (SQLException failure) {
+      LoggerFactory.getLogger(ManagedDataSource.class)
+          .debug("Phase two of {} starts after the migration", resourceName, failure);
+      return false;
+    }
+  }
+
   /** Precedes a migration that waits for undo records, which no other instance may be applying. */
   void startPendingPhaseTwo() throws SQLException {
     if (wrapper == null
@@ -278,6 +302,7 @@ public final class ManagedDataSource extends DelegatingDataSource {
   /** Makes a migration wait for the global transactions of other instances and of earlier runs. */
   private Connection openConnection(ConnectionFactory factory) throws SQLException {
     DataSource source = selectSource();
+    startPhaseTwoIfPrepared();
     Dialect dialect =
         (source instanceof PoolWrapper || (IS_UNWRAPPED.get() && !IS_SCHEMA_TOOL.get()))
             ? null

@@ -60,6 +60,9 @@ final class MigrationDataSource extends DelegatingDataSource {
 
   @Override
   public Connection getConnection() throws SQLException {
+    for (ManagedDataSource source : managedSources.get()) {
+      source.startPhaseTwoIfPrepared();
+    }
     MigrationTarget target = MigrationTarget.findTarget(obtainTargetDataSource());
     if (target == null) {
       return super.getConnection();
