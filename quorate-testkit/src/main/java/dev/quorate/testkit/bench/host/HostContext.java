@@ -60,6 +60,8 @@ public record HostContext(
     List<String> options = new ArrayList<>(WORKER_JVM_OPTIONS);
     options.add(EventLoopThreads.JVM_OPTION);
     options.add("-D" + HistoryClock.OFFSET_PROPERTY + "=" + clockOffsetUs);
+    // Each branch has a virtual thread, and all loops would share the set of those.
+    options.add("-Djdk.trackAllThreads=false");
     options.addAll(heapOptions);
     if (!heapOptions.contains(HostTuning.PARALLEL_COLLECTOR_OPTION)) {
       options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));

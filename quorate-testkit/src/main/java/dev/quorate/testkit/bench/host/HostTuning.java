@@ -56,37 +56,50 @@ public record HostTuning(
   }
 
   /**
-   * An event loop that runs SQLite or memory participants allocates up to 200 MB/s. It gets a young
-   * generation that lasts about a second, in huge pages that are touched before the load starts.
-   * See journal/measurements/load-process-cpu.md.
+   * An event loop that runs memory participants allocates up to 200 MB/s. It gets a young
+   * generation that lasts about a second. See journal/measurements/load-process-cpu.md.
    */
-  static List<String> listBusyLoopHeapOptions(int loopCount) {
-    int threadCount = Math.min(Math.min(loopCount, countProcessors()), MAX_HEAP_THREAD_COUNT);
-    return List.of(
-        "-Xms" + (256 + 512 * threadCount) + "m",
+  static List<String> listMemoryLoopHeapOptions(int loopCount) {
+    int threadCount = countHeapThreads(loopCount);
+    return listHeapOptions(
+        threadCount,
         "-XX:NewSize=" + 128 * threadCount + "m",
         "-XX:MaxNewSize=" + 192 * threadCount + "m",
-        "-XX:G1HeapRegionSize=4m",
-        "-XX:+AlwaysPreTouch",
-        "-XX:+UseTransparentHugePages");
+        "-XX:G1HeapRegionSize=4m");
   }
 
   /**
-   * Like {@link #listBusyLoopHeapOptions}, for loops that run the wrapper. Almost nothing of theirs
-   * survives a collection, and G1's write barriers cost them 5%. See
-   * journal/measurements/peak-rate.md.
+   * For the processes of a run with SQLite, in which almost nothing survives a collection. A pause
+   * delays every open transaction, so the young generation lasts three seconds or more. G1's write
+   * barriers would cost the services 5%. See journal/measurements/peak-rate.md.
    */
-  static List<String> listDatabaseLoopHeapOptions(int loopCount) {
-    List<String> options = new ArrayList<>(listBusyLoopHeapOptions(loopCount));
-    options.addAll(
-        List.of(
-            PARALLEL_COLLECTOR_OPTION,
-            "-XX:-UseAdaptiveSizePolicy",
-            // With this collector, growth of the classes or of the compiled code starts a full
-            // collection.
-            "-XX:MetaspaceSize=256m",
-            "-XX:SweeperThreshold=75"));
+  static List<String> listSqliteHeapOptions(int loopCount) {
+    int threadCount = countHeapThreads(loopCount);
+    return listHeapOptions(
+        threadCount,
+        PARALLEL_COLLECTOR_OPTION,
+        "-XX:NewSize=" + 320 * threadCount + "m",
+        "-XX:MaxNewSize=" + 320 * threadCount + "m",
+        "-XX:SurvivorRatio=16",
+        "-XX:-UseAdaptiveSizePolicy",
+        // A pause lasts until its last thread has had a processor.
+        "-XX:ParallelGCThreads=" + Math.max(2, threadCount / 3),
+        // With this collector, more classes or compiled code would start full collections.
+        "-XX:MetaspaceSize=256m",
+        "-XX:SweeperThreshold=75");
+  }
+
+  /** The heap is in huge pages that are touched before the load starts. */
+  private static List<String> listHeapOptions(int threadCount, String... collectorOptions) {
+    List<String> options = new ArrayList<>(List.of(collectorOptions));
+    options.add("-Xms" + (256 + 512 * threadCount) + "m");
+    options.add("-XX:+AlwaysPreTouch");
+    options.add("-XX:+UseTransparentHugePages");
     return options;
+  }
+
+  private static int countHeapThreads(int loopCount) {
+    return Math.min(Math.min(loopCount, countProcessors()), MAX_HEAP_THREAD_COUNT);
   }
 
   static int countProcessors() {

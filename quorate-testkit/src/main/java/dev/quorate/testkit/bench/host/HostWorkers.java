@@ -133,6 +133,17 @@ final class HostWorkers {
         serviceProcesses.stream().map(ServiceProcess::getProcess), Stream.ofNullable(loadProcess));
   }
 
+  /** With SQLite, each loop has a second thread for the branch calls. */
+  private List<String> listLoadHeapOptions(int loopCount) {
+    if (usesMemory) {
+      return HostTuning.listMemoryLoopHeapOptions(loopCount);
+    }
+    return context.spec().participants() == ParticipantKind.SQLITE
+            && new WorkerLoops(context).hasHighRate()
+        ? HostTuning.listSqliteHeapOptions(2 * loopCount)
+        : List.of();
+  }
+
   private void startLoadProcess(long clockOffsetUs) {
     HostPlan plan = context.plan();
     if (plan.hasLoadWorker()) {
@@ -143,7 +154,7 @@ final class HostWorkers {
               LoadMain.class,
               LoadProcessControl.class,
               clockOffsetUs,
-              usesMemory ? HostTuning.listBusyLoopHeapOptions(loopCount) : List.of());
+              listLoadHeapOptions(loopCount));
       process
           .startProcess()
           .startWorker(

@@ -120,7 +120,7 @@ final class ServiceProcess {
   private List<String> listHeapOptions() {
     int loopCount = computeEventLoopCount();
     return runsBranchesOnLoops() && loopCount > 1 && new WorkerLoops(context).hasHighRate()
-        ? HostTuning.listDatabaseLoopHeapOptions(loopCount)
+        ? HostTuning.listSqliteHeapOptions(loopCount)
         : List.of();
   }
 

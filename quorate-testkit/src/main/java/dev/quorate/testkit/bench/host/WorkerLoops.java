@@ -22,10 +22,11 @@ record WorkerLoops(HostContext context) {
    * thirds of a checkout's processor time; see journal/measurements/peak-rate.md.
    */
   int computeDatabaseLoopCount(int databaseCount) {
+    int maxLoopCount = HostTuning.countProcessors() * 3 / 4;
     int loopCount =
         context.plan().nodeIds().isEmpty() && !context.plan().hasLoadWorker()
-            ? HostTuning.countProcessors() * 3 / 4
-            : limitByRate(HostTuning.countProcessors() * 20 / 32, SQLITE_RATE_PER_LOOP);
+            ? maxLoopCount
+            : limitByRate(maxLoopCount, SQLITE_RATE_PER_LOOP);
     return Math.clamp(loopCount / context.tuning().computeServiceProcessCount(), 1, databaseCount);
   }
 
