@@ -1,6 +1,7 @@
 # The peak rate with SQLite
 
 **The target of 31,000 to 40,000 checkouts/s at a p99 of 50 ms was not reached, and no `--saturate` run belongs to this entry.** It records where the time goes.
+[sqlite-service-cpu.md](sqlite-service-cpu.md) has the later work on the services, and [phase-two-pacing.md](../decisions/coordinator/phase-two-pacing.md) that on the backlog.
 
 ## Why the rate fell after release 0.1
 

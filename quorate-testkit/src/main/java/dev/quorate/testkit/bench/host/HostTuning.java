@@ -71,7 +71,7 @@ public record HostTuning(
   /**
    * For the processes of a run with SQLite, in which almost nothing survives a collection. A pause
    * delays every open transaction, so the young generation lasts three seconds or more. G1's write
-   * barriers would cost the services 5%. See journal/measurements/peak-rate.md.
+   * barriers would cost the services 5%. See journal/measurements/sqlite-service-cpu.md.
    */
   static List<String> listSqliteHeapOptions(int loopCount) {
     int threadCount = countHeapThreads(loopCount);
