@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.OutcomeUnknownException;
@@ -12,9 +13,11 @@ import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.RoundTripCounter;
 import dev.quorate.jdbc.servers.TestCluster;
 import dev.quorate.jdbc.servers.WrappedDatabase;
 import dev.quorate.protocol.TransactionHeader;
@@ -75,6 +78,41 @@ class PreparedBranchTest extends PreparedEngineTest {
       transaction.commit();
     }
     assertThat(readQuantities()).containsExactly("10", "20", "31");
+  }
+
+  /**
+   * The begin, the statement, the prepare and the checkpoint. MySQL takes each command separately.
+   */
+  @Test
+  void branchOfOneStatementHasFixedRoundTripCount() throws Exception {
+    instance.close();
+    try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
+        HikariDataSource phaseTwoPool = new HikariDataSource()) {
+      phaseTwoPool.setJdbcUrl(database.getUrl());
+      phaseTwoPool.setMinimumIdle(0);
+      instance =
+          new PreparedInstance(
+              database.getUrl().replaceFirst(":\\d+/", ":" + counter.getPort() + "/")
+                  + chooseSql("", "&useLocalSessionState=true"),
+              database.getName(),
+              DataSourceOptions.builder()
+                  .setPhaseTwoDataSource(phaseTwoPool)
+                  .skipDurabilityCheck()
+                  .build());
+      // The pool validates a connection that has been idle, so the lowest count is the branch's.
+      createWait()
+          .until(
+              () -> {
+                GlobalTransaction transaction = instance.beginTransaction();
+                counter.takeCount();
+                instance.serveCall(transaction, DEBIT_SQL);
+                int roundTripCount = counter.takeCount();
+                transaction.commit();
+                return roundTripCount;
+              },
+              roundTripCount -> roundTripCount == (engine.isMysql() ? 8 : 4));
+      waitUntilSettled();
+    }
   }
 
   @Test
