@@ -35,9 +35,10 @@ Instances of release 0.3 do not check the key, so format version 3 keeps the for
 `scripts/check-migrations` runs the migrations on 1.5 million rows under 200 open-loop checkouts/s, each an insert and an update of that table, of which a fifth roll back. It also checks that every undo is exact.
 These figures are from 14 cores that PostgreSQL 15, one node and the service shared over loopback, with fsync on.
 
-| Migration | Duration | Slowest checkout |
-|---|---|---|
-| `CREATE UNIQUE INDEX CONCURRENTLY` | 3.9 s | 189 ms |
-| `VALIDATE CONSTRAINT` | 1.6 s | 35 ms |
+| Migration | Runs | Duration | Slowest checkout |
+|---|---|---|---|
+| `CREATE UNIQUE INDEX CONCURRENTLY` | 2 | 3.0 to 3.9 s | 118 to 189 ms |
+| `VALIDATE CONSTRAINT` | 2 | 1.1 to 1.6 s | 17 to 35 ms |
+| A backfill of 100,000 of the rows, by primary key | 1 | 6.9 s | 43 ms |
 
 The first backfill procedure updated ranges of 1,000 keys. It was stopped unfinished after 100 s, because a range depends on every writer of the table and 40 of those rolled back each second. The guide now updates rows by key.
