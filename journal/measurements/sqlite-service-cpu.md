@@ -14,7 +14,7 @@ One thread, six databases, three instances each, and a stub coordinator that gra
 | The same code in the benchmark, with its client and sockets, at 18,000 checkouts/s on 32 cores | 195 | |
 | The same while its loops have queues of tens of milliseconds | 120 | |
 
-So the SQL of a checkout has a floor of 110 µs. **The cost of a branch depends more on the size of its loop's batches than on any line of code:** the loops used 14 cores both at 18,000/s
+So the SQL of a checkout has a floor of 110 µs. **The cost of a branch depends more on the size of its loop's batches than on any line of code:** the loops used 14 to 15 cores both at 18,000/s
 and at 30,000/s. A larger batch shares system calls and finds the code in the caches, and the latency bound forbids it.
 
 A profile at 6,000/s and scale 0.4 had 805 µs per checkout in the services and 170 in the load process.
@@ -65,6 +65,7 @@ Placement was switched between phases of 5 s in one run with 18 loops on 32 core
 | 1 ms between a loop's turns | About 740 to 700 µs. Its phase without steal had a p50 of 38 ms and a p99 of 62 at 20,000/s, with a node's thread 97% busy. There is no such phase without it |
 | The checkpoint as a subquery of the undo insert | 0.3 µs per branch |
 | Turning off the driver's autocommit check | 0.6 µs. It needs the driver's classes, and its `explicitReadOnly` mode would then commit by itself |
+| Computing an insert's image from its parameters, instead of `RETURNING` | 79.3 to 78.9 µs in the stub, the means of two runs each |
 | Pages of 2 KiB | 3 µs per branch, for more bytes on the disk that the coordinators sync to |
 | Huge pages for `malloc`; a longer allocation prefetch; less inlining; no loop unrolling | 1% to 7% slower |
 
