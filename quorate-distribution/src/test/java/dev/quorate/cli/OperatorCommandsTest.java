@@ -433,7 +433,7 @@ class OperatorCommandsTest {
       schema.execute(
           "CREATE TABLE quorate_undo(transaction_id, branch_id, sequence_number, payload)");
       schema.execute(
-          "CREATE TABLE quorate_resource AS SELECT 'stock-1' resource_name, '%s' cluster_id"
+          "CREATE TABLE quorate_resource AS SELECT 1 id, 'stock-1' resource_name, '%s' cluster_id, 0 term"
               .formatted(NodeConfigFile.read(files.getNodeFile(1)).cluster().id()));
       try (PreparedStatement insert =
           database.prepareStatement("INSERT INTO quorate_undo VALUES (?, 1, 1, x'01')")) {
