@@ -38,6 +38,23 @@ A checkpoint has no spare bits, so its offset is set at the installation. That k
 In a simulated failover trial, a resource moved ten times a second, and one client took 2,190 ms to reach it: each move closed the connection that it was opening. No command moves one resource so often.
 The trial, which bounds the latency under one fault, now leaves 500 ms between moves. The runs that check safety keep the high rate.
 
+## Checks
+
+[The measurements](../../measurements/cluster-operations.md) have the pauses under load. Each of these faults was added on purpose:
+
+| Fault | Simulator seeds that fail | Test in `ResourceMoveTest` |
+|---|---|---|
+| A frozen source applies an outcome (G4) | 10 of 10 | Not run |
+| A fencing term lacks the epoch (G5) | 5 of 10 | Not run |
+| A position of another epoch counts as current (G5) | 0 of 20 | Fails |
+| No sweep follows the installation (G2) | 0 of 20; the periodic sweep releases the lock later | Fails |
+
+Once, 357 cases of the real-server tests for prepared branches, replicas, reservations, undone reads and the outbox ran while a thread moved each resource about four times a second, 1,199 times in all.
+Six tests failed. Three assume a fixed term, a resource that is always listed, or a reader that is still waiting. The other effects are real, and come from a move making every waiting read stale:
+
+- The repeated read also waits for writers that arrived after its first attempt (two tests). One of those writers was never decided, so the read timed out.
+- A failed debit waits at most twice for a deferred credit of release 0.2. Two moves during one debit used both waits, and the debit was refused just before the credit was applied.
+
 ## Not done
 
 | Limit | Why |

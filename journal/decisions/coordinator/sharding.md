@@ -4,6 +4,7 @@ Status: current.
 
 **Problem.** One Raft group runs on one thread and one leader's network card. Seata has one group and
 saturates near 3,500 checkouts/s. The target is 400,000, so transactions and locks must be split.
+A cluster can now [add groups and move resources](elastic-groups.md); a name decides only a resource's first group.
 
 ## What is split by what
 

@@ -86,6 +86,22 @@ class ResourceMoveTest {
   }
 
   @Test
+  void newOwnerReleasesALockWhoseEnlistmentWasStillUnanswered() {
+    long transactionId = cluster.begin();
+    cluster.rollBack(transactionId);
+    cluster.unreachableGroupIds = Set.of(0);
+    source.lock(transactionId, 1);
+    moveResource(1, 2);
+    TestInstance target = connectInstance(2, 1);
+    assertThat(target.checkLock(1).getStatus()).isEqualTo(Status.LOCK_CONFLICT);
+
+    cluster.unreachableGroupIds = Set.of();
+    cluster.runFor(500);
+
+    assertThat(target.checkLock(1).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
   void acceptanceDoesNotOutliveAMoveAndBack() {
     long transactionId = cluster.begin();
     source.lock(transactionId, 1);
