@@ -1,6 +1,6 @@
 # Repair, reconnection, upgrades and growth under load
 
-All processes ran on one machine, on virtual cores that nothing else used; the disk and the host were shared. Each row is a single run.
+All processes ran on one machine, on virtual cores that nothing else used unless a row says so; the disk and the host were shared. Each row is a single run.
 
 ## Reconnection
 
@@ -14,3 +14,32 @@ A caller repeats its begin for 10 s, which includes the nodes' start.
 | 7 | With it | 3.5 s | 1,163 of 1,163 | 0 | 8.9 s |
 | 4 | Without it | 4.5 s | 0 of 1,634 in 16 s | 1,600 | Over 10 s |
 | 4 | With it | 5.2 s | 1,521 of 1,527 | 5 | Over 10 s |
+
+## Repair
+
+`workloads/zone_loss.toml` with participants in memory and lower rates: nine nodes, 18 groups, 1,200 resources and 2,000 instances, on 14 cores in all.
+A machine is lost, its replicas are rebuilt after a delay of 10 s, and then another zone loses power. The workload's own 40,000 per second was not measured.
+
+| Offered per second | Share committed | Repaired after | Longest begin | Safety violations |
+|---|---|---|---|---|
+| 7,000 | 99.97% | 14.8 s | 984 ms | 0 |
+| 17,500 | 74%; the cores were saturated before the first fault | 16.9 s | 1,684 ms | 0 |
+
+## Growth
+
+`workloads/growth.toml` with participants in memory and lower rates: from 3 nodes and 3 groups to 9 and 18, a rebalance, and 10 s of random moves, with 120 resources. The target is an outage below 500 ms.
+
+| Cores | Offered per second | Adding took | Rebalance | Share committed | Longest outage | Safety violations |
+|---|---|---|---|---|---|---|
+| 10, shared | 250, with 9 resources | 8.7 s | 6 moves in 4.5 s | 100% | 397 ms | 0 |
+| 8 | 5,000 | 19.3 s | 97 moves in 36 s | 92.6% | 581 ms | 0 |
+
+Eight cores were saturated, with a median latency of 343 ms. Each failure there was a refused begin, and every transaction that began and asked to commit did so.
+
+## Rolling upgrade
+
+`verification/rolling-upgrade` from release 0.3.0: three nodes and six Spring instances on PostgreSQL. The target is 99.9% committed and no outage over 2 s.
+
+| Cores | Offered per second | Committed | Longest outage |
+|---|---|---|---|
+| Shared and busy | 20 | 2,173 of 2,173 | 464 ms |

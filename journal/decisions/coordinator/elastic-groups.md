@@ -50,9 +50,9 @@ The trial, which bounds the latency under one fault, now leaves 500 ms between m
 | No sweep follows the installation (G2) | 0 of 20; the periodic sweep releases the lock later | Fails |
 
 Once, 357 cases of the real-server tests for prepared branches, replicas, reservations, undone reads and the outbox ran while a thread moved each resource about four times a second, 1,199 times in all.
-Six tests failed. Three assume a fixed term, a resource that is always listed, or a reader that is still waiting. The other effects are real, and come from a move making every waiting read stale:
+Six tests failed; only the last of the following was traced. Three assume a fixed term, a resource that is always listed, or a reader that is still waiting. The other effects are real, and come from a move making every waiting read stale:
 
-- The repeated read also waits for writers that arrived after its first attempt (two tests). One of those writers was never decided, so the read timed out.
+- The repeated read also waits for writers that arrived after its first attempt (two tests). Those tests decide them only afterwards, so the reads timed out.
 - A failed debit waits at most twice for a deferred credit of release 0.2. Two moves during one debit used both waits, and the debit was refused just before the credit was applied.
 
 ## Not done

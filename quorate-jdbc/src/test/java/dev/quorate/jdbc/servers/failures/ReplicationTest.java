@@ -6,6 +6,7 @@ import static dev.quorate.jdbc.servers.AccountService.readBalance;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.zaxxer.hikari.util.DriverDataSource;
 import dev.quorate.client.GlobalTransaction;
@@ -88,6 +89,32 @@ final class ReplicationTest {
       assertThat(readBalance(servers.standbyUrl)).isEqualTo(100);
       createWait().ignoreExceptions().untilAsserted(() -> other.debitAccount().commit());
       assertThat(readBalance(servers.standbyUrl)).isEqualTo(90);
+    }
+  }
+
+  @Test
+  void statusReportsADatabaseThatRefusesWritesWithoutASynchronousStandby() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "The report does not depend on the engine");
+    servers.enableSynchronousReplication();
+    try (AccountService service = new AccountService(name, serviceUrl)) {
+      executeSql(
+          servers.primaryUrl,
+          "ALTER SYSTEM RESET synchronous_standby_names",
+          "SELECT pg_reload_conf()");
+      createWait()
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> service.debitAccount().commit())
+                      .hasMessageContaining("in a failover"));
+      createWait()
+          .untilAsserted(
+              () ->
+                  assertThat(TestCluster.readStatus(name).writeObstacle())
+                      .contains("in a failover"));
+
+      servers.enableSynchronousReplication();
+      createWait().ignoreExceptions().untilAsserted(() -> service.debitAccount().commit());
+      createWait().until(() -> TestCluster.readStatus(name).writeObstacle() == null);
     }
   }
 
