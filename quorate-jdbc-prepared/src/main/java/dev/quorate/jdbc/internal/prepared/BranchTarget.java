@@ -164,6 +164,15 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     }
   }
 
+  boolean isOpen() {
+    lock.lock();
+    try {
+      return !isEnded && !context.isRollbackOnly();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Fails the branch, because its caller may ignore the refusal. */
   SQLException refuse(String construct) {
     lock.lock();
@@ -181,7 +190,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     try {
       if (isEnded) {
         return;
-      } else if (!openTransactions.isEmpty()) {
+      } else if (!openTransactions.stream().allMatch(transaction -> transaction.isImplicit)) {
         throw new SQLNonTransientException(
             "A local transaction in resource %s is unfinished at the response or the global commit"
                 .formatted(resource.handle().getName()),

@@ -12,6 +12,9 @@ final class LocalTransaction {
 
   boolean hasFailedStatement;
 
+  /** It has no statement, and exists only in case the application uses the driver's own API. */
+  volatile boolean isImplicit;
+
   LocalTransaction(Target target, boolean isAutoCommit, int isolation, boolean isReadOnly) {
     this.target = target;
     this.isAutoCommit = isAutoCommit;

@@ -38,6 +38,9 @@ public final class LogicalConnection implements InvocationHandler {
   private int isolation;
   private boolean isClosed;
 
+  /** Whose driver connection the application has unwrapped, and may use at any time. */
+  private @Nullable Target exposedTarget;
+
   private LogicalConnection(PreparedResource resource) {
     this.resource = resource;
     isAutoCommit = resource.database().isAutoCommitDefault;
@@ -120,6 +123,9 @@ public final class LogicalConnection implements InvocationHandler {
       Target target, @Nullable Statement statement, Target.Execution execution)
       throws SQLException {
     BranchTarget branch = findBranch();
+    if (transaction != null && transaction.isImplicit && !transaction.target.equals(target)) {
+      endTransaction(/* commits= */ false);
+    }
     LocalTransaction current = transaction;
     if (!target.equals(branch != null ? branch : localTarget)
         || (current != null && !current.target.equals(target))) {
@@ -131,6 +137,7 @@ public final class LogicalConnection implements InvocationHandler {
       current = new LocalTransaction(target, isAutoCommit, isolation, isReadOnly);
       transaction = isAutoCommit ? null : current;
     }
+    current.isImplicit = false;
     return target.executeStatement(current, statement, execution);
   }
 
@@ -154,6 +161,7 @@ public final class LogicalConnection implements InvocationHandler {
       }
       case "setAutoCommit", "setReadOnly", "setTransactionIsolation", "commit", "rollback" -> {
         controlTransaction(call);
+        beginImplicitTransaction();
         yield null;
       }
       case "setSchema", "setCatalog", "setNetworkTimeout", "setHoldability", "setTypeMap" -> {
@@ -172,6 +180,12 @@ public final class LogicalConnection implements InvocationHandler {
           endTransaction(/* commits= */ true);
         }
         isAutoCommit = newValue;
+        if (newValue
+            && exposedTarget != null
+            && exposedTarget.equals(localTarget)
+            && findBranch() == null) {
+          executeCall(DriverCall.BORROW); // It passes the mode on to the driver.
+        }
       }
       case "setReadOnly" -> isReadOnly = (Boolean) call.getArgument(0);
       case "setTransactionIsolation" -> isolation = (Integer) call.getArgument(0);
@@ -244,7 +258,32 @@ public final class LogicalConnection implements InvocationHandler {
 
   /** The driver's own API, such as COPY, needs an open transaction to take part in it. */
   private @Nullable Object unwrapConnection(DriverCall call) throws SQLException {
-    return ((Class<?>) call.getArgument(0)).isInstance(proxy) ? proxy : executeCall(call);
+    if (((Class<?>) call.getArgument(0)).isInstance(proxy)) {
+      return proxy;
+    }
+    Object driverConnection = executeCall(call);
+    exposedTarget = selectTarget();
+    return driverConnection;
+  }
+
+  /** Makes the next commit or rollback cover what the application does through the driver. */
+  private void beginImplicitTransaction() throws SQLException {
+    if (exposedTarget == null || transaction != null || isAutoCommit) {
+      return;
+    }
+    BranchTarget branch = findBranch();
+    if (exposedTarget.equals(branch != null ? branch : localTarget)
+        && (branch == null || branch.isOpen())) {
+      executeCall(DriverCall.BORROW);
+      Objects.requireNonNull(transaction).isImplicit = true;
+    }
+  }
+
+  /** Precedes a call that writes without an execution. */
+  void beginUnlessAutoCommit(Target target) throws SQLException {
+    if (!isAutoCommit) {
+      executeStatement(target, null, () -> null);
+    }
   }
 
   /** Runs a call of the connection as a statement of the local transaction. */

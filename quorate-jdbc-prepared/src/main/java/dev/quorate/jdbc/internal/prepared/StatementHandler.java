@@ -1,8 +1,11 @@
 package dev.quorate.jdbc.internal.prepared;
 
+import java.io.InputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.sql.Blob;
+import java.sql.Clob;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,9 @@ final class StatementHandler implements InvocationHandler {
       connection.checkEvents(preparedSql);
       return connection.executeStatement(target, statement, () -> call.invokeOn(statement));
     }
+    if (createsLargeObject(call)) {
+      connection.beginUnlessAutoCommit(target);
+    }
     return switch (name) {
       case "equals" -> self == call.arguments()[0];
       case "hashCode" -> System.identityHashCode(self);
@@ -59,6 +65,16 @@ final class StatementHandler implements InvocationHandler {
       }
       default -> call.invokeOn(statement);
     };
+  }
+
+  /** pgJDBC writes a large object when it is bound. */
+  private static boolean createsLargeObject(DriverCall call) {
+    String name = call.method().getName();
+    if (!name.equals("setObject")) {
+      return name.startsWith("set") && name.endsWith("lob");
+    }
+    Object value = call.arguments()[1];
+    return value instanceof Blob || value instanceof Clob || value instanceof InputStream;
   }
 
   void closeStatement() throws SQLException {

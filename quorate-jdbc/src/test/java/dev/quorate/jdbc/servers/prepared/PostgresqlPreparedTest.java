@@ -9,6 +9,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.product.Queries;
@@ -19,14 +20,17 @@ import dev.quorate.jdbc.servers.TestCluster;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.testdatabases.DatabaseProduct;
 import dev.quorate.testdatabases.DatabaseServer;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.rowset.serial.SerialBlob;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.copy.CopyManager;
 import org.postgresql.jdbc.PgConnection;
 
 /** The properties of {@code PREPARE TRANSACTION}, on a server that this test may crash. */
@@ -101,6 +106,35 @@ class PostgresqlPreparedTest {
         });
     assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
     assertThat(readQuantity()).isEqualTo("10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void driverApiFollowsLocalTransactions(boolean isGlobal) throws Exception {
+    execute("CREATE TABLE picture (content oid)");
+    try (GlobalTransaction transaction = instance.beginTransaction();
+        TransactionContext.Scope ignored =
+            isGlobal ? transaction.getContext().bind() : TransactionContext.openLocalScope();
+        Connection connection = instance.dataSource.getConnection()) {
+      connection.setAutoCommit(false);
+      try (PreparedStatement insert =
+          connection.prepareStatement("INSERT INTO picture VALUES (?)")) {
+        insert.setBlob(1, new SerialBlob(new byte[] {7}));
+        insert.executeUpdate();
+      }
+      CopyManager copier = connection.unwrap(PgConnection.class).getCopyAPI();
+      connection.commit();
+      copier.copyIn("COPY stock FROM STDIN", new StringReader("3\t0"));
+      connection.rollback();
+      copier.copyIn("COPY stock FROM STDIN", new StringReader("4\t0"));
+      connection.commit();
+      connection.setAutoCommit(true);
+      copier.copyIn("COPY stock FROM STDIN", new StringReader("5\t0"));
+      transaction.commit();
+    }
+    assertThat(queryStrings("SELECT id FROM stock ORDER BY id"))
+        .containsExactly("1", "2", "4", "5");
+    assertThat(queryStrings("SELECT lo_get(content) FROM picture")).containsExactly("\\x07");
   }
 
   @Test
