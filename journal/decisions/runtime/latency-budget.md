@@ -59,3 +59,37 @@ Without held frames a thread is 90% busy long before it is slow, so utilization 
 | p50 over that with twice the threads | 1.1 | 0.8 | 1.3 | 1.5 | 0.5 | 1.9 | 2.6 | 3.3 |
 
 A node doubles its threads at 0.7 ms. Halving them from a utilization of 46 to 66% gave turns of at most 0.41 ms, and from 77% of 1 ms, so it shrinks below 68%.
+
+That time is processor time. By the wall clock, a thread that was preempted beside busy services also passed 0.7 ms. With 2.5 cores of steal at 18,000/s, the nodes then went from two threads to four, and the p50 from 70 or
+89 ms to 156. With about 27 of 31 cores busy, eight threads waited in run queues, so a further thread only added to them. Scheduler slices of 0.3 ms, set with `sched_setattr` for the nodes and the load, changed nothing.
+
+## Implied votes
+
+A vote that the commit request implies waits up to 2 ms for the connection's next request. That saved 6 to 11% of the segments, and no measurable CPU. It lowered the p50 only with saturated threads: from 44 to 33 ms with
+two threads at 40,000/s. A longer wait would merge more, but the last vote of a checkout would then follow its commit, and cost a message to the home group and back.
+
+## A light load
+
+| `memory`, 300/s, one thread per node; one value per phase | p50 of a checkout (ms) | Nodes' loops | Log threads | Sync, and the wait for its start (µs) |
+|---|---|---|---|---|
+| Unchanged: loops poll for 0.1 ms | 6.4, 6.2, 6.7 | 7,200 | 1,800 | 345, 185 |
+| `busy_poll = false` | 7.7, 7.4 | 4,500 | 1,870 | 335, 175 |
+| Commands that nobody awaits wait 8 ms | 6.8, 6.3 | 6,700 | 1,620 | 355, 175 |
+| The log thread polls for 0.2 ms | 6.2 | 7,000 | 3,140 | 315, 160 |
+| Both, and loops poll for 0.4 ms | 6.5 | 9,000 | 2,660 | 371, 234 |
+
+**The log is busy 70% of the time at 300/s**, with 2,000 syncs per second, so an entry waits 0.18 ms for the sync in progress. The floor has one operation in flight and never does. That wait is 0.35 floors, and a begin
+also includes the late wake-up of the benchmark's arrival thread. Two syncs in flight would remove it. They were not built, because recovery takes a damaged batch before an intact one for corruption.
+
+Polling shortens a checkout by 15% for 0.27 cores per node, and stays.
+
+**Sending from the caller's thread was not built.** In the Spring checkout at 180/s, on 14 cores of a busy machine, a trace gave these medians in µs:
+
+| | Caller to client loop | Frame to reply | Client loop to caller | Nodes' cores |
+|---|---|---|---|---|
+| Unchanged | 62 | 1,570 | 58 | 1.5 |
+| `busy_poll = false` | 64 | 1,570 | 58 | 1.1 |
+| Loops poll for 0.6 ms | 62 | 1,240 | 57 | 2.5 |
+| Log threads too | 60 | 1,940 | 63 | 2.9 |
+
+I expected the client's hand-offs to be most of a wait. The first is 4% of it, and removing it needs a lock around every session and a TLS engine outside of Netty's loop. Polling for 0.1 ms gains nothing at this rate.
