@@ -3,6 +3,7 @@ package dev.quorate.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.protocol.Batching;
+import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.util.List;
@@ -56,6 +57,28 @@ class BatchingTest {
     assertThat(begin.getStatus()).isEqualTo(Status.OK);
     assertThat(stock.lastFrame.hasBatchLevel()).isTrue();
     assertThat(stock.lastFrame.getBatchLevel()).isEqualTo(level);
+  }
+
+  @Test
+  void beginsDoNotWaitForTheSecondEntryOfACommitInTheirBatch() {
+    long transactionId = cluster.begin();
+    stock.lock(transactionId, 1);
+    stock.vote(transactionId, Vote.PREPARED);
+    cluster.runFor(10);
+    TestClient initiator = cluster.connectToHome();
+
+    TestClient.Call begin =
+        initiator.call(
+            (batch, id) -> {
+              batch.addBeginsBuilder().setRequestId(id).setTimeoutMs(TestCluster.TIMEOUT_MS);
+              batch.addDecidesBuilder().setRequestId(id + 1).setTransactionId(transactionId);
+              batch.addBeginsBuilder().setRequestId(id + 2).setTimeoutMs(TestCluster.TIMEOUT_MS);
+            });
+
+    assertThat(begin.getStatus()).isEqualTo(Status.OK);
+    assertThat(initiator.lastFrame.getRepliesList())
+        .extracting(Reply::getStatus)
+        .containsExactly(Status.COMMITTED);
   }
 
   @Test

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client connection at the leader: the resources it attached, and its unsent replies. Under
- * load, a request batch gets one reply frame, when its last reply is ready.
+ * load, a request batch gets one reply frame for its decisions and one for its other requests.
  */
 public final class ClientSession {
   /** With {@link #MAX_ORDER_BYTES_PER_FRAME}, keeps a frame well below the size limit. */
@@ -162,13 +162,16 @@ public final class ClientSession {
 
   /**
    * Notes that a request is answered, or will take long. Sends the replies unless its batch has
-   * more.
+   * more of its kind.
    */
   public void stopAwaitingReply(long requestId) {
     for (AwaitedReplies awaited : incompleteBatches) {
-      if (awaited.tryCountReply(requestId)) {
-        if (awaited.getRemainingCount() == 0) {
-          endRequestBatch(awaited);
+      if (awaited.containsRequest(requestId)) {
+        if (awaited.countReply(requestId)) {
+          sendRepliesIfAny();
+        }
+        if (awaited.isComplete()) {
+          incompleteBatches.remove(awaited);
         }
         return;
       }
