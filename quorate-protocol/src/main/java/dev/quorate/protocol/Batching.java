@@ -21,6 +21,8 @@ public final class Batching {
   public static final int FAST_ROUND_TRIP_US = 500;
 
   private static final int SLOW_ROUND_TRIP_US = 2_000;
+  private static final int MIN_LOOP_REQUESTS_PER_S = 25_000;
+  private static final int FULL_LOOP_REQUESTS_PER_S = 40_000;
   private static final int MIN_TURN_INTERVAL_US = 250;
   private static final int MAX_TURN_INTERVAL_US = 500;
   private static final int TURNS_PER_ROUND_TRIP = 4;
@@ -33,8 +35,20 @@ public final class Batching {
     return fullLimit * Math.max(0, Math.min(level, FULL_LEVEL)) / FULL_LEVEL;
   }
 
-  /** Returns the <em>batch level</em>, which scales the waits of requests and replies. */
-  public static int computeBatchLevel(int loadLevel, int roundTripUs) {
+  /**
+   * Returns the <em>batch level</em>, which scales the waits of requests and replies. They pay
+   * where packets are scarce, and where an event loop has too many requests for a packet each.
+   */
+  public static int computeBatchLevel(int loadLevel, int roundTripUs, int requestsPerLoopPerS) {
+    int excessPerS =
+        Math.max(
+            0, Math.min(requestsPerLoopPerS, FULL_LOOP_REQUESTS_PER_S) - MIN_LOOP_REQUESTS_PER_S);
+    return Math.max(
+        computeNetworkLevel(loadLevel, roundTripUs),
+        FULL_LEVEL * excessPerS / (FULL_LOOP_REQUESTS_PER_S - MIN_LOOP_REQUESTS_PER_S));
+  }
+
+  private static int computeNetworkLevel(int loadLevel, int roundTripUs) {
     int excessUs = Math.max(0, Math.min(roundTripUs, SLOW_ROUND_TRIP_US) - FAST_ROUND_TRIP_US);
     return loadLevel * excessUs / (SLOW_ROUND_TRIP_US - FAST_ROUND_TRIP_US);
   }

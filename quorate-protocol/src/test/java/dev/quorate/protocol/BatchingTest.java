@@ -18,8 +18,16 @@ class BatchingTest {
   })
   void waitsFollowTheLoadAndTheRoundTrip(
       int loadLevel, int roundTripUs, int expectedBatchLevel, long expectedIntervalUs) {
-    assertThat(Batching.computeBatchLevel(loadLevel, roundTripUs)).isEqualTo(expectedBatchLevel);
+    assertThat(Batching.computeBatchLevel(loadLevel, roundTripUs, 2_500))
+        .isEqualTo(expectedBatchLevel);
     assertThat(Batching.computeTurnIntervalNanos(loadLevel, roundTripUs))
         .isEqualTo(1_000 * expectedIntervalUs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25000, 0", "32500, 50", "40000, 100", "2000000000, 100"})
+  void saturatedLoopHoldsFramesOnAFastNetwork(int requestsPerLoopPerS, int expectedBatchLevel) {
+    assertThat(Batching.computeBatchLevel(100, 100, requestsPerLoopPerS))
+        .isEqualTo(expectedBatchLevel);
   }
 }

@@ -18,7 +18,7 @@ final class LoadLevelMeter {
   private static final double DECAY_GAIN = 0.25;
 
   private final LongAdder requestCount = new LongAdder();
-  private double requestsPerS;
+  private volatile double requestsPerS;
   private volatile int level;
 
   /** Any thread may call it. */
@@ -31,10 +31,16 @@ final class LoadLevelMeter {
     return level;
   }
 
+  /** Any thread may call it. */
+  int getRequestsPerS() {
+    return (int) requestsPerS;
+  }
+
   /** Ends an interval. Only one thread may call it. */
   void updateLevel(long intervalNanos) {
     double sample = 1e9 * (double) requestCount.sumThenReset() / (double) intervalNanos;
-    requestsPerS = Math.max(sample, requestsPerS + DECAY_GAIN * (sample - requestsPerS));
+    double previousPerS = requestsPerS;
+    requestsPerS = Math.max(sample, previousPerS + DECAY_GAIN * (sample - previousPerS));
     double share = (requestsPerS - MIN_REQUESTS_PER_S) / (FULL_REQUESTS_PER_S - MIN_REQUESTS_PER_S);
     level = Math.clamp(Math.round(share * Batching.FULL_LEVEL), 0, Batching.FULL_LEVEL);
   }

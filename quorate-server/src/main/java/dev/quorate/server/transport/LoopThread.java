@@ -155,11 +155,13 @@ final class LoopThread implements PeerLinks.Listener {
     // lock's holder more than the pauses do.
     boolean isNetworkFast = roundTripUs < Batching.FAST_ROUND_TRIP_US;
     int loadLevel = context.loadLevel().getLevel();
+    batchLevel =
+        Batching.computeBatchLevel(
+            loadLevel, roundTripUs, context.loadLevel().getRequestsPerS() / allLoops.size());
     if (isNetworkFast && isAnyLockContended()) {
       loadLevel = 0;
       roundTripUs = 0;
     }
-    batchLevel = Batching.computeBatchLevel(loadLevel, roundTripUs);
     eventLoop.setTurnIntervalNanos(Batching.computeTurnIntervalNanos(loadLevel, roundTripUs));
     eventLoop.setPolling(mayPoll && isNetworkFast && loadLevel < MAX_POLLING_LEVEL);
     loops.forEach(loop -> loop.getCore().tick());

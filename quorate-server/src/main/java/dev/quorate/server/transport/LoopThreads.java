@@ -1,5 +1,6 @@
 package dev.quorate.server.transport;
 
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.DataDirectory;
@@ -97,7 +98,8 @@ final class LoopThreads {
     if (threads.getFirst().getPeers().isAnyLinkFailing()) {
       policy.useAllThreads();
     }
-    setThreadCount(policy.updateThreadCount(utilizations, turnsPerS));
+    boolean areFramesHeld = threads.getFirst().getBatchLevel() >= Batching.FULL_LEVEL / 2;
+    setThreadCount(policy.updateThreadCount(utilizations, turnsPerS, areFramesHeld));
   }
 
   /** The first thread always runs a loop, so it knows the peers that the others will need. */

@@ -13,6 +13,11 @@ final class ThreadCountPolicy {
 
   private static final double TARGET_UTILIZATION = 0.95;
 
+  /** Held frames keep the turns of a saturated thread short, so its utilization decides. */
+  private static final double HELD_TARGET_UTILIZATION = 0.8;
+
+  private static final double HELD_MAX_UTILIZATION = 0.85;
+
   /** Less busy threads have long turns only for their timers. */
   private static final double MIN_SLOW_UTILIZATION = 0.5;
 
@@ -54,7 +59,8 @@ final class ThreadCountPolicy {
    * Returns the thread count, given the share of the last interval in which each thread ran turns
    * on a processor, and its turn rate.
    */
-  int updateThreadCount(double[] threadUtilizations, double[] threadTurnsPerS) {
+  int updateThreadCount(
+      double[] threadUtilizations, double[] threadTurnsPerS, boolean areFramesHeld) {
     int loopCount = loopUtilizations.length;
     int[] loopCounts = new int[threadCount];
     for (int index = 0; index < loopCount; index++) {
@@ -77,9 +83,12 @@ final class ThreadCountPolicy {
     boolean isUnderused =
         threadCount > 1
             && longestTurnS <= MAX_TURN_S
-            && SHARED_COST_RATIO * predictMaxUtilization(threadCount - 1) < TARGET_UTILIZATION;
+            && SHARED_COST_RATIO * predictMaxUtilization(threadCount - 1)
+                < (areFramesHeld ? HELD_TARGET_UTILIZATION : TARGET_UTILIZATION);
     underusedIntervalCount = isUnderused ? underusedIntervalCount + 1 : 0;
-    if (longestTurnS > MAX_TURN_S && threadCount < loopCount) {
+    if (areFramesHeld && predictMaxUtilization(threadCount) > HELD_MAX_UTILIZATION) {
+      addThreads(loopCount);
+    } else if (longestTurnS > MAX_TURN_S && threadCount < loopCount) {
       addThreads(longestTurnS > 2 * MAX_TURN_S ? loopCount : Math.min(2 * threadCount, loopCount));
     } else if (underusedIntervalCount == SHRINK_INTERVAL_COUNT) {
       threadCount--;

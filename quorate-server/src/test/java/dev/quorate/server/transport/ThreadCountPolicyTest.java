@@ -10,6 +10,7 @@ class ThreadCountPolicyTest {
 
   private final ThreadCountPolicy policy = new ThreadCountPolicy(LOOP_COUNT);
   private int threadCount = LOOP_COUNT;
+  private boolean areFramesHeld;
 
   @Test
   void loopsShareThreadsSlowlyAndSeparateQuickly() {
@@ -27,12 +28,21 @@ class ThreadCountPolicyTest {
   }
 
   @Test
+  void busyThreadWithHeldFramesIsSplit() {
+    runFor(10_000, 0.1, 0.1, 0.1, 0.1);
+    areFramesHeld = true;
+
+    assertThat(runFor(2_000, 0.24, 0.24, 0.24, 0.24)).isEqualTo(4);
+  }
+
+  @Test
   void threadThatWaitsForAProcessorKeepsItsLoops() {
     runFor(10_000, 0.1, 0.1, 0.1, 0.1);
 
     for (int count = 0; count < 20; count++) {
       assertThat(
-              policy.updateThreadCount(new double[] {0.6, 0, 0, 0}, new double[] {1_000, 0, 0, 0}))
+              policy.updateThreadCount(
+                  new double[] {0.6, 0, 0, 0}, new double[] {1_000, 0, 0, 0}, areFramesHeld))
           .isEqualTo(1);
     }
   }
@@ -87,7 +97,7 @@ class ThreadCountPolicyTest {
           Arrays.stream(demands)
               .map(demand -> demand < 1 ? 3_000 : demand < 1.2 ? 1_000 : 300)
               .toArray();
-      threadCount = policy.updateThreadCount(utilizations, turnsPerS);
+      threadCount = policy.updateThreadCount(utilizations, turnsPerS, areFramesHeld);
     }
     return threadCount;
   }
