@@ -1,16 +1,7 @@
-# Tests changed by the batch level
+# Changed tests: batching
 
-See [batch-level.md](../decisions/runtime/batch-level.md). `FastestQuorumTest` became `SlowReplicaTest`, because every follower now gets each entry at once.
-
-| Test | Change |
-|---|---|
-| `slowerFollowerGetsTheLogInBatchesUntilItIsFaster`, `fullBlockIsNotDeferred`, `commitsDoNotDependOnANodeThatStallsOften`, `leaderWithASlowDiskDefersNoFollower` | They tested when a follower is deferred. `everyFollowerGetsEachEntryAtOnce` replaces them |
-| `stalledDiskOfTheQuorumDelaysOneCommitBriefly` | Now `stalledDiskDelaysNoCommit`, with a bound of 20 ms instead of 35 |
-| `failedFollowerDelaysAReadBriefly` | Now `failedFollowerDelaysNoRead`, with 10 ms instead of 25 |
-| `transferToADeferredFollowerWaitsForNoBatch`, `entriesInFlightDoNotKeepADistantFollowerSelected` | Renamed only. The first needed a change of the leader: without a deferred entry to send, an idle transfer waited for a heartbeat, so the leader now probes its target |
-| `ReplicationTest.entryAndReadShareTwoMessagesWithOneFollower` | Now `...WithEachFollower`, with an exact count instead of a range |
-| `TurnLimiterTest` | Keeps its bounds at the full level, and adds two lower levels |
-
-## Second reading
-
-Every replacement is as strict or stricter. The deleted cases tested only the deferral, and `stalledDiskDelaysNoCommit` covers the leader's own disk.
+| Test | Change | Reason |
+|---|---|---|
+| `BatchLevelMeterTest` | Renamed to `LoadLevelMeterTest`, with the same cases | The batch level now also depends on the round trip |
+| `TurnLimiterTest` | Passes intervals instead of levels, and expects the same turn counts | `Batching` computes the interval, which `BatchingTest` of the protocol module checks |
+| `ThreadCountPolicyTest` | Its model also gives each thread a turn rate. The earlier cases keep their loads and expectations | Threads are [added by the length of their turns](../decisions/runtime/latency-budget.md#the-thread-count) |

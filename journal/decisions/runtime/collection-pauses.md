@@ -26,3 +26,14 @@ them either, so the host had to supply each page. The old generation grows for a
 | **A thread that allocates and drops arrays of one region** | Chosen. G1 places them where it will promote next, and frees them in the next young collection |
 
 `HeapPreToucher` keeps 1/32 to 1/16 of the heap touched ahead of the old generation, which costs up to 150 MB of resident memory. It starts after the first collection, so an idle node pays nothing.
+
+## Result
+
+One run with SQLite at 18,000/s, the first on a new machine, in which one of the three nodes had no such thread. Each node collected six times in the measured phases.
+
+| Node | Pauses: p50, maximum (ms) | Mean system time (ms) |
+|---|---|---|
+| Without the thread | 17.8, 28.1 | 43 |
+| With it | 6.8, 9.9 and 5.8, 11.0 | 2 and 5 |
+
+With `memory` at 40,000 to 140,000/s, pauses still have a p50 of 8 or 9 ms and a maximum of 17 to 27, with little system time. The first pass through the young generation also meets new pages, in the event loops.

@@ -46,8 +46,18 @@ tables do not. The p99 of so short a phase depends on whether it met a collectio
 | A controller that raises the level while the round trip exceeds its long-term minimum | Not built. It needs a minimum that survives route changes, and it would oscillate |
 | **The request rate, times a ramp over the round trip from 0.5 to 2 ms** | Chosen |
 
-The round trip between loops was 0.11 to 0.44 ms on loopback while the threads kept up, and 0.8 to 1.8 ms when one was saturated. So one signal covers distance, a queue in the network and a shortage of
-processors, and its feedback is negative. Separate machines with a round trip of 2 ms or more keep the waits that were tuned on them.
+The round trip between loops was 0.11 to 0.44 ms on loopback while the threads kept up, and 0.8 to 1.8 ms when one was saturated. So I expected one signal to cover distance, a queue in the network and a shortage of
+processors, with negative feedback. Separate machines with a round trip of 2 ms or more keep the waits that were tuned on them.
+
+**It missed the shortage of processors.** With four saturated threads per node, some ping of 16 still meets a short turn. So the level also rises between 25,000 and 40,000 requests/s per loop, which is 50,000 to 80,000
+checkouts/s on three nodes. The thresholds come from this run, and were not measured in place.
+
+| `memory`, no steal; p50, p99 (ms); segments | 40,000/s | 80,000/s | 140,000/s |
+|---|---|---|---|
+| By the round trip alone, which was at most 0.27 ms | 16.6, 31 and 15.3, 27; 18 | 28.9, 58; 12 | 76.6, 140; 5.5 |
+| Full level | | 29.2, 48; 5.7 | 43.1, 74; 2.6 |
+
+That run also has a change of the benchmark: ten load threads at 40,000/s. The earlier six were saturated, and the same rate then had a p50 of 24 to 35 ms in other runs.
 
 ## The thread count
 
@@ -62,6 +72,28 @@ A node doubles its threads at 0.7 ms. Halving them from a utilization of 46 to 6
 
 That time is processor time. By the wall clock, a thread that was preempted beside busy services also passed 0.7 ms. With 2.5 cores of steal at 18,000/s, the nodes then went from two threads to four, and the p50 from 70 or
 89 ms to 156. With about 27 of 31 cores busy, eight threads waited in run queues, so a further thread only added to them. Scheduler slices of 0.3 ms, set with `sched_setattr` for the nodes and the load, changed nothing.
+
+While frames are held, a saturated thread's turns stay short, because its clients send less often. The utilization of 85% from [shared threads](shared-threads.md) then decides, as before.
+
+## Slow networks
+
+**`checkout.toml` does not pass on a 1 ms link.** With `memory`, TLS and six link threads, under 0.6 cores of steal; p50, p99 (ms); segments:
+
+| | 10,000/s | 20,000/s | 40,000/s |
+|---|---|---|---|
+| The rule, at a level of about 60% | 42, 76; 22 | 60, 88; 11 | 77, 115 and 69, 166; 4 and 6 |
+| Nothing held | 38, 173; 24 | 181, 625; 19 | 365, 837; 13 |
+| Level 15% | | | 61, 150; 14 |
+| Level 100% | | 61, 105; 11 | 72, 133; 6 |
+| No held replies | | | 94, 264; 9 |
+| Turns 0.15 ms apart | | | 57, 98; 10 |
+
+The floor of a wait was 3.0 ms there, and a checkout is about 16 round trips and seven syncs, or 22 ms. Without holds the emulated link collapses somewhere between 370,000 and 570,000 segments/s. With them a connection has
+one frame in flight, so each wait takes 1.5 response times. A p99 of 50 ms needs a link that carries about 700,000 packets/s, or fewer connections.
+
+On separate machines with a round trip of 2.6 ms, a begin took 21 ms. Its reply was held for the commits of its frame, which take two entries, and the next frame waited for that reply. Decisions now get a reply frame of their own.
+
+I suspected BBR's pacing, which is the default on these machines. Its connections never left their start-up phase, and Reno gave the same p50 on a 2.6 ms link: 176 and 213 ms against 171 and 220, on a busy machine.
 
 ## Implied votes
 
