@@ -107,6 +107,7 @@ These are separate processes that ran at once. The cost still grows with the gro
 | Option | Result |
 |---|---|
 | Holding an outcome's acknowledgement for the channel's next message, again | 17% fewer messages at 9,000/s, and 49.0 µs for 48.7. Removed |
+| Bit masks instead of an object per received delivery | 47.9 µs for 47.7 at 12,000/s. The cost is the first touch of the channel. Removed |
 | The parallel collector, which has no write barrier | 6% less, but it was rejected for its full collections |
 | Less inlining, to shorten the warm-up | About 30% slower afterwards, in one run |
 | Own codecs for requests, replies, messages and entries | Protocol Buffers are 8% of a node in five places, of which half could go. Not built |
