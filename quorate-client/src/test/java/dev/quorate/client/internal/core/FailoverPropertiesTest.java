@@ -82,6 +82,18 @@ class FailoverPropertiesTest {
     assertThat(cluster.connections).as("two per replica").hasSize(6);
   }
 
+  @Property(tries = 10, seed = "20")
+  void handshakeThatWaitsForOthersStartsNoFurtherOne(@ForAll long seed) {
+    cluster = new MockCluster(seed);
+    client = cluster.connectClient(MockCluster.createConfig(), 0);
+    cluster.connections.clear();
+    cluster.delayHandshakes(3_900);
+
+    assertThat(cluster.runUntilDone(client.queryOutcomeAsync(TransactionIds.create(0, 1))))
+        .isCompleted();
+    assertThat(cluster.connections).hasSize(1);
+  }
+
   @Property(tries = 10, seed = "9")
   void standbyLearnsTheWitnessedPositionBeforeItServes(@ForAll long seed) {
     cluster = new MockCluster(seed);

@@ -44,6 +44,9 @@ final class MockCluster implements ClientEnvironment {
   long oneWayDelayNanos = 200_000;
   long handshakeNanos;
 
+  /** Until then, the nodes are completing the handshakes of other clients of the process. */
+  private long otherHandshakesEndNanos = Long.MIN_VALUE;
+
   /** The part of a handshake for which all connections share one processor. */
   long handshakeCpuNanos;
 
@@ -231,6 +234,12 @@ final class MockCluster implements ClientEnvironment {
     return topology.build();
   }
 
+  /** Makes each handshake wait {@code delayMs} for those of other clients. */
+  void delayHandshakes(long delayMs) {
+    handshakeNanos = MILLISECONDS.toNanos(delayMs);
+    otherHandshakesEndNanos = nowNanos + handshakeNanos;
+  }
+
   final class MockConnection implements Connection {
     final int nodeId;
     final Hello hello;
@@ -265,6 +274,11 @@ final class MockCluster implements ClientEnvironment {
     @Override
     public void close() {
       isClosed = true;
+    }
+
+    @Override
+    public boolean isDelayedByOtherHandshakes() {
+      return nowNanos < otherHandshakesEndNanos;
     }
 
     private ReplyBatch createReplies(RequestBatch requests) {
