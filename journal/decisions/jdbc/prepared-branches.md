@@ -45,3 +45,45 @@ would find only the outcome. Receipts name the resources instead, and the client
 
 **A wrong guess.** It seemed that every style of `TransferTest` would carry over. A lock of the application around a local transaction does not: it is freed while the write is
 invisible, as with any XA transaction manager. The guide states it first.
+
+## Phase two
+
+The first version took and freed its fence, stored two checkpoints and deleted witnesses in every batch. At moderate rates a batch has one or two commits, so that was most of its work.
+
+| Change | Effect |
+|---|---|
+| On MySQL, delete witnesses by a join on the primary key | A condition on the key, even with `FORCE INDEX`, scanned the small table. It waited 1 s for the witnesses of prepared branches, whose commits were queued behind it. The checkout's p50 was 2.4 to 5 s at 100 to 140/s, and 39 ms with all changes of this table. Only a load run showed it |
+| Delete witnesses once a second, and store only the final checkpoint | Three syncs fewer per batch. A crash leaves up to a second of rows |
+| Keep the fence for 100 ms | Three statements fewer per batch |
+| On PostgreSQL, store position and checkpoint with one statement | One sync fewer per batch, also for undo records |
+
+The last three were not timed separately.
+
+## Costs
+
+One run on 14 cores of a busy host, with fsync on, over loopback, at `--time-scale 0.6`:
+
+| | No coordinator | Prepared | Seata | Target |
+|---|---|---|---|---|
+| PostgreSQL CPU at 140/s (ms) | 2.71 | 4.41, or 1.63 times | 4.50 | 1.5 times: **missed** |
+| MySQL CPU (ms) | 2.68 | 4.70, or 1.75 times | 4.12 | 1.5 times: **missed** |
+| p50 (ms) | 10.5 | 27 | 46 | |
+| Highest rate (/s) | 2,630 | 645; its best step had 784 | 760, its best step | Above Seata's: **missed** |
+| One hot row (/s) | | 47 | | |
+
+An earlier run of prepared mode alone reached 565/s, with a best step of 760. A prototype without checkpoints, timeouts or a coordinator had needed 1.27 times the bare CPU on PostgreSQL, and 1.09 on MySQL.
+Profiles of both servers are flat, and their top entry is the context switch, so the cost follows the round trips and syncs. A checkout has 32.6 round trips in phase one instead of 21.1, and each branch has two syncs and a share of its batch's checkpoint.
+These remain to be tried:
+
+- MySQL takes seven commands per branch. With `allowMultiQueries` they would be two round trips.
+- The checkpoint's query could share the begin on PostgreSQL, and be repeated only if the registration reports a later one.
+- MySQL stores a batch's position and checkpoint with two syncs, because it refuses to update a primary key in a self-join.
+- Each statement inspects the stack for a future's stage, because nothing tells a write from a query.
+
+## Faults
+
+`check-shipping` found that a restarted service hung. Its startup ran `CREATE INDEX IF NOT EXISTS`, which waited for a branch that the killed instance had prepared, and phase two started only after the migration.
+It now starts first if such a branch exists. After that fix, 20 faults at 25 requests/s gave no violation in 5,009 requests with all databases prepared, and none in 4,734 with undo records in the Java services.
+
+Two tests passed with their mechanism removed. One swallowed its own timeout, and now asserts the duplicate key. The other showed that a background claim after an outage was needless, because the group
+sends an unclaimed instance empty batches, so that code was deleted.
