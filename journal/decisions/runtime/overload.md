@@ -128,6 +128,14 @@ interval doubled the window and restarted the three intervals that shrinking nee
 | Instead of inheriting, a frame's delay counts for as long again | 3 of 201: a long turn may send no frame |
 | The gap between two calls of the window counts too | 0 of 300 |
 
+## A client that falls behind its callers
+
+On separate machines, a load process lost 45% of its processor time, and never refused a begin. Its open transactions grew to 1.35 million in 25 s, and a begin took 17 s. The client's mailbox has no bound, and its turns do,
+so the tick stayed punctual and no leader saw a delay. The decisions waited behind the begins.
+
+The client now measures how long a begin waits for its loop. If that is over 1 s for a whole second, it throttles as after a leader's refusal, until the wait has been under 100 ms for a second. The begins of a pause arrive together, so a pause
+refuses nothing. Reporting that wait to the leader was rejected, because it would close the window of the healthy clients too. The cause was found by reading the code, and the fix ran only on virtual time. It does not measure deferred and keyed begins.
+
 ## A slow disk
 
 The design claimed that its signal has no disk in it. A simulated service at 75% of its capacity, with 200 ms added to every node's disk, had three quarters of its callers refused in two seeds of three.

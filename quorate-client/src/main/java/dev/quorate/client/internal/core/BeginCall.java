@@ -21,6 +21,8 @@ class BeginCall extends FutureCall<GlobalTransaction> {
 
   private final int timeoutMs;
   private int currentGroupId = ANY_GROUP;
+  private long submitNanos;
+  private boolean isQueued;
   private boolean isSent;
   private int sentTimeoutMs;
 
@@ -35,8 +37,9 @@ class BeginCall extends FutureCall<GlobalTransaction> {
 
   /** Hands the call to the event loop, or refuses it in the calling thread. */
   CompletableFuture<GlobalTransaction> submitUnlessThrottled() {
-    QuorateException refusal =
-        dispatcher.getBeginThrottle().tryStartBegin(dispatcher.getEnvironment().getTimeNanos());
+    submitNanos = dispatcher.getEnvironment().getTimeNanos();
+    isQueued = true;
+    QuorateException refusal = dispatcher.getBeginThrottle().tryStartBegin(submitNanos);
     return refusal == null ? submitTo(dispatcher) : CompletableFuture.failedFuture(refusal);
   }
 
@@ -50,6 +53,12 @@ class BeginCall extends FutureCall<GlobalTransaction> {
 
   @Override
   void routeToGroup(Dispatcher dispatcher, long nowNanos) {
+    if (isQueued) {
+      isQueued = false;
+      dispatcher
+          .getBeginThrottle()
+          .recordLoopWait(TimeUnit.NANOSECONDS.toMillis(nowNanos - submitNanos), nowNanos);
+    }
     moveTo(dispatcher.getHomeGroupSelector().selectSession(nowNanos), nowNanos);
   }
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the home group refuses some, it bounds the unanswered ones and refuses the excess in the
  * calling thread. Otherwise waking the callers that retry would saturate the event loop, whose
- * delay would keep the admission window closed.
+ * delay would keep the admission window closed. It does the same while the loop itself falls behind
+ * the callers, which no leader can see.
  *
  * <p>It also counts the backlog: the begins that an outage or a pause of this process has delayed.
  * To a leader they look like an overload, and only the client knows that their rate was accepted
@@ -24,13 +25,23 @@ final class BeginThrottle {
   /** The time constant of the backlog's decay. Services drain it with their spare capacity only. */
   private static final double BACKLOG_LIFETIME_MS = 10_000;
 
+  private static final String LOOP_OVERLOAD_MESSAGE =
+      "The client's event loop cannot keep up with its begins; give the process more processor"
+          + " time, or spread the load over more clients";
+
   private int inFlightCount;
   private long lastActivityMs;
   private long intervalIndex;
   private int successCount;
   private int previousSuccessCount;
   private long overloadEndMs = Long.MIN_VALUE;
+  private long loopOverloadEndMs = Long.MIN_VALUE;
   private long failureEndMs = Long.MIN_VALUE;
+
+  // The first and the latest of the consecutive begins that were late at the event loop.
+  private long firstLateMs;
+  private long lastLateMs = Long.MIN_VALUE;
+
   private String refusalMessage = "";
   private boolean isRateAccepted;
   private boolean isOutageEnding;
@@ -58,6 +69,27 @@ final class BeginThrottle {
     isOutageEnding |= waitMs >= Timeouts.FAILOVER_MS;
     if (isOutageEnding && isRateAccepted) {
       backlogCount++;
+    }
+  }
+
+  /**
+   * Records that the event loop has taken a begin {@code waitMs} after its call. Begins that stay
+   * late are an overload, whereas those of a pause all arrive together.
+   */
+  synchronized void recordLoopWait(long waitMs, long nowNanos) {
+    long nowMs = NANOSECONDS.toMillis(nowNanos);
+    boolean isOverloaded = nowMs < loopOverloadEndMs;
+    if (waitMs < (isOverloaded ? AdmissionWindow.INTERVAL_MS : AdmissionWindow.HISTORY_MS)) {
+      lastLateMs = Long.MIN_VALUE;
+      return;
+    }
+    if (lastLateMs < nowMs - waitMs) {
+      firstLateMs = nowMs; // It was called after the previous late one had left the queue.
+    }
+    lastLateMs = nowMs;
+    if (isOverloaded || nowMs - firstLateMs >= AdmissionWindow.HISTORY_MS) {
+      startOverload(LOOP_OVERLOAD_MESSAGE, nowMs);
+      loopOverloadEndMs = overloadEndMs;
     }
   }
 
@@ -94,10 +126,14 @@ final class BeginThrottle {
     inFlightCount--;
     failureEndMs = NANOSECONDS.toMillis(nowNanos) + AdmissionWindow.HISTORY_MS;
     if (failure.getCode() == ErrorCode.OVERLOADED) {
-      overloadEndMs = NANOSECONDS.toMillis(nowNanos) + AdmissionWindow.HISTORY_MS;
-      refusalMessage = String.valueOf(failure.getMessage());
-      isRateAccepted = false;
+      startOverload(String.valueOf(failure.getMessage()), NANOSECONDS.toMillis(nowNanos));
     }
+  }
+
+  private void startOverload(String message, long nowMs) {
+    overloadEndMs = nowMs + AdmissionWindow.HISTORY_MS;
+    refusalMessage = message;
+    isRateAccepted = false;
   }
 
   private void advanceInterval(long nowMs) {

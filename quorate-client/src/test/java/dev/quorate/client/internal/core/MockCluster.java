@@ -47,6 +47,9 @@ final class MockCluster implements ClientEnvironment {
   /** Until then, the nodes are completing the handshakes of other clients of the process. */
   private long otherHandshakesEndNanos = Long.MIN_VALUE;
 
+  /** How long a task waits for the event loop. */
+  long loopDelayNanos;
+
   /** The part of a handshake for which all connections share one processor. */
   long handshakeCpuNanos;
 
@@ -176,7 +179,7 @@ final class MockCluster implements ClientEnvironment {
 
   @Override
   public void execute(Runnable task) {
-    schedule(0, task);
+    schedule(loopDelayNanos, task);
   }
 
   @Override

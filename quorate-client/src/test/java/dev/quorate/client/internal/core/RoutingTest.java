@@ -40,6 +40,32 @@ class RoutingTest extends ClientFixture {
     assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
   }
 
+  /** A turn takes 4,096 tasks, so the loop serves about half of these begins. */
+  @Test
+  void eventLoopThatFallsBehindRefusesBeginsUntilItHasCaughtUp() {
+    cluster.loopDelayNanos = TimeUnit.MILLISECONDS.toNanos(500);
+    CompletableFuture<?> lastBegin = CompletableFuture.completedFuture(null);
+    for (int index = 0; index < 10 && !lastBegin.isCompletedExceptionally(); index++) {
+      cluster.runFor(500);
+      lastBegin = startBegins(8_000).get(7_999);
+    }
+    assertThat(lastBegin).isCompletedExceptionally();
+    assertThat(getFailure(lastBegin).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+
+    cluster.loopDelayNanos = 0;
+    cluster.runFor(2_000);
+    assertThat(startBegins(1_000)).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void pausesOfTheEventLoopCauseNoRefusal() {
+    cluster.loopDelayNanos = TimeUnit.SECONDS.toNanos(2);
+    for (int index = 0; index < 3; index++) {
+      assertThat(startBegins(1_000)).noneMatch(CompletableFuture::isDone);
+      cluster.runFor(2_100);
+    }
+  }
+
   @Test
   void retriesOfRefusedBeginsDoNotReachTheEventLoopUntilTheOverloadEnds() {
     cluster.scripts[0].beginStatus = Status.OVERLOADED;
