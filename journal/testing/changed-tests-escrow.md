@@ -21,3 +21,9 @@ column that the statement does not assign, which no test covered; see [testing-h
 `check_lock_exclusion` still counted a credit as a write lock, and reported 115 overlaps in one run. Each was between a credit and another reservation, which is the purpose of the change.
 A credit now counts as a reservation, so it still may not overlap a write lock. The exclusion existed to keep debits from spending undecided credits, and `check_credit_spending` now checks that directly,
 with a corruption of its own. In the same record, 47 debits ran beside an undecided credit, and none spent it.
+
+## The order of two followers
+
+`CombinedDebitTest#sumOfTheFollowersMustLeaveRoomForEachGuard` timed out once at a load average near 100, with one lock still held. It expected the second follower's guard to fail, which holds only if the first follower runs before it.
+Followers run in any order once their leader has stalled for 1 s, and the other order is a valid success. That is the probable cause; the log does not show the order. Both followers now have the guard, so exactly one must fail with 40001 in either order,
+and the final stock is the same as before.

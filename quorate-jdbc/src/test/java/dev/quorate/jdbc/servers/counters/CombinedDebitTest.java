@@ -196,10 +196,17 @@ final class CombinedDebitTest {
   /** Each guard holds for the row that the leader leaves, but not after the other follower. */
   @Test
   void sumOfTheFollowersMustLeaveRoomForEachGuard() throws Exception {
-    List<Buyer> buyers = runGroup(List.of(new Buyer(4, 0), new Buyer(2, STOCK - 5)), () -> {});
+    // Only the first of the two passes its guard, in whichever order they run.
+    List<Buyer> buyers =
+        runGroup(List.of(new Buyer(4, STOCK - 5), new Buyer(4, STOCK - 5)), () -> {});
+    createWait().until(() -> buyers.get(2).hasSucceeded() || buyers.get(3).hasSucceeded());
+    int failingIndex = buyers.get(2).hasSucceeded() ? 3 : 2;
 
-    commitOthers(buyers, 3);
-    assertThatThrownBy(buyers.get(3).work::join).cause().extracting("SQLState").isEqualTo("40001");
+    commitOthers(buyers, failingIndex);
+    assertThatThrownBy(buyers.get(failingIndex).work::join)
+        .cause()
+        .extracting("SQLState")
+        .isEqualTo("40001");
     assertSold(1 + 1 + 4);
   }
 
@@ -503,6 +510,10 @@ final class CombinedDebitTest {
                 endingThread = Thread.currentThread();
                 ending.runAction(connection);
               });
+    }
+
+    boolean hasSucceeded() {
+      return work.isDone() && !work.isCompletedExceptionally();
     }
 
     boolean isWaitingOrDone() {
