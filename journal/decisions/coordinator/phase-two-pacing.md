@@ -79,3 +79,30 @@ CPU of the PostgreSQL process that applies phase two, in µs per commit; interva
 
 A batch costs 1.2 to 1.5 ms almost regardless of its size, so only their number matters. I suspected that a plan cached for the empty undo table would scan it later.
 With `enable_seqscan` off, the cost was the same within 7% at both rates, over 16 s at the higher one, so that setting is not used.
+
+## Sizing the window by the reported apply time
+
+**Problem.** Under load a backlog [still grew](../../measurements/peak-rate.md). A batch's latency includes the waits of four messages: the batch, the leader check, its reply and the report.
+On a busy instance those vary by more than the window's target of 15 ms, so the window stayed near its minimum.
+
+**Decision.** The client reports the time from calling the handler to its result, and the window follows that. The latency stands in for it only for a client of release 0.3.
+`PhaseTwoTest.windowFollowsTheReportedApplyTimeWhileTheLatencyVaries` fails without it.
+
+The runs have one SQLite database with audit triggers, and 6,000 branches/s of which a third roll back. Phase two is blocked for 30 s, which leaves 185,000 branches. The load continues;
+loopback, fsync on, one run each.
+
+| Version | Machine | Drain (s) | p99 during the drain (ms; the limit is 100) |
+|---|---|---|---|
+| By latency | 7 cores of a busy machine | 18.1 | Not noted |
+| By apply time, at the same time | 7 other cores | 19.3 | Not noted |
+| With cheaper branches and [a shared claim](../undo/combined-undos.md) | 32 idle cores | 10.7 | 127 |
+| The same | 7 cores of a busy machine | 10.7 | 498 |
+| The same with a target of 8 ms, and the messages' time counted as the pause, at the same time | 7 other cores, which were overloaded before the drain | 19.9 | 657 |
+
+**No run separates a gain of this change.** In the first pair the database's loop was about 90% busy, with 22% in phase two, so CPU and not the window limited the drain.
+
+The run on idle cores includes 2 s of slow start, and its net rate after that is about 20,000 branches/s. That extrapolates to about 180 s for 3.6 million, without any margin
+and with a twentieth of the rows. `database_outage.toml` itself was not run with these changes.
+
+The p99 misses its limit. On a saturated loop, a branch waits for two or three turns that each contain a batch. So a smaller target should shorten the tail at the same drain rate.
+Its only run is the last row, which cannot show that, so the target stays at 15 ms.
