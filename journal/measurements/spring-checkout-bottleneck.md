@@ -39,7 +39,7 @@ The benchmark measures directly after its highest limit, so this probably explai
 All 157 failures of A were `LOCK_QUEUE_FULL` on stock rows, which is a correct 40001. The hottest product is in 0.95% of the carts, or 17 per second, and its lock lasts for the
 rest of a checkout, about 60 ms at the peak. So that row is saturated too.
 
-The example's participants do not handle the exception. A trial handler that answers 409 passed `CheckoutTest`, and is not merged yet. Its effect on the recompilation was not measured.
+The example's participants did not handle the exception. `ConflictResponses` now answers 409. Its effect on the recompilation was not measured.
 
 ## The rate
 
@@ -107,3 +107,38 @@ Half of Seata's p50 is 22 ms in the first run, whose bare checkout took 8.4. Tha
 `docs/reference/performance.md` has the medians. Over Seata in the same run, the rate was 3.10, 2.47 and 2.48, the p50 0.71, 0.77 and 0.63, and the p99 0.71, 0.68 and 0.57. Seata was unusually slow in the first.
 Runs of 5c106b41 alternated with them, but without the part `rate` and its long warm-up. Their counts compare (44.4 round trips, 16 waits), and their p50 of 126 to 262 ms does not.
 Its earlier, fully warmed medians were 1,000/s, a p50 of 96 ms, and 9.34, 8.57 and 4.74 ms of CPU in the services, PostgreSQL and MySQL. Release 0.2 had 2,270/s and 34 ms.
+
+## After the changes to the stock branch
+
+[Preparing on the server](../decisions/jdbc/server-prepared-writes.md) and [overlapping the lock request](../decisions/jdbc/overlapped-lock-request.md) shortened the stock branch by 28% at a low rate, and by 15% at the peak.
+Two single runs on 32 cores followed, over loopback with fsync and without Seata. **The host disturbed both, so they show neither a gain nor a loss of rate or latency.** No audit found a violation.
+
+| No coordinator; Quorate; ratio | First run | Second run |
+|---|---|---|
+| Seconds that the virtual CPUs waited for the host, in about 260 s | 2,984 | 682 |
+| Highest rate (/s) | 1,490; 615; 0.41 | 4,080; 1,150; 0.28 |
+| p50 at 320/s (ms) | 13.9; 49.5 | 9.3; 34.4 |
+| MySQL's CPU (ms) | 2.22; 3.25; 1.46 | 2.12; 3.62; 1.71 |
+| PostgreSQL's CPU (ms) | 2.03; 3.25; 1.61 | 1.92; 3.48; 1.81 |
+| The same with the large catalog | | 1.69; 3.39; 2.00 |
+| The services' CPU at the peak (ms) | 3.81; 8.56; 2.25 | 2.39; 7.17; 3.00 |
+| With 20 page reads (/s) | 547; 493; 0.90 | 1,430; 586; 0.41 |
+| Coordinator waits that blocked | 6.91 | 6.45 |
+
+There are still seven requests. One whose reply arrives during its update does not block.
+
+In the second sandbox, once the host was quiet, `scripts/bench-jdbc --workloads New-Order --repeats 25` gave these medians, with the worst ratio in parentheses. They still include compilation.
+
+| Bare; wrapped (ms); ratio | PostgreSQL | MySQL |
+|---|---|---|
+| Default | 5.2; 26.2; 5.16 (6.53) | 14.8; 41.9; 2.87 (3.37) |
+| Provisional results | 5.9; 20.1; 3.61 (4.25) | 14.9; 32.1; 2.17 (2.73) |
+
+**What remains.**
+
+| Cost | Finding |
+|---|---|
+| The services' CPU | The profile is flat. Stack walks take 9.7%, the clients' I/O threads 4.8%, and no other method of the wrapper 1% by itself. Caching digests, reflective lookups and statement text, and skipping the analysis of unchanged foreign keys, address about 2.5% of it; their gain was not measured. An anchor at a participant's method would save about 0.6% |
+| PostgreSQL | In the server's log, per checkout: three undo inserts 0.38 ms, two image queries 0.18, the record lock 0.15, three namespace checks 0.11, three idle timeouts 0.05, and phase two 0.04. Merging the last two checks would save under 2%, and was not built |
+| Page reads | A query keeps its connection during its check, so reads and branches share the stock service's 64. HikariCP's hand-off to waiters appears in the profile, which suggests that the pool is the limit. Releasing the connection first needs a copy of each result, and was not built |
+| New-Order on PostgreSQL | Each of its 11 locking reads waits for a grant before its query |

@@ -16,6 +16,23 @@ A hint is stored only if it predicts the row's locks and marks exactly, because 
 Safety does not depend on the prediction. The step still confirms the locks of what it has written, which then normally sends nothing. The number of requests and log records is unchanged.
 A wrong hint costs one request and a surplus lock, or one replay if that lock is taken.
 
+## What each change gained
+
+A temporary patch gave each branch of one deployment a random variant, so that all met the same noise. It ran `scripts/bench-checkout` once on 14 cores of a busy host, over loopback with fsync,
+and the audit found no violation. The figures are medians of 3 s, from the stock branch's first write to its vote. The hints had seen only 29,000 checkouts, and 40% of the updates had one.
+
+| Variant | At 131/s, in ms | At 783/s, in ms | The request thread's CPU at 783/s, in µs |
+|---|---|---|---|
+| As before | 8.57 | 26.3 | 1,411 |
+| [Prepared on the server](server-prepared-writes.md) | 7.41 | 24.6 | 1,149 |
+| Also the request during the update | 6.47 | 23.1 | 1,176 |
+| Also the hints | 6.17 | 22.3 | 1,191 |
+| The wallet's branch, which no variant affects: lowest and highest | 4.46, 4.75 | 15.1, 15.5 | 651, 666 |
+
+So the hints' gain at the low rate is within the noise of one interval. Their variant was the fastest in each of the last 12 intervals.
+
+## Other options
+
 | Option | Verdict |
 |---|---|
 | Overlapping a `SELECT ... FOR UPDATE` by primary key with its request | Not built. The query could block on the holder's database lock, where the coordinator detects no deadlock |
