@@ -165,13 +165,14 @@ public final class ClientSession {
    * more of its kind.
    */
   public void stopAwaitingReply(long requestId) {
-    for (AwaitedReplies awaited : incompleteBatches) {
+    for (int index = 0; index < incompleteBatches.size(); index++) {
+      AwaitedReplies awaited = incompleteBatches.get(index);
       if (awaited.containsRequest(requestId)) {
         if (awaited.countReply(requestId)) {
           sendRepliesIfAny();
         }
         if (awaited.isComplete()) {
-          incompleteBatches.remove(awaited);
+          incompleteBatches.remove(index);
         }
         return;
       }
