@@ -93,6 +93,17 @@ one frame in flight, so each wait takes 1.5 response times. A p99 of 50 ms needs
 
 On separate machines with a round trip of 2.6 ms, a begin took 21 ms. Its reply was held for the commits of its frame, which take two entries, and the next frame waited for that reply. Decisions now get a reply frame of their own.
 
+| `memory`, 10,000/s at scale 0.25, 2.6 ms link, 14 cores; one value per phase | p50 (ms) | p99 (ms) | Segments |
+|---|---|---|---|
+| One reply frame per request frame, two threads | 116, 118 | 157, 160 | 4.7 |
+| **Decisions answered apart** | 107, 108 | 147, 147 | 5.5 |
+| The same two with one thread | 123, 110 against 110, 106 | 168, 149 against 153, 146 | 3.5 against 4.2 |
+| Apart, and turns 0.25 ms apart | 102, 97 | 163, 144 | 7.6 |
+| Apart, and frames at most 0.6 response times apart | 95, 93 | 136, 143 | 7.1 |
+| The same with 0.35 | 79 | 105 | 11.0 |
+
+The last two rows are the next step, and were not kept: this link had spare capacity. On the separate machines, before decisions were answered apart, a cap of 3 ms on the hold gained nothing.
+
 I suspected BBR's pacing, which is the default on these machines. Its connections never left their start-up phase, and Reno gave the same p50 on a 2.6 ms link: 176 and 213 ms against 171 and 220, on a busy machine.
 
 ## Implied votes
@@ -125,3 +136,14 @@ Polling shortens a checkout by 15% for 0.27 cores per node, and stays.
 | Log threads too | 60 | 1,940 | 63 | 2.9 |
 
 I expected the client's hand-offs to be most of a wait. The first is 4% of it, and removing it needs a lock around every session and a TLS engine outside of Netty's loop. Polling for 0.1 ms gains nothing at this rate.
+
+## A failover
+
+`memory` on 14 cores of a busy machine, with the power loss of a leader; one run each. Neither had a safety violation, and every undecided transaction committed.
+
+| Checkouts/s | p50 of the run (ms) | Longest begin (ms) | Longest outage (ms) | `failover_p99_ms` |
+|---|---|---|---|---|
+| 12,000 | 24 | 331 | 371 | 424 |
+| 20,000, which saturated those cores | 240 | 1,620 | 852 | 1,595 |
+
+In the second run the elections ended after 0.3 s, so the rest is probably the backlog. It was not traced, and no failover was measured at 40,000/s.
