@@ -30,7 +30,12 @@ With 192 groups, `overload` committed 25,000, 23,100, 38,000 and 37,800 per seco
 | `failover_undecided` | 0d40ab26, 16, 0.5 | Longest begin 903 ms, and all eligible ones of 338,000 undecided transactions commit | A p99 of 452 ms, for 50 |
 | `failover_undecided` | ff820713, 14, 0.4 | The load ended, but a time limit stopped the checks | Unknown; it would miss the p99 |
 | `deadlock_and_timeout_storm` | 0d40ab26, 16, 0.5 | Every unrelated checkout commits, and each lock order 423/s in the storm | Shares of 0.78 and 0.79 for the two orders, for 0.8; an unrelated p99 of 102 ms, for 75 |
+| `deadlock_and_timeout_storm` | 2227cc82, 16, 0.5 | Every unrelated checkout commits, and each lock order 240/s in the storm | Shares of 0.44; their p99s of 570 and 580 ms, for 500; an unrelated p99 of 111 ms |
+| `flash_sale --reservable` | 2227cc82, 16, 0.5 | Every eligible sale commits: 4,854/s at a p99 of 81 ms | Unrelated p99s of 101 ms before the sale and 83 ms in it, for 50 |
 | `flash_sale --reservable` | 10 cores at a load average of 70, 0.025 | Every eligible sale commits: 4,839/s at a p99 of 96 ms | Unrelated p99s of 55 and 94 ms, for 50 |
+
+The host withheld 3.2 of 32 cores on average during the second storm, and 0.2 during the first. The share of contended transactions follows the time for which they hold their rows, so that may explain its fall.
+A longer wait in the later build is not excluded.
 
 The history of the second `failover_undecided` shows where its tail is. The p99 of a second is about 100 ms before the fault, with young collections of 25 to 130 ms. It is 0.9 s at the kill, 0.5 s while the node replays its log,
 and 1.3 to 1.6 s for two seconds when three groups return to the cold node within 1.1 s. Those two seconds alone are over 1% of the run. Returning the groups one by one was not tried.
@@ -41,12 +46,23 @@ and 1.3 to 1.6 s for two seconds when three groups return to the cold node withi
 |---|---|---|---|---|
 | `memory` | dc917d67, 14, 1 | 0.998, 0.998 | 269, 648 | 263 µs |
 | SQLite, `--audit` | dc917d67, 14, 0.1 | 0.996, 0.994 | 92, 702 | 2.0 ms |
+| SQLite, `--audit` | 2227cc82, 32, 0.25 | 1, 1 | 31, 64 | 1.9 ms |
+| MariaDB, `--audit` | After 5f3b5f08, 14, 0.025 | 1, 1 | 51, 206 | 9.9 ms |
 | PostgreSQL, `--audit` | dc917d67, 14, 0.025 | 0.996, 0.993 | 97, 818 | 11.2 ms |
 
-Each meets the commit shares and misses the p99 of 100 ms. The `memory` and PostgreSQL runs used three quarters of their processors or more, and the four service loops of the SQLite run were 90% busy.
+The run on 32 cores passes. The others meet the commit shares, and miss the p99 of 100 ms. The `memory`, MariaDB and PostgreSQL runs used 70 to 80% of their processors, and the four service loops of the first SQLite run were 90% busy.
 Thread dumps showed no wait for an amount or a row. They did show that each debit borrowed two connections, which [has ended](../decisions/hot-rows/combined-debits.md#debits-that-meet-no-other).
 
 ## A sold-out row
 
 [escrow.md](../decisions/hot-rows/escrow.md#a-sold-out-row-with-refunds) has the runs of `hot_row_sold_out.toml` with `memory`, which then had half of its present length. That version missed on PostgreSQL, on ten busy cores:
 0.69 of the refunds committed, and 143 sales per second, and the log reports an overloaded pool.
+
+## The Spring example
+
+`scripts/bench-checkout --repeats 1 --modes quorate --parts overload` at 5f3b5f08 on 14 cores committed 760/s at its capacity and 703/s at four times that, which is 92.5%. It answered 75,598 requests with 503, and none had an unknown outcome.
+The p50 of the step was 255 ms, and its p99 4.9 s.
+
+## Not run
+
+`overload` with 12 and 96 groups; any fault workload with SQLite, or with `memory` at full scale; and `flash_sale` without `--reservable`.

@@ -64,6 +64,8 @@ Clients such as Apache's repeat a request that gets 503, even a POST. So only a 
 `scripts/bench-checkout --parts overload` on eleven shared cores at load averages near 100, with TLS and fsync on loopback. It is one run, and the services were still being compiled, so the capacity rose during it.
 They reached 204/s in a closed loop, and committed 312/s of 816/s offered, with a p50 of 2.1 s over the whole step. The service refused 15,646 requests and the coordinators about 650. None had an unknown outcome.
 
+With the rule on the backlog, one run on 14 cores [kept 92.5%](../../measurements/fault-workloads-0.4.md#the-spring-example).
+
 ## What stays
 
 With virtual threads nothing bounds what starts before the first refusal. In the model that was 12,000 transactions, which took 40 s to finish. Page reads and gRPC calls are not limited.
