@@ -47,7 +47,7 @@ and 1.3 to 1.6 s for two seconds when three groups return to the cold node withi
 | `memory` | dc917d67, 14, 1 | 0.998, 0.998 | 269, 648 | 263 µs |
 | SQLite, `--audit` | dc917d67, 14, 0.1 | 0.996, 0.994 | 92, 702 | 2.0 ms |
 | SQLite, `--audit` | 2227cc82, 32, 0.25 | 1, 1 | 31, 64 | 1.9 ms |
-| MariaDB, `--audit` | After 5f3b5f08, 14, 0.025 | 1, 1 | 51, 206 | 9.9 ms |
+| MariaDB, `--audit` | 25f2a2e8, 14, 0.025 | 1, 1 | 51, 206 | 9.9 ms |
 | PostgreSQL, `--audit` | dc917d67, 14, 0.025 | 0.996, 0.993 | 97, 818 | 11.2 ms |
 
 The run on 32 cores passes. The others meet the commit shares, and miss the p99 of 100 ms. The `memory`, MariaDB and PostgreSQL runs used 70 to 80% of their processors, and the four service loops of the first SQLite run were 90% busy.
