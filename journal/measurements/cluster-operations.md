@@ -32,6 +32,7 @@ A machine is lost, its replicas are rebuilt after a delay of 10 s, and then anot
 | Cores | Offered per second | Adding took | Rebalance | Share committed | Longest outage | Safety violations |
 |---|---|---|---|---|---|---|
 | 10, shared | 250, with 9 resources | 8.7 s | 6 moves in 4.5 s | 100% | 397 ms | 0 |
+| 14 | 3,000 | 8.6 s | 96 moves in 16.5 s | 100% | 433 ms | 0 |
 | 8 | 5,000 | 19.3 s | 97 moves in 36 s | 92.6% | 581 ms | 0 |
 
 Eight cores were saturated, with a median latency of 343 ms. Each failure there was a refused begin, and every transaction that began and asked to commit did so.
@@ -42,4 +43,7 @@ Eight cores were saturated, with a median latency of 343 ms. Each failure there 
 
 | Cores | Offered per second | Committed | Longest outage |
 |---|---|---|---|
+| 14 | 100 | 11,824 of 11,824 | 423 ms |
 | Shared and busy | 20 | 2,173 of 2,173 | 464 ms |
+
+At 100 per second the slowest request took 2,125 ms, while the instances were replaced. A run on six cores reached its time limit of 150 s before the instances' upgrade.
