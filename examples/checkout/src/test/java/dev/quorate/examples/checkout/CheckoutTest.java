@@ -117,7 +117,7 @@ class CheckoutTest {
         Connection orders = DriverManager.getConnection(ordersJdbcUrl);
         Statement ordersStatement = orders.createStatement()) {
       wallet.setAutoCommit(false);
-      walletStatement.execute("SELECT 1 FROM wallet FOR UPDATE");
+      walletStatement.execute("UPDATE wallet SET balance = 100");
       var blockedCheckout = new FutureTask<>(() -> sendUntilNoConflict(ordersUrl, 1));
       new Thread(blockedCheckout).start();
       await().atMost(TIMEOUT).until(() -> hasLockWaiter(walletStatement));
@@ -125,10 +125,10 @@ class CheckoutTest {
       HttpResponse<String> conflicting = sendPost(ordersUrl, CART.formatted(1));
       ordersStatement.execute("DELETE FROM order_line");
       ordersStatement.execute("DELETE FROM purchase_order");
-      wallet.rollback();
+      wallet.commit();
 
       assertThat(conflicting.body()).startsWith("Rolled back: 409").contains(CONFLICT_TEXT);
-      assertThat(blockedCheckout.get().body()).startsWith("Rolled back");
+      assertThat(blockedCheckout.get().body()).startsWith("Rolled back").doesNotContain("Declined");
     }
   }
 
