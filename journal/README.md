@@ -27,6 +27,8 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 
 ### Actions
 
+- [Callbacks that keep failing](decisions/actions/failing-callbacks.md)
+- [A gateway without state](decisions/actions/gateway.md)
 - [Durable after-commit events](decisions/actions/outbox.md)
 - [Try-confirm-cancel: late tries and slow callbacks](decisions/actions/try-confirm-cancel.md)
 
@@ -47,11 +49,13 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Deleting the barriers of dead instances](decisions/coordinator/barrier-deletion.md)
 - [What a branch allocates](decisions/coordinator/branch-allocation.md)
 - [Business keys](decisions/coordinator/business-keys.md)
+- [Compact participations](decisions/coordinator/compact-participations.md)
 - [Concurrent branch calls](decisions/coordinator/concurrent-calls.md)
 - [Constants on the request path](decisions/coordinator/constants.md)
 - [Deadlocks and lock thrashing](decisions/coordinator/deadlocks.md)
 - [The begin travels with the first acquire](decisions/coordinator/deferred-begin.md)
 - [Retransmitted deliveries kept a cluster overloaded](decisions/coordinator/delivery-retransmission.md)
+- [Adding groups and moving resources](decisions/coordinator/elastic-groups.md)
 - [The first signed reply verifies a header](decisions/coordinator/header-verification.md)
 - [The lock-first branch protocol](decisions/coordinator/lock-first-protocol.md)
 - [What the long runs found](decisions/coordinator/long-outages.md)
@@ -60,6 +64,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [One acquire per branch](decisions/coordinator/one-acquire-per-branch.md) (partly superseded)
 - [One participant protocol](decisions/coordinator/participant-protocol.md)
 - [Pacing phase two](decisions/coordinator/phase-two-pacing.md)
+- [Prefetching a batch's records](decisions/coordinator/prefetching.md)
 - [Read validation in the coordinator](decisions/coordinator/read-validation-coordinator.md)
 - [Sharding: home groups and resource groups](decisions/coordinator/sharding.md)
 - [A shorter protocol](decisions/coordinator/shorter-protocol.md)
@@ -78,14 +83,18 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 ### Jdbc
 
 - [One statement for a commit's preconditions, its undo record and the commit](decisions/jdbc/commit-preconditions.md)
+- [A core that every kind of branch shares](decisions/jdbc/core-module.md)
 - [Which database a resource is](decisions/jdbc/database-identity.md)
 - [Locks before the connection, and replay instead of waiting](decisions/jdbc/lock-first-jdbc.md)
+- [A lock request overlaps its update](decisions/jdbc/overlapped-lock-request.md)
 - [A queue in front of the connection pool](decisions/jdbc/pool-queue.md)
 - [The first statement verifies a predicted namespace](decisions/jdbc/predicted-namespace.md)
+- [Prepared branches](decisions/jdbc/prepared-branches.md)
 - [Provisional results of a branch](decisions/jdbc/provisional-results.md)
 - [Every write has a declared scope](decisions/jdbc/scopes.md)
 - [Statements that commit by themselves](decisions/jdbc/self-committing-statements.md)
 - [Semi-synchronous replication must never fall back](decisions/jdbc/semi-synchronous-replication.md)
+- [MySQL keeps the SQL of frequent updates prepared](decisions/jdbc/server-prepared-writes.md)
 - [Leaving results and sessions as the driver would](decisions/jdbc/session-transparency.md)
 - [Inspecting the stack for a future's stages](decisions/jdbc/stack-inspection.md)
 - [A statement waits only if an undo could change its result](decisions/jdbc/statement-waits.md)
@@ -97,6 +106,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Definitions are refreshed on another thread](decisions/migrations/definition-refresh.md)
 - [Functions that PostgreSQL calls implicitly](decisions/migrations/implicit-calls.md)
 - [Read plans follow the fingerprint of stored code](decisions/migrations/new-overloads.md)
+- [Online migrations](decisions/migrations/online-migrations.md)
 - [Guarding migrations that bypass the wrapper](decisions/migrations/outside-migrations.md)
 
 ### Operations
@@ -106,6 +116,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [The console's history](decisions/operations/console-history.md)
 - [One placement algorithm, and the status of a failing cluster](decisions/operations/founding-placement.md)
 - [Gray failures](decisions/operations/gray-failures.md)
+- [Kubernetes](decisions/operations/kubernetes.md)
 - [Leadership by load, and away from a slow node](decisions/operations/leadership-by-load.md) (superseded)
 - [Membership changes and forced recovery as commands](decisions/operations/membership-and-recovery-commands.md)
 - [An independent check of statement capture](decisions/operations/sql-check.md)
@@ -122,13 +133,15 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 ### Runtime
 
 - [One admission window per event loop, in units of work](decisions/runtime/admission-per-loop.md)
-- [One batch level for every wait](decisions/runtime/batch-level.md)
+- [One batch level for every wait](decisions/runtime/batch-level.md) (superseded)
 - [One batching rule](decisions/runtime/batching-rule.md) (superseded)
 - [Client batching](decisions/runtime/client-batching.md) (partly superseded)
 - [How a client finds the leader](decisions/runtime/client-failover.md)
+- [Page faults inside collection pauses](decisions/runtime/collection-pauses.md)
 - [Isolating the client's dependencies](decisions/runtime/dependency-isolation.md)
 - [Clocking request frames by replies](decisions/runtime/frame-pacing.md) (partly superseded)
 - [Nodes that restart under new addresses](decisions/runtime/host-resolution.md)
+- [Spending latency only where packets are scarce](decisions/runtime/latency-budget.md)
 - [Shedding load](decisions/runtime/load-shedding.md) (superseded)
 - [Batching between machines](decisions/runtime/network-batching.md) (superseded)
 - [The node runtime: turns, routing and one port](decisions/runtime/node-runtime.md)
@@ -141,17 +154,20 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 
 ### Spring
 
+- [Druid, dynamic-datasource and Spring Cloud's refresh](decisions/spring/common-libraries.md)
 - [A participant that responds before it has finished](decisions/spring/spring-early-responses.md)
 - [Hibernate's memory after an undo](decisions/spring/spring-hibernate.md)
 - [Spring's local transactions inside a global one](decisions/spring/spring-local-transactions.md)
 - [Spring: lost contexts and swallowed failures](decisions/spring/spring-propagation.md)
 - [Suspending a global transaction](decisions/spring/spring-suspension.md)
+- [Test support and traces](decisions/spring/test-support-and-traces.md)
 - [Results that know their transaction](decisions/spring/transactional-results.md)
 
 ### Undo
 
 - [Batches and local writes](decisions/undo/batches.md)
 - [Large undos](decisions/undo/bulk-undo.md)
+- [Combining the undos of a batch](decisions/undo/combined-undos.md)
 - [Exact row images and lock keys on PostgreSQL, MariaDB and MySQL](decisions/undo/exact-row-images.md)
 - [SQL may not name SQLite's implicit row id](decisions/undo/implicit-row-ids.md)
 - [One logged set of declarations for each resource](decisions/undo/logged-declarations.md)
