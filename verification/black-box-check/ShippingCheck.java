@@ -37,11 +37,16 @@ final class ShippingCheck {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(4);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
   private static final int RECOVERY_COMMIT_COUNT = 20;
+  private static final List<Long> ABSENT_COUNTS = List.of(0L, 0L, 0L, 0L, 0L);
 
   /** {@code status} is 0 without a response. {@code visibility} is "" unless it was checked. */
   private record Request(int key, boolean isReplacement, int status, String visibility) {
     boolean isDeclined() {
       return !isReplacement && key % 10 == 1;
+    }
+
+    List<Long> getAppliedCounts() {
+      return isReplacement ? List.of(1L, 1L, 0L, 0L, 0L) : List.of(1L, 1L, 1L, 1L, 1L);
     }
   }
 
@@ -248,33 +253,57 @@ final class ShippingCheck {
                 deployment.walletUrl,
                 "SELECT customer_id, 1 - balance / 10 FROM wallet WHERE customer_id % 10 <> 1"));
     Map<String, Integer> caseCounts = new TreeMap<>();
+    int corruptionCount = 0;
     for (Request request : history) {
       List<Long> counts =
           writeCounts.stream().map(each -> each.getOrDefault((long) request.key(), 0L)).toList();
-      boolean isApplied =
-          counts.equals(request.isReplacement() ? List.of(1L, 1L, 0L, 0L, 0L) : List.of(1L, 1L, 1L, 1L, 1L));
-      boolean isAbsent = counts.stream().allMatch(count -> count == 0);
-      boolean isExpected =
-          switch (request.status()) {
-            case 200 -> isApplied && !request.visibility().equals("invisible");
-            case 409, 503 -> isAbsent;
-            default -> isApplied || isAbsent;
-          };
-      if (!isExpected || (request.isDeclined() && !isAbsent)) {
+      if (isViolation(request, counts)) {
         violations.add(request + " has the shipments, debits, orders, ledger rows and charges " + counts);
+      } else {
+        corruptionCount += checkCorruptions(request, counts);
       }
       caseCounts.merge(
           "%s with status %d, %s %s"
               .formatted(
                   request.isReplacement() ? "replacements" : "checkouts",
                   request.status(),
-                  isApplied ? "applied" : "absent",
+                  counts.equals(request.getAppliedCounts()) ? "applied" : "absent",
                   request.visibility())
               .strip(),
           1,
           Integer::sum);
     }
     caseCounts.forEach((name, count) -> System.out.printf("%6d %s%n", count, name));
+    System.out.println(corruptionCount + " corruptions of the history were checked");
+  }
+
+  private static boolean isViolation(Request request, List<Long> counts) {
+    boolean isApplied = counts.equals(request.getAppliedCounts()) && !request.isDeclined();
+    boolean isAbsent = counts.equals(ABSENT_COUNTS);
+    return switch (request.status()) {
+      case 200 -> !isApplied || request.visibility().equals("invisible");
+      case 409, 503 -> !isAbsent;
+      default -> !isApplied && !isAbsent;
+    };
+  }
+
+  /** Changes a valid record in each way that must be a violation, and returns the number of ways. */
+  private int checkCorruptions(Request request, List<Long> counts) {
+    List<Map.Entry<Request, List<Long>>> corruptions = new ArrayList<>();
+    for (int index = 0; index < counts.size(); index++) {
+      for (long difference : new long[] {-1, 1}) {
+        List<Long> changedCounts = new ArrayList<>(counts);
+        changedCounts.set(index, counts.get(index) + difference);
+        corruptions.add(Map.entry(request, changedCounts));
+      }
+    }
+    int oppositeStatus = counts.equals(ABSENT_COUNTS) ? 200 : 409;
+    corruptions.add(Map.entry(new Request(request.key(), request.isReplacement(), oppositeStatus, ""), counts));
+    corruptions.add(Map.entry(new Request(request.key(), request.isReplacement(), 200, "invisible"), counts));
+    corruptions.stream()
+        .filter(each -> !isViolation(each.getKey(), each.getValue()))
+        .forEach(each -> violations.add("The check accepts the corruption " + each));
+    return corruptions.size();
   }
 
   /** Returns the second column by the first, or nothing for a statement without rows. */
