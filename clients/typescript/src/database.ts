@@ -7,6 +7,8 @@ import type { OpenBranch, TransactionContext } from "./transaction.js";
 const LEADING_COMMENTS = /^(?:\s|--[^\n]*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)+/;
 const TRANSACTION_KEYWORD =
   /^(BEGIN|START|COMMIT|END|ABORT|PREPARE\s+TRANSACTION|ROLLBACK(?!\s+(?:(?:WORK|TRANSACTION)\s+)?TO\b))\b/i;
+const ROLLBACK_TO_SAVEPOINT =
+  /(?:^|;)(?:\s|--[^\n]*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)*ROLLBACK\s+(?:(?:WORK|TRANSACTION)\s+)?TO\b/i;
 const PLAIN_TRANSACTION_STATEMENT = /^[A-Z]+(?:\s+(?:WORK|TRANSACTION))?[\s;]*$/i;
 /** The server refuses a COMMIT in a script, but would commit what follows a ROLLBACK. */
 const ROLLBACK_IN_SCRIPT =
@@ -16,7 +18,8 @@ const SAVEPOINT_NAME = "quorate_local";
 /** What `connect` returns. In a transaction, its `BEGIN`, `COMMIT` and `ROLLBACK` become savepoints. */
 export interface DatabaseClient<Pool extends PostgresPool> {
   query: Pool["query"];
-  release(): void;
+  /** Outside a transaction, an error or `true` destroys the connection, as in `pg`. */
+  release(isDestroyed?: boolean | Error): void;
 }
 
 /** A `pg` pool whose queries belong to the current transaction. Only the forms that return a promise work. */
@@ -80,8 +83,8 @@ export function createDatabase<Pool extends PostgresPool>(
             ? localClient?.query(query, values)
             : getSession(context).runQuery(client, query, values, callback);
         },
-        release() {
-          localClient?.release();
+        release(isDestroyed) {
+          localClient?.release(isDestroyed);
           localClient?.off("error", ignoreError);
         },
       };
@@ -141,6 +144,9 @@ class BranchSession implements OpenBranch {
     }
     if (keyword === undefined) {
       this.#isInterleaved ||= this.#owner !== undefined && this.#owner !== client;
+      if (ROLLBACK_TO_SAVEPOINT.test(sql)) {
+        this.#checkRollback();
+      }
       return this.#branch.runQuery(query, values);
     }
     if (
@@ -168,17 +174,22 @@ class BranchSession implements OpenBranch {
     if (this.#owner !== client) {
       return "SELECT"; // As without a transaction, it has no effect.
     }
-    this.#owner = undefined;
     if (keyword === "COMMIT" || keyword === "END") {
+      this.#owner = undefined;
       return `RELEASE ${SAVEPOINT_NAME}`;
     }
-    if (this.#isInterleaved) {
+    this.#checkRollback();
+    this.#owner = undefined;
+    return `ROLLBACK TO ${SAVEPOINT_NAME}; RELEASE ${SAVEPOINT_NAME}`;
+  }
+
+  #checkRollback(): void {
+    if (this.#owner !== undefined && this.#isInterleaved) {
       throw refuseQuery(
         this.#context,
         "a ROLLBACK that would also undo the queries of another client",
       );
     }
-    return `ROLLBACK TO ${SAVEPOINT_NAME}; RELEASE ${SAVEPOINT_NAME}`;
   }
 }
 

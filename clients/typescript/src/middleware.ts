@@ -41,6 +41,13 @@ export function verifyTarget(request: IncomingMessage & { originalUrl?: string }
 
 /** Adds the receipt of `context` to `response` when that ends. */
 export function attachReceipt(context: TransactionContext, response: ServerResponse): void {
+  response.once("close", () => {
+    // Without a receipt the caller cannot commit, so the branches need not keep their locks.
+    if (!response.writableEnded) {
+      context.markRollbackOnly("the connection of a call closed before its response");
+      void context.finishBranches(true);
+    }
+  });
   deferResponse(response, () => {
     // A framework may report an exception as 4xx, after a part of the handler's work.
     const hasFailed =

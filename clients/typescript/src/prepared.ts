@@ -4,6 +4,7 @@ import type { OpenBranch, TransactionContext } from "./transaction.js";
 
 /** A lock timeout, a serialization failure and a deadlock. */
 const CONFLICT_CODES = ["55P03", "40001", "40P01"];
+const ABORTED_TRANSACTION_CODE = "25P02";
 
 /** The part of `pg.Pool` that Quorate uses. */
 export interface PostgresPool {
@@ -14,7 +15,7 @@ export interface PostgresPool {
 /** The part of `pg.PoolClient` that Quorate uses. */
 export interface PostgresClient {
   query(query: unknown, values?: unknown): Promise<unknown>;
-  release(isDestroyed?: boolean): void;
+  release(isDestroyed?: boolean | Error): void;
   on(event: "error", listener: () => void): unknown;
   off(event: "error", listener: () => void): unknown;
 }
@@ -101,13 +102,13 @@ export class PreparedBranch implements OpenBranch {
   }
 
   async #beginTransaction(pool: PostgresPool, registration: Promise<Scripts>): Promise<void> {
-    // Both must settle, or a connection that arrives later would stay borrowed.
-    const [connection, scripts] = await Promise.allSettled([pool.connect(), registration]);
-    if (connection.status === "fulfilled") {
-      this.#client = connection.value;
+    const borrowing = pool.connect().then((client) => {
+      this.#client = client;
       // Without a listener, a lost connection would end the process.
-      this.#client.on("error", ignoreValue);
-    }
+      client.on("error", ignoreValue);
+    });
+    // Both must settle, or a connection that arrives later would stay borrowed.
+    const [connection, scripts] = await Promise.allSettled([borrowing, registration]);
     if (scripts.status === "rejected") {
       this.#releaseClient(false);
       throw scripts.reason;
@@ -143,12 +144,25 @@ export class PreparedBranch implements OpenBranch {
         ) == null;
       return result;
     } catch (failure) {
-      const { code = "" } = failure as { code?: string };
-      if (CONFLICT_CODES.includes(code)) {
-        this.#context.markRollbackOnly(`a query failed with SQLSTATE ${code}`);
+      const { code = "no SQLSTATE" } = failure as { code?: string };
+      if (CONFLICT_CODES.includes(code) || !(await this.#isAborted())) {
+        this.#context.markRollbackOnly(`a query failed (${code})`);
         void this.finishBranch(true);
       }
       throw failure;
+    }
+  }
+
+  /**
+   * Returns whether the server refuses all queries until a rollback. It does not after a failure in
+   * the driver, or after a refused `COMMIT`, which leaves the session in autocommit mode.
+   */
+  async #isAborted(): Promise<boolean> {
+    try {
+      await this.#getClient().query("SELECT");
+      return false;
+    } catch (failure) {
+      return (failure as { code?: string }).code === ABORTED_TRANSACTION_CODE;
     }
   }
 

@@ -145,6 +145,10 @@ export class Quorate {
       void this.#joinTransaction(request, header).then(
         (context) => {
           attachReceipt(context, response);
+          // The socket emits the body's events, so their listeners would lose the transaction.
+          const emitEvent = request.emit.bind(request);
+          request.emit = (name: string | symbol, ...values: unknown[]) =>
+            this.#contexts.run(context, () => emitEvent(name, ...values));
           this.#contexts.run(context, next);
         },
         (failure: unknown) => {

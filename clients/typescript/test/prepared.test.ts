@@ -1,9 +1,12 @@
 import assert from "node:assert/strict";
 import type { ChildProcess } from "node:child_process";
+import { once } from "node:events";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import type { Server } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { Readable } from "node:stream";
+import { pipeline } from "node:stream/promises";
 import { after, afterEach, before, test } from "node:test";
 import express from "express";
 import pg from "pg";
@@ -23,6 +26,7 @@ let database: Database<pg.Pool>;
 let quorate: Quorate;
 let service: Server;
 let serviceUrl: string;
+let isAwaitingBody = false;
 
 /** A restart uses the previous port. */
 async function startGateway(): Promise<void> {
@@ -104,6 +108,26 @@ before(async () => {
     await insertParcel("late error");
     response.end();
     throw new Error("Expected failure");
+  });
+  application.post("/upload", (request, response) => {
+    request.resume().on("end", () => {
+      quorate
+        .runTransaction(OPTIONS, () => insertParcel("uploaded"))
+        .then(
+          () => response.end(),
+          () => response.sendStatus(500),
+        );
+    });
+    isAwaitingBody = true;
+  });
+  application.post("/stream/:ending", async (request, response) => {
+    async function* generateBody() {
+      yield "first,";
+      await insertParcel("streamed");
+      assert.equal(request.params.ending, "complete");
+      yield "second";
+    }
+    await pipeline(Readable.from(generateBody()), response).catch(() => undefined);
   });
   [service, serviceUrl] = await startServer(application);
 });
@@ -219,6 +243,83 @@ for (const sql of [
   });
 }
 
+test("a query that follows a refused COMMIT does not commit by itself", async () => {
+  await assertRollsBack(async () => {
+    await assert.rejects(database.query("INSERT INTO parcel VALUES ('vase'); COMMIT"));
+    await insertParcel("cup").catch(() => undefined);
+  });
+});
+
+test("a query that fails in the driver rolls back", async () => {
+  await assertRollsBack(async () => {
+    await insertParcel("vase");
+    await assert.rejects(database.query("INSERT INTO parcel VALUES ($1)", [{ size: 1n }]));
+  });
+});
+
+test("a rollback to a savepoint does not undo another client's query", async () => {
+  await assertRollsBack(async () => {
+    const client = await database.connect();
+    await client.query("BEGIN");
+    await client.query("SAVEPOINT nested");
+    await insertParcel("vase");
+    await client.query("rollback to savepoint nested").catch(() => undefined);
+    await client.query("COMMIT").catch(() => undefined);
+  });
+});
+
+test("a rollback to a savepoint undoes a failed query of its own client", async () => {
+  await quorate.runTransaction(OPTIONS, async () => {
+    const client = await database.connect();
+    await client.query("BEGIN");
+    await insertParcel("vase", client);
+    await client.query("SAVEPOINT nested");
+    await assert.rejects(insertParcel("vase", client), /duplicate key/);
+    await client.query("ROLLBACK TO nested");
+    await client.query("COMMIT");
+  });
+  assert.deepEqual(await listParcels(), ["vase"]);
+});
+
+test("release(true) discards a local transaction, which no branch commits", async () => {
+  await database.runLocal(async () => {
+    const client = await database.connect();
+    await client.query("BEGIN");
+    await insertParcel("discarded", client);
+    client.release(true);
+  });
+  await quorate.runTransaction(OPTIONS, () => insertParcel("vase"));
+  assert.deepEqual(await listParcels(), ["vase"]);
+});
+
+test("a listener of the request's body runs in the caller's transaction", async () => {
+  await assertRollsBack(async () => {
+    // The body ends after the handler has added its listener.
+    const body = new ReadableStream<Uint8Array>({
+      async start(controller) {
+        controller.enqueue(new Uint8Array(1));
+        await waitUntil(() => isAwaitingBody);
+        controller.close();
+      },
+    });
+    const init = { method: "POST", body, duplex: "half" } as const;
+    assert.equal((await quorate.fetch(`${serviceUrl}/upload`, init)).status, 200);
+    quorate.findTransaction()?.markRollbackOnly("the test");
+  });
+});
+
+test("a streamed response has a receipt", async () => {
+  await quorate.runTransaction(OPTIONS, async () => {
+    assert.equal(await (await callService("/stream/complete")).text(), "first,second");
+  });
+  assert.deepEqual(await listParcels(), ["streamed"]);
+});
+
+test("a streamed response that fails frees its connection before the timeout", async () => {
+  await assertRollsBack(() => assert.rejects(callService("/stream/broken")));
+  await waitUntil(() => pool.idleCount === pool.totalCount);
+});
+
 test("a prepare that the server refuses leaves no barrier", async () => {
   await assertRollsBack(() => database.query("NOTIFY parcels"));
   await waitUntil(async () => (await pool.query("SELECT FROM quorate_prepared")).rowCount === 0);
@@ -239,6 +340,27 @@ test("a lost connection rolls back, and does not end the process", async () => {
     const { rows } = await database.query<{ pid: number }>("SELECT pg_backend_pid() AS pid");
     await pool.query("SELECT pg_terminate_backend($1, 60000)", [rows[0]?.pid]);
   });
+});
+
+test("a connection that is lost during the registration does not end the process", async () => {
+  const otherPool = new pg.Pool({ ...account, application_name: "registering" });
+  let isEnded = false;
+  otherPool.on("connect", (client) => client.on("end", () => (isEnded = true)));
+  await assertRollsBack(async () => {
+    gateway.kill("SIGSTOP");
+    const failure = assert.rejects(insertParcel("vase", quorate.wrapPool(otherPool)));
+    try {
+      await once(otherPool, "acquire");
+      await pool.query(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'registering'",
+      );
+      await waitUntil(() => isEnded);
+    } finally {
+      gateway.kill("SIGCONT");
+    }
+    await failure;
+  });
+  await otherPool.end();
 });
 
 test("the timeout frees the connection of a branch", async () => {
