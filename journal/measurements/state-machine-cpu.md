@@ -90,7 +90,18 @@ Thirty seconds after a start the compilers still took a fifth. There was no regr
 **Roofline.** With every miss overlapped and no objects, the module would take about 10 µs. The log and about one frame in each direction per checkout add 25 µs on this machine, and only if a frame carries ten requests.
 
 **CPU per checkout at a fixed rate mostly measures batching.** A node that gets faster runs more and smaller turns until its thread is busy again. Both builds ran at once at 20,000/s, on seven cores each, and twice:
-162 and 163 µs before, and 160 and 162 after. Compare the rate in overload instead.
+162 and 163 µs before, and 160 and 162 after.
+
+**A gain on real nodes is not established.** The other two comparisons, also with `memory`, fsync on and loopback on a busy machine, disagree:
+
+| Runs | Before | After |
+|---|---|---|
+| Both at once, seven cores each, 38,000/s offered. Settled per second on the first and the second half of the cores | 19,800 and 19,300 | 22,800 and 16,300 |
+| In turn on 14 cores at 45,000/s, with the later pacing rules. Node CPU in µs | 131, one run | 111 and 112 |
+| Their p50 and p99 in ms | 129 and 377 | 276 and 782; 206 and 610 |
+| Their commit share | 1.00 | 0.96 and 1.00 |
+
+The worse latency is unexplained. The machine's load rose from 60 to 130 during those runs. It is also possible that cheaper turns make a node share a thread that then saturates. No run on 32 quiet cores was made.
 
 ### The number of groups
 
