@@ -118,7 +118,10 @@ public final class PausePoint {
             resumption.get(TIMEOUT_S, TimeUnit.SECONDS);
           }
           Object result = invocation.call();
-          if (replyLossCondition.get() != null && replyLossCondition.get().call()) {
+          // The driver answers isClosed by itself, so that call has no reply to lose.
+          if (!name.equals("isClosed")
+              && replyLossCondition.get() != null
+              && replyLossCondition.get().call()) {
             replyLossCondition.remove();
             throw new SQLException("The reply was lost", "08006");
           }
