@@ -11,7 +11,8 @@ and the coordinator grants the lock. The stock branch of the Spring checkout doe
 A declined one is not repeated: the step rolls back and queues, as before. A branch with pending reads keeps the old order, because the request after the write validates them too.
 
 `KeyHints` remembers the integer primary key that a statement found for a unique value, in 262,144 entries of 8 bytes for each data source. With a hint, the request precedes the query.
-A hint is stored only if it predicts the row's locks and marks exactly, because a missing mark would cost the commit another wait. It is removed when the statement finds another row or none.
+A hint is stored only if it predicts the row's locks and marks exactly, because a missing mark would cost the commit another wait. It is removed when the statement finds another row or none,
+and ignored if it is no value of the table's primary key, as after DDL or a hash collision.
 
 Safety does not depend on the prediction. The step still confirms the locks of what it has written, which then normally sends nothing. The number of requests and log records is unchanged.
 A wrong hint costs one request and a surplus lock, or one replay if that lock is taken.
@@ -40,4 +41,4 @@ So the hints' gain at the low rate is within the noise of one interval. Their va
 
 **Wrong guess.** I first sent every request of the wrapper through the new form of `acquire`. The fixture of `ReadValidationPropertyTest` takes the last argument for the lock wait, and no longer decided its writers.
 
-**Tests.** `StatementWaitTest`, from `requestOverlapsAnUpdateByUniqueKeyOnMysql` on, and `KeyHintsTest`.
+**Tests.** `StatementWaitTest`, from `requestOverlapsAnUpdateByUniqueKeyOnMysql` on, `HintedUpdateTest` and `KeyHintsTest`.

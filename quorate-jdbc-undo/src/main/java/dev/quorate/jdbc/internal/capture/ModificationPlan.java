@@ -145,7 +145,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     KeyHints hints = requester.getKeyHints();
     long hash = predictor.computeHash(parameters);
     long hintedKey = hints.findKey(hash);
-    if (hintedKey != KeyHints.NO_KEY) {
+    if (predictor.isValidKey(hintedKey)) {
       return requester.requestDuringWrite(
           predictor.predictLocks(hintedKey, parameters),
           () -> {

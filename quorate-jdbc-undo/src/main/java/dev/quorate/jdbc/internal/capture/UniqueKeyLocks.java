@@ -86,7 +86,14 @@ final class UniqueKeyLocks {
     return hash;
   }
 
-  /** Returns the locks of the update if its row has the primary key {@code key}. */
+  /** A hint may stem from an earlier definition of the table, or from a hash collision. */
+  boolean isValidKey(long key) {
+    return key != KeyHints.NO_KEY
+        && table.getKey().size() == 1
+        && Long.valueOf(key).equals(table.convertValue(table.getKey().getIndex(0), key));
+  }
+
+  /** Returns the locks of the update if its row has the {@linkplain #isValidKey valid} key. */
   LockSet predictLocks(long key, Parameters parameters) throws SQLException {
     @Nullable Object[] values = table.createUnknownImage();
     for (KeyColumn column : keyColumns) {
@@ -102,7 +109,7 @@ final class UniqueKeyLocks {
    * exactly {@code locks}. An inexact prediction would cost the branch another request.
    */
   long findHint(Tuple before, LockSet locks, Parameters parameters) throws SQLException {
-    if (!(findIntegerKey(before) instanceof Long key)) {
+    if (!(findIntegerKey(before) instanceof Long key) || !isValidKey(key)) {
       return KeyHints.NO_KEY;
     }
     LockSet predicted = predictLocks(key, parameters);
