@@ -17,7 +17,7 @@ A batch with at least eight undos first tries them together.
    interleaving of their statements is a history that one transaction could have had. The planner and its final comparison are those of a single undo.
 3. After any failure, the attempt is rolled back and the batch runs as before. So only a separate undo is ever parked or reported as blocked.
 
-A transaction keeps its own plan if it has a reservation, an event, a large object, an orphaned reference, a table without a key, or an earlier conflict.
+A transaction keeps its own plan if it has a reservation, an event, a large object, an orphaned reference, a table without a key, an earlier conflict, or a sampled trace, whose span would be lost.
 It also does if a table has a trigger that does more than assign columns, or calls stored code. A plan reads all rows before it writes, so it would overwrite what one
 undo's trigger writes to the row of another, where separate undos report a conflict. **The audited benchmark has such triggers, so its drains gain only the shared claim.**
 

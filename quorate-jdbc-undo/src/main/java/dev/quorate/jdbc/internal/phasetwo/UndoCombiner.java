@@ -31,7 +31,8 @@ final class UndoCombiner {
 
   /** Returns false if {@code record}, with all branches of a transaction, needs its own plan. */
   boolean tryAddRecord(Session session, Schema schema, UndoRecord record) throws SQLException {
-    if (record.conflictDigest() != null) {
+    // A span belongs to one trace.
+    if (record.conflictDigest() != null || RecordedTypes.findTraceParent(List.of(record)) != null) {
       return false;
     }
     List<TableName> statementTables = new ArrayList<>();

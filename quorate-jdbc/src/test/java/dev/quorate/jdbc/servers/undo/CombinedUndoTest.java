@@ -8,6 +8,7 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoBatch.Undo;
 import dev.quorate.client.PhaseTwoBatch.UndoMode;
 import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.PhaseTwoTracing;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.servers.Engine;
@@ -19,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import javax.sql.DataSource;
@@ -144,6 +146,37 @@ final class CombinedUndoTest {
         .extracting(PhaseTwoReport.Conflict::transactionId)
         .containsExactly(undos.get(1).transactionId());
     assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("55");
+  }
+
+  @Test
+  void undoOfASampledBranchHasItsSpan() throws Exception {
+    startDatabase(Engine.SQLITE, DataSourceOptions.builder());
+    List<List<String>> initialRows = database.dumpTables(TABLES);
+    List<Long> spanTransactionIds = new CopyOnWriteArrayList<>();
+    Thread testThread = Thread.currentThread();
+    PhaseTwoTracing.Tracer tracer =
+        new PhaseTwoTracing.Tracer() {
+          @Override
+          public String findTraceParent() {
+            boolean isSampled = Thread.currentThread().equals(testThread) && undos.size() == 3;
+            return isSampled ? "00-" + "a".repeat(32) + "-" + "b".repeat(16) + "-01" : null;
+          }
+
+          @Override
+          public PhaseTwoTracing.Span startSpan(String name, long transactionId, String parent) {
+            return () -> spanTransactionIds.add(transactionId);
+          }
+        };
+
+    try (AutoCloseable ignored = PhaseTwoTracing.registerTracer(tracer)) {
+      for (int id = 0; id < TRANSACTION_COUNT; id++) {
+        writeRows(id);
+      }
+      applyUndos();
+    }
+
+    assertThat(spanTransactionIds).containsExactly(undos.get(3).transactionId());
+    assertThat(database.dumpTables(TABLES)).isEqualTo(initialRows);
   }
 
   private void startDatabase(Engine engine, DataSourceOptions.Builder options) throws Exception {
