@@ -372,6 +372,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     FailureKind kind = database.core.classifyFailure(failure);
     if (kind == FailureKind.CONNECTION
         || kind == FailureKind.LOCK_TIMEOUT
+        || database.dialect.isCommitRefusal(failure)
         || (kind == FailureKind.TRANSACTION_ROLLBACK && !"25P02".equals(failure.getSQLState()))) {
       failBranch("a statement failed with SQLSTATE " + failure.getSQLState());
     } else if (transaction.isAutoCommit && database.dialect.abortsOnFailure()) {

@@ -9,6 +9,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashSet;
@@ -103,10 +104,13 @@ public final class LogicalConnection implements InvocationHandler {
   }
 
   /** Precedes each execution of {@code sql}. */
-  void checkEvents(String sql) throws SQLException {
+  void checkExecution(String sql) throws SQLException {
     if (!events.isEmpty() && TransactionStatements.controlsTransaction(sql)) {
       throw SqlStates.createRefusal(
           "a savepoint, commit or rollback as SQL in a local transaction that has published an event; publish it afterwards");
+    }
+    if (transaction != null && TransactionStatements.returnsToSavepoint(sql)) {
+      transaction.target.checkSavepointRollback(transaction);
     }
   }
 
@@ -151,6 +155,7 @@ public final class LogicalConnection implements InvocationHandler {
       case "getWarnings", "clearWarnings" -> transaction == null ? null : callTarget(call);
       case "beginRequest", "endRequest" -> null;
       case "createStatement", "prepareStatement", "prepareCall" -> createStatement(call);
+      case "getMetaData" -> wrapMetadata(Objects.requireNonNull(callTarget(call)));
       case "isWrapperFor" -> isWrapperFor(call);
       case "unwrap" -> unwrapConnection(call);
       case "releaseSavepoint" -> executeCall(call);
@@ -248,6 +253,18 @@ public final class LogicalConnection implements InvocationHandler {
             (Statement) Objects.requireNonNull(target.callConnection(call, settings)));
     statements.add(handler);
     return handler.createProxy(call.method().getReturnType());
+  }
+
+  /** Only its target may commit or close the pooled connection. */
+  private Object wrapMetadata(Object metadata) {
+    return Proxy.newProxyInstance(
+        PreparedConnection.class.getClassLoader(),
+        new Class<?>[] {DatabaseMetaData.class},
+        (self, method, arguments) ->
+            method.getName().equals("getConnection")
+                ? proxy
+                : new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments)
+                    .invokeOn(metadata));
   }
 
   private boolean isWrapperFor(DriverCall call) throws SQLException {

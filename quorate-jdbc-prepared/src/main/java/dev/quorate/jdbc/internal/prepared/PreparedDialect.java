@@ -61,6 +61,11 @@ interface PreparedDialect {
   /** Rolls back an open branch, if any. Like the other two ends, it leaves autocommit mode on. */
   void rollBackBranch(Connection connection, long transactionId) throws SQLException;
 
+  /** Returns whether {@code failure} is a refused {@code COMMIT} that has ended the transaction. */
+  default boolean isCommitRefusal(SQLException failure) {
+    return false;
+  }
+
   /** Restores the session's settings, after any end of a branch. */
   default void resetSession(Connection connection) throws SQLException {}
 

@@ -6,6 +6,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Blob;
 import java.sql.Clob;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
@@ -34,20 +35,27 @@ final class StatementHandler implements InvocationHandler {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // It implements equals of the proxy.
   public @Nullable Object invoke(
       Object self, Method method, @Nullable Object @Nullable [] arguments) throws SQLException {
-    DriverCall call = new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments);
-    String name = method.getName();
+    Object result =
+        invokeStatement(self, new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments));
+    return method.getReturnType() == ResultSet.class && result instanceof ResultSet rows
+        ? new ResultSetHandler(connection, target, (Statement) self, rows).createProxy()
+        : result;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It implements equals of the proxy.
+  private @Nullable Object invokeStatement(Object self, DriverCall call) throws SQLException {
+    String name = call.method().getName();
     boolean isExecution = name.startsWith("execute");
     if ((isExecution || name.equals("addBatch"))
         && call.arguments().length > 0
         && call.arguments()[0] instanceof String sql) {
       TransactionStatements.checkStatement(target, sql);
-      connection.checkEvents(sql);
+      connection.checkExecution(sql);
     }
     if (isExecution) {
-      connection.checkEvents(preparedSql);
+      connection.checkExecution(preparedSql);
       return connection.executeStatement(target, statement, () -> call.invokeOn(statement));
     }
     if (createsLargeObject(call)) {

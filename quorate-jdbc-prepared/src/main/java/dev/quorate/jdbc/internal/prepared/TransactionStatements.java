@@ -27,7 +27,17 @@ final class TransactionStatements {
           "(?:^|;)(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+(?:BEGIN|START|COMMIT|END|ABORT|ROLLBACK|SAVEPOINT)\\b",
           Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
+  private static final Pattern ROLLBACK_TO_SAVEPOINT =
+      Pattern.compile(
+          "(?:^|;)(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+ROLLBACK\\s++(?:(?:WORK|TRANSACTION)\\s++)?TO\\b",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
   private TransactionStatements() {}
+
+  static boolean returnsToSavepoint(String sql) {
+    Matcher keyword = ROLLBACK_TO_SAVEPOINT.matcher(sql);
+    return sql.indexOf(';') >= 0 ? keyword.find() : keyword.lookingAt();
+  }
 
   /** Returns whether {@code sql} may end a transaction, or set or return to a savepoint. */
   static boolean controlsTransaction(String sql) {

@@ -93,6 +93,22 @@ class PostgresqlPreparedTest {
     assertThat(readQuantity()).isEqualTo("10");
   }
 
+  @Test
+  void secondCommitInsideScriptCommitsNothing() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          for (int index = 0; index < 2; index++) {
+            var unused =
+                catchThrowable(() -> Queries.executeSql(connection, DEBIT_SQL + "; COMMIT"));
+          }
+        });
+    transaction.rollback();
+    assertThat(readQuantity()).isEqualTo("10");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SELECT 1 / 0", "ROLLBACK"})
   void prepareOfAbortedOrEndedTransactionFails(String sql) throws Exception {

@@ -22,6 +22,7 @@ import dev.quorate.jdbc.servers.TestCluster;
 import dev.quorate.jdbc.servers.WrappedDatabase;
 import dev.quorate.protocol.TransactionHeader;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.time.Duration;
@@ -274,6 +275,67 @@ class PreparedBranchTest extends PreparedEngineTest {
           outer.rollback();
         });
     assertRollsBack(transaction);
+  }
+
+  @Test
+  void savepointRollbackAsSqlAroundOtherConnectionsWorkFailsTransaction() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        outer -> {
+          outer.setAutoCommit(false);
+          for (String sql : List.of("SAVEPOINT nested", DEBIT_SQL, "ROLLBACK TO nested")) {
+            Queries.executeSql(outer, sql);
+          }
+          instance.execute(transaction.getContext(), OTHER_DEBIT_SQL);
+          var unused = catchThrowable(() -> Queries.executeSql(outer, "ROLLBACK TO nested"));
+          unused = catchThrowable(outer::commit);
+        });
+    assertRollsBack(transaction);
+    assertThat(transaction.getContext().getRollbackReason()).contains("refused");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void closingConnectionOfResultSetKeepsBranch(boolean usesMetadata) throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          Queries.executeSql(connection, DEBIT_SQL);
+          ResultSet rows = connection.createStatement().executeQuery("SELECT * FROM stock");
+          (usesMetadata
+                  ? connection.getMetaData().getConnection()
+                  : rows.getStatement().getConnection())
+              .close();
+        });
+    instance.execute(transaction.getContext(), OTHER_DEBIT_SQL);
+    transaction.commit();
+    assertThat(readQuantities()).containsExactly("9", "19");
+  }
+
+  @Test
+  void localRollbackCoversUpdatableResultSet() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          ResultSet rows =
+              connection
+                  .createStatement(ResultSet.TYPE_SCROLL_INSENSITIVE, ResultSet.CONCUR_UPDATABLE)
+                  .executeQuery("SELECT id, quantity FROM stock ORDER BY id");
+          rows.next();
+          rows.updateInt(2, 1);
+          rows.updateRow();
+          connection.commit();
+          rows.next();
+          rows.updateInt(2, 2);
+          rows.updateRow();
+          connection.rollback();
+        });
+    transaction.commit();
+    assertThat(readQuantities()).containsExactly("1", "20");
   }
 
   @Test

@@ -1,0 +1,53 @@
+package dev.quorate.jdbc.internal.prepared;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A result set of the driver. Its writes belong to a local transaction, and its statement does not
+ * lead to the pooled connection, which only its target may commit or close.
+ */
+final class ResultSetHandler implements InvocationHandler {
+  private static final Object[] NO_ARGUMENTS = {};
+
+  private final LogicalConnection connection;
+  private final Target target;
+  private final Statement statementProxy;
+  private final ResultSet rows;
+
+  ResultSetHandler(
+      LogicalConnection connection, Target target, Statement statementProxy, ResultSet rows) {
+    this.connection = connection;
+    this.target = target;
+    this.statementProxy = statementProxy;
+    this.rows = rows;
+  }
+
+  ResultSet createProxy() {
+    return (ResultSet)
+        Proxy.newProxyInstance(
+            PreparedConnection.class.getClassLoader(), new Class<?>[] {ResultSet.class}, this);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // It implements equals of the proxy.
+  public @Nullable Object invoke(
+      Object self, Method method, @Nullable Object @Nullable [] arguments) throws SQLException {
+    DriverCall call = new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments);
+    return switch (method.getName()) {
+      case "equals" -> self == call.arguments()[0];
+      case "hashCode" -> System.identityHashCode(self);
+      case "getStatement" -> statementProxy;
+      case "unwrap" ->
+          ((Class<?>) call.getArgument(0)).isInstance(self) ? self : call.invokeOn(rows);
+      case "insertRow", "updateRow", "deleteRow" ->
+          connection.executeStatement(target, null, () -> call.invokeOn(rows));
+      default -> call.invokeOn(rows);
+    };
+  }
+}
