@@ -1,7 +1,7 @@
 # Testing prepared branches and the gateway
 
-A tester who wrote neither part listed the promises of [prepared mode](../../docs/guides/prepared.md), the [gateway](../../docs/guides/gateway.md) and rules P1 to P8, and checked two histories against them.
-Both ran on a shared, overloaded machine, with fsync on, so their abort counts say nothing about performance.
+A tester who wrote neither part listed the promises of [prepared mode](../../docs/guides/prepared.md), the [gateway](../../docs/guides/gateway.md) and rules P1 to P8, and checked three histories against them.
+All ran on a shared, overloaded machine, with fsync on, so their abort counts say nothing about performance.
 
 ## Promises
 
@@ -18,9 +18,10 @@ Both ran on a shared, overloaded machine, with fsync on, so their abort counts s
 | Run | Faults | Result |
 |---|---|---|
 | `check-shipping` in prepared mode at 25 requests/s, before the fixes below | Its 20 kills, pauses and cuts | 4,843 requests and no violation. The check now also corrupts each valid record in 12 ways, and rejected all 58,116 |
+| The same, after all fixes | The same | 4,000 requests and no violation. Of 2,020 reported commits, 771 took over 5 s or met a database outage, so their visibility was not checked |
 | Transfers between three Node.js instances with their gateways, two PostgreSQL databases and three nodes, at 40/s with skewed accounts and pools of 8, after the fixes of the SDK. Each branch also rolled back a local transaction | 22 faults: 4 promotions of a synchronous standby that held 9 to 14 prepared transactions; 10 moves of a resource, 2 of them with a node killed; 6 partitions between gateways and all nodes, 2 of them with a promotion and 2 with a move; 2 killed gateways, 2 paused ones, and 2 killed services | 7,425 requests, 4,478 commits and no violation of promises 1 to 6. All 24 reads that missed a commit had `hasInvisibleWrites`. 530 requests found their pool exhausted, and rolled back. The check noticed a removed row in each of its five sources |
 
-A promoted standby without `synchronous_standby_names` was refused once it had a standby of its own, as documented. The program of the second run is not in the repository.
+A promoted standby without `synchronous_standby_names` was refused once it had a standby of its own, as documented. The program of the last run is not in the repository.
 
 ## Finds
 
