@@ -17,6 +17,10 @@ The rules are G1 to G5 of [the protocol](../../../docs/internals/protocol.md#new
 
 The price is that every node must answer, since a silent one could hold an earlier attempt.
 
+While the group has one or two voters, one lost disk ends its quorum. The survivor's log then kept every later `groups add` from founding the group, and a forced recovery refused its id.
+No client has used such a group, so the command now deletes its replicas and founds it again. Allowing the forced recovery instead would need a stopped node, and has the term of the second option.
+The deletion is limited to the term that two consecutive statuses showed without a quorum, so a paused command cannot delete the group of a later one.
+
 ## Moving a resource
 
 The first plan was to answer each outstanding request with `MOVED`. Those are spread over lock queues, dependency waits, priority queries, held votes, checks and claims, and each new kind would have to remember it.
@@ -35,8 +39,11 @@ A checkpoint has no spare bits, so its offset is set at the installation. That k
 
 ## What failed
 
-In a simulated failover trial, a resource moved ten times a second, and one client took 2,190 ms to reach it: each move closed the connection that it was opening. No command moves one resource so often.
-The trial, which bounds the latency under one fault, now leaves 500 ms between moves. The runs that check safety keep the high rate.
+In a simulated failover trial, a resource moved ten times a second, and one client took 2,190 ms to reach it: each move closed the connection that it was opening. The first response was to leave 500 ms between the trial's moves, since no single command moves one resource so often.
+
+That hid a defect: nothing bounded the delay, and a script or concurrent commands can move at that rate. With the original timing, 3 of 143 trials failed (seeds 4032, 6542 and 10402), each after over 3,200 ms, which in seed 4032 lasted until the moves stopped.
+The trial has its original timing again, and a leader now starts no freeze for 500 ms after its last freeze or installation. All 143 then pass.
+The limit is for each group, because a freeze also closes the connections of a client's other resources. Its cost is that a group gives up at most two resources a second.
 
 ## Checks
 
@@ -50,7 +57,7 @@ The trial, which bounds the latency under one fault, now leaves 500 ms between m
 | No sweep follows the installation (G2) | 0 of 20; the periodic sweep releases the lock later | Fails |
 
 Once, 357 cases of the real-server tests for prepared branches, replicas, reservations, undone reads and the outbox ran while a thread moved each resource about four times a second, 1,199 times in all.
-Six tests failed; only the last of the following was traced. Three assume a fixed term, a resource that is always listed, or a reader that is still waiting. The other effects are real, and come from a move making every waiting read stale:
+Six tests failed, and [none showed a wrong result](../../testing/testing-cluster-operations.md#six-failures-under-forced-moves). Three assume a fixed term, a resource that is always listed, or a reader that is still waiting. The other effects are real, and come from a move making every waiting read stale:
 
 - The repeated read also waits for writers that arrived after its first attempt (two tests). Those tests decide them only afterwards, so the reads timed out.
 - A failed debit waits at most twice for a deferred credit of release 0.2. Two moves during one debit used both waits, and the debit was refused just before the credit was applied.

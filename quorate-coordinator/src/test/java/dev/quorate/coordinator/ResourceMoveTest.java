@@ -8,12 +8,15 @@ import dev.quorate.coordinator.TestClient.Call;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.DatabaseClaim;
 import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.Read;
 import dev.quorate.protocol.wire.ReadResult;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.UndoConflict;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
 import java.io.IOException;
@@ -108,10 +111,52 @@ class ResourceMoveTest {
     moveResource(1, 2);
     cluster.rollBack(transactionId);
     connectInstance(2, 1).applyOrders();
+    cluster.runFor(Timeouts.FAILOVER_MS);
     moveResource(2, 1);
 
     assertThat(connectInstance(1, 2).lock(transactionId, 2).getStatus())
         .isEqualTo(Status.TRANSACTION_CLOSED);
+  }
+
+  @Test
+  void groupServesItsClientsBetweenTwoMoves() {
+    TestInstance neighbor = new TestInstance(cluster, 1, "wallet");
+    GroupInspector inspector = source.group.coordinator.getInspector();
+    moveResource(1, 2);
+    TestInstance target = connectInstance(2, 1);
+
+    assertThat(startMove(2, 0)).isEqualTo(new ResourceChange(false, null));
+    assertThat(inspector.moveResource(neighbor.resource, 0, 0).refusal()).isNull();
+    cluster.runUntilIdle();
+    assertThat(target.isDisconnected).isFalse();
+    assertThat(neighbor.isDisconnected).isFalse();
+
+    cluster.runFor(Timeouts.FAILOVER_MS);
+    moveResource(2, 0);
+    assertThat(inspector.moveResource(neighbor.resource, 0, 0).refusal()).isNull();
+    assertThat(neighbor.isDisconnected).isTrue();
+  }
+
+  @Test
+  void parkedUndoKeepsItsLockUntilItIsResolvedAtTheNewOwner() {
+    long transactionId = source.prepare(1);
+    cluster.rollBack(transactionId);
+    source.report(
+        source.receiveOrders(),
+        OrderReport.newBuilder()
+            .addConflicts(
+                UndoConflict.newBuilder().setTransactionId(transactionId).setDescription("qty")));
+    moveResource(1, 2);
+    TestInstance target = connectInstance(2, 1);
+
+    assertThat(target.applyOrders().getUndosList()).isEmpty();
+    assertThat(target.checkLock(1).getStatus()).isEqualTo(Status.LOCK_CONFLICT);
+    GroupInspector inspector = target.group.coordinator.getInspector();
+    assertThat(inspector.listConflicts(0, 10)).hasSize(1);
+    inspector.resolveConflict(name.value(), transactionId, UndoOrder.Mode.KEEP, "test", _ -> {});
+
+    assertThat(target.applyOrders().getUndos(0).getMode()).isEqualTo(UndoOrder.Mode.KEEP);
+    assertThat(target.checkLock(1).getStatus()).isEqualTo(Status.OK);
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.quorate.server;
 
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.CheckoutDriver.configureClient;
+import static dev.quorate.server.ClusterTest.wipeDataDirectory;
+import static dev.quorate.server.admin.ReplicaRequests.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,10 +16,13 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.AdminRequest;
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.GroupAdmin;
 import dev.quorate.server.admin.ResourceAdmin;
 import dev.quorate.server.admin.ResourceStatus;
+import dev.quorate.server.config.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +31,8 @@ import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ElasticGroupsTest {
   @TempDir Path directory;
@@ -83,6 +90,38 @@ class ElasticGroupsTest {
         restarted.commitTransactions(3);
         restarted.assertAllSettledAsCommitted();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void groupIsFoundedAgainAfterOneOfItsFirstTwoVotersHasLostItsDisk(int nodeId) throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, 1)) {
+      AdminClient client = cluster.getAdminClient();
+      Address founder =
+          cluster.waitUntil(ClusterStatus::isFullyReplicated).nodes().getFirst().address();
+      sendRequest(client, founder, new AdminRequest.FoundGroup(1, /* abandonedTerm= */ 0));
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .until(
+              () -> {
+                sendRequest(client, founder, new AdminRequest.AddReplica(1, 2));
+                return client.getClusterStatus().nodes().get(1).replicas().stream()
+                    .anyMatch(each -> each.groupId() == 1 && each.voterNodeIds().size() == 2);
+              });
+      cluster.killNode(1);
+      cluster.killNode(2);
+      wipeDataDirectory(cluster.getConfig(nodeId));
+      cluster.startNode(1);
+      cluster.startNode(2);
+      var _ = cluster.waitUntil(ClusterStatus::isFullyReplicated);
+
+      new GroupAdmin(client, TIMEOUT).addGroups(2, _ -> {});
+
+      assertThat(cluster.waitUntil(ClusterStatus::isFullyReplicated).groups())
+          .hasSize(2)
+          .allSatisfy(group -> assertThat(group.voterNodeIds()).hasSize(3));
     }
   }
 

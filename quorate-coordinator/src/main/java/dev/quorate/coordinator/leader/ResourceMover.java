@@ -47,6 +47,12 @@ final class ResourceMover {
 
   private long retransmitMs;
 
+  /**
+   * A freeze closes connections, so it waits until the clients of the previous freeze or
+   * installation have been served. Otherwise consecutive moves could starve a client.
+   */
+  private long nextFreezeMs = Long.MIN_VALUE;
+
   ResourceMover(
       LeaderContext context, ResourceLeader leader, Consumer<ClientSession> sessionCloser) {
     this.context = context;
@@ -81,7 +87,7 @@ final class ResourceMover {
           /* isDone= */ false, "Group %d has no resource %s".formatted(context.groupId, name));
     } else if (findObjection(resource, targetGroupId) instanceof String objection) {
       return new ResourceChange(/* isDone= */ false, name + " cannot move: " + objection);
-    } else if (resource.binder.isVerified()) {
+    } else if (resource.binder.isVerified() && context.nowMs >= nextFreezeMs) {
       startTransition(
           ResourceLocation.newBuilder()
               .setName(name.value())
@@ -198,6 +204,7 @@ final class ResourceMover {
         command,
         () -> {
           resources.endTransition(id);
+          nextFreezeMs = context.nowMs + Timeouts.FAILOVER_MS;
           onApplied.run();
         });
   }

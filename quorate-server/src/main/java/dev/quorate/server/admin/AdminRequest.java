@@ -47,6 +47,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.LogFormatVersion.class, name = "log_format_version"),
   @JsonSubTypes.Type(value = AdminRequest.StoreRepairEpoch.class, name = "store_repair_epoch"),
   @JsonSubTypes.Type(value = AdminRequest.FoundGroup.class, name = "found_group"),
+  @JsonSubTypes.Type(value = AdminRequest.DiscardGroup.class, name = "discard_group"),
   @JsonSubTypes.Type(value = AdminRequest.StoreGroupCount.class, name = "store_group_count"),
   @JsonSubTypes.Type(value = AdminRequest.LocateResource.class, name = "locate_resource"),
   @JsonSubTypes.Type(value = AdminRequest.MoveResource.class, name = "move_resource"),
@@ -161,8 +162,15 @@ public sealed interface AdminRequest {
   }
 
   /** See {@link dev.quorate.server.core.LoopCore#foundGroup}, whose result is the answer. */
-  record FoundGroup(int groupId) implements Change {
+  record FoundGroup(int groupId, long abandonedTerm) implements Change {
     public FoundGroup {
+      requireGroupCount(groupId + 1);
+    }
+  }
+
+  /** See {@link dev.quorate.server.core.LoopCore#discardGroup}, whose result is the answer. */
+  record DiscardGroup(int groupId, long maxTerm) implements Change {
+    public DiscardGroup {
       requireGroupCount(groupId + 1);
     }
   }

@@ -84,7 +84,11 @@ public final class AdminService {
                   loops.getLayout().getLoopIndex(found.groupId()),
                   core ->
                       core.getRequiredFormatVersion() >= FormatVersions.V4
-                          && core.foundGroup(found.groupId()));
+                          && core.foundGroup(found.groupId(), found.abandonedTerm()));
+          case AdminRequest.DiscardGroup discard ->
+              loops.callOnLoop(
+                  loops.getLayout().getLoopIndex(discard.groupId()),
+                  core -> core.discardGroup(discard.groupId(), discard.maxTerm()));
           case AdminRequest.StoreGroupCount store -> storeGroupCount(store.groupCount());
           case AdminRequest.ToLeader toLeader -> callLeader(toLeader, operatorName);
         };

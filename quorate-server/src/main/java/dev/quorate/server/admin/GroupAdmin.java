@@ -51,7 +51,9 @@ public final class GroupAdmin {
     }
     storeGroupCount(status.groups().size());
     for (int groupId = status.groups().size(); groupId < groupCount; groupId++) {
-      foundGroup(groupId);
+      GroupFounder founder = new GroupFounder(client, groupId);
+      var _ =
+          Retries.retryUntilTimeout(stepTimeout, () -> founder.foundGroup(getStatusOfAllNodes()));
       placeReplicas(groupId);
       storeGroupCount(groupId + 1);
       progressListener.accept(groupId);
@@ -155,31 +157,6 @@ public final class GroupAdmin {
       counts.put(view.resourceName(), view.requestCount());
     }
     return counts;
-  }
-
-  /**
-   * Only a status of all nodes shows that no earlier run has founded the group. Concurrent runs ask
-   * the same node, which founds it once (G1).
-   */
-  private void foundGroup(int groupId) throws IOException {
-    Retries.retryUntilTimeout(
-        stepTimeout,
-        () -> {
-          ClusterStatus status = getStatusOfAllNodes();
-          boolean hasLog =
-              status.nodes().stream()
-                  .flatMap(node -> node.replicas().stream())
-                  .anyMatch(each -> each.groupId() == groupId && !each.voterNodeIds().isEmpty());
-          NodeStatus founder = status.nodes().getFirst();
-          if (!hasLog
-              && !client.sendRequest(
-                  founder.address(), new AdminRequest.FoundGroup(groupId), Boolean.class)) {
-            throw new IOException(
-                "Node %d does not found group %d; see its log"
-                    .formatted(founder.nodeId(), groupId));
-          }
-          return groupId;
-        });
   }
 
   private void placeReplicas(int groupId) throws IOException {

@@ -43,11 +43,14 @@ public final class RecoveryEvidence {
 
   /** Returns whether a replica of {@code groupId} leads, or enough voters run to elect one. */
   public boolean hasLeaderOrQuorum(int groupId) {
-    List<ReplicaStatus> replicas =
+    return hasLeaderOrQuorum(
         statusesByNodeId.values().stream()
             .flatMap(node -> node.replicas().stream())
             .filter(replica -> replica.groupId() == groupId)
-            .toList();
+            .toList());
+  }
+
+  static boolean hasLeaderOrQuorum(List<ReplicaStatus> replicas) {
     List<Integer> runningVoterIds =
         replicas.stream()
             .filter(replica -> replica.role() == Role.FOLLOWER || replica.role() == Role.CANDIDATE)

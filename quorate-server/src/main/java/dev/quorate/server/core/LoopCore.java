@@ -363,11 +363,12 @@ public final class LoopCore {
 
   /**
    * Starts the next group with this node as its only voter, unless it is known to have other
-   * members. Call it on that group's loop, and only if no other node has a log of the group (G1).
+   * members in a term above {@code abandonedTerm}. Call it on that group's loop, and only if no
+   * other node has a log of the group (G1).
    *
    * @return whether this node has a log of the group now
    */
-  public boolean foundGroup(int groupId) {
+  public boolean foundGroup(int groupId, long abandonedTerm) {
     RouteRecord route = directory.getRoute(groupId);
     if (groupsById[groupId] instanceof HostedGroup group) {
       if (group.getReplica().getStatus().lastIndex() > 0) {
@@ -375,17 +376,36 @@ public final class LoopCore {
       }
       deleteGroup(group);
     } else if (groupId == getGroupCount()
-        && List.of(config.nodeId()).containsAll(route.getMemberNodeIdsList())
+        && (route.getTerm() <= abandonedTerm
+            || List.of(config.nodeId()).containsAll(route.getMemberNodeIdsList()))
         && !deletingGroupIds.get(groupId)
         && heap.tryAddReplica()) {
       // The route of a founder that has lost its disk must not supersede the new one's.
-      long term = route.getTerm() + 1;
+      long term = Math.max(route.getTerm(), abandonedTerm) + 1;
       openGroup(
           new ReplicaOptions(
               groupId, config.nodeId(), Membership.EMPTY, config.nodeId(), config.raft(), term));
       return true;
     }
     return false;
+  }
+
+  /**
+   * Deletes this node's replica of a group that lost its quorum before clients could use it (G1),
+   * unless the replica leads or has a term above {@code maxTerm}. Call it on that group's loop.
+   *
+   * @return the last announced term of the group, or -1 until the node durably has no replica
+   */
+  public long discardGroup(int groupId, long maxTerm) {
+    if (groupId >= getGroupCount()
+        && groupsById[groupId] instanceof HostedGroup group
+        && !group.getReplica().isLeading()
+        && group.getReplica().getTerm() <= maxTerm) {
+      deleteGroup(group);
+    }
+    return groupsById[groupId] != null || deletingGroupIds.get(groupId)
+        ? -1
+        : directory.getRoute(groupId).getTerm();
   }
 
   /** See {@link RepairEpochs}. */

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.format.ResourceLocation;
 import dev.quorate.protocol.ResourceName;
-import dev.quorate.protocol.Timeouts;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.MembershipChangeResult;
 import dev.quorate.raft.Replica;
@@ -32,9 +31,6 @@ final class ClusterGrowth {
   private final int finalGroupCount;
   private final int maxMoveGapMs;
 
-  /** A client cannot reach a resource that moves again before each connection is made. */
-  private final int minMoveGapMs;
-
   /** The nodes that have stored the cluster's group count. */
   private final Set<Integer> informedNodeIds = new HashSet<>();
 
@@ -45,8 +41,7 @@ final class ClusterGrowth {
       Scheduler scheduler,
       SimulatedCluster cluster,
       History history,
-      List<ResourceName> resourceNames,
-      boolean isFailoverTrial) {
+      List<ResourceName> resourceNames) {
     this.scheduler = scheduler;
     this.cluster = cluster;
     this.history = history;
@@ -54,7 +49,6 @@ final class ClusterGrowth {
     usableGroupCount = cluster.getGroupCount();
     finalGroupCount = usableGroupCount + scheduler.drawElement(List.of(1, 2));
     maxMoveGapMs = scheduler.drawElement(List.of(30, 300, 1_500));
-    minMoveGapMs = isFailoverTrial ? Timeouts.FAILOVER_MS : 0;
   }
 
   void start() {
@@ -103,7 +97,7 @@ final class ClusterGrowth {
 
   private void scheduleMove() {
     scheduler.schedule(
-        scheduler.drawDelayNanos(minMoveGapMs + 5, minMoveGapMs + maxMoveGapMs),
+        scheduler.drawDelayNanos(5, maxMoveGapMs),
         () -> {
           if (isMoving) {
             ResourceName name = scheduler.drawElement(resourceNames);
@@ -167,7 +161,10 @@ final class ClusterGrowth {
                                         .getVoters()
                                         .isEmpty()));
     if (isKnownToHaveNoLog) {
-      cluster.getNodes().getFirst().runOnLoop(groupId, core -> core.foundGroup(groupId));
+      cluster
+          .getNodes()
+          .getFirst()
+          .runOnLoop(groupId, core -> core.foundGroup(groupId, /* abandonedTerm= */ 0));
     }
   }
 

@@ -94,8 +94,7 @@ public final class Simulation {
                 scheduler,
                 cluster,
                 history,
-                services.listDatabases().stream().map(ModelDatabase::getName).toList(),
-                scenario.isTrial())
+                services.listDatabases().stream().map(ModelDatabase::getName).toList())
             : null;
   }
 
