@@ -36,6 +36,7 @@ A machine is lost, its replicas are rebuilt after a delay of 10 s, and then anot
 | 8 | 5,000 | 19.3 s | 97 moves in 36 s | 92.6% | 581 ms | 0 |
 
 Eight cores were saturated, with a median latency of 343 ms. Each failure there was a refused begin, and every transaction that began and asked to commit did so.
+These runs precede the limit of two moves a second out of each group, with which 96 moves out of three groups take at least 15.5 s.
 
 ## Rolling upgrade
 
