@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.capture;
 
+import dev.quorate.client.EscrowAmount;
 import dev.quorate.client.Mark;
 import dev.quorate.jdbc.internal.capture.BranchEscrow.Demand;
 import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
@@ -21,6 +22,11 @@ final class Reservation {
 
     /** Requires that {@code image} does not fit the margin. */
     boolean approachesBound(Tuple image) {
+      if (entry.getMargin() == EscrowAmount.UNBOUNDED) {
+        // The only bound is a guard that cannot be evaluated, which its own statement approaches.
+        long ownDemand = amount.value().signum() < 0 ? amount.debitDemand() : amount.creditDemand();
+        return ownDemand == EscrowAmount.UNBOUNDED;
+      }
       boolean isNearLowerBound =
           bounds.fitsUpperMargin(image, entry.getAmount(), entry.getMargin());
       return amount.value().signum() == (isNearLowerBound ? -1 : 1);

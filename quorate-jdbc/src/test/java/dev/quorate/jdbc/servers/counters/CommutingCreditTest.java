@@ -128,7 +128,33 @@ final class CommutingCreditTest extends UndecidedWriteTest {
   })
   void waiterReportsWhetherItApproachesTheBound(
       int earlierAmount, int amount, LockRequest.WaitKind expectedKind) throws SQLException {
-    GlobalTransaction earlier = beginWriter(formatAddition(earlierAmount));
+    assertWaitKind(formatAddition(earlierAmount), formatAddition(amount), expectedKind);
+  }
+
+  /** An expression in a guard makes the margin unbounded, although neither bound is near. */
+  @ParameterizedTest
+  @CsvSource({
+    "-1, id = 1 AND quantity >= 2 * 3, 1, id = 1, EARLIER_AMOUNTS",
+    "1, id = 1, -1, id = 1 AND quantity >= 2 * 3, EARLIER_AMOUNTS_TOWARD_BOUND",
+    "1, id = 1 AND quantity <= 50 * 3, -1, id = 1, EARLIER_AMOUNTS",
+    "-1, id = 1, 1, id = 1 AND quantity <= 50 * 3, EARLIER_AMOUNTS_TOWARD_BOUND"
+  })
+  void onlyTheAdditionWithAnUnevaluatedGuardApproachesTheBound(
+      int earlierAmount,
+      String earlierPredicate,
+      int amount,
+      String predicate,
+      LockRequest.WaitKind expectedKind)
+      throws SQLException {
+    assertWaitKind(
+        formatAddition(earlierAmount, earlierPredicate),
+        formatAddition(amount, predicate),
+        expectedKind);
+  }
+
+  private void assertWaitKind(String earlierSql, String sql, LockRequest.WaitKind expectedKind)
+      throws SQLException {
+    GlobalTransaction earlier = beginWriter(earlierSql);
     List<LockRequest.WaitKind> kinds = new CopyOnWriteArrayList<>();
     wrapped
         .getInstance()
@@ -141,7 +167,8 @@ final class CommutingCreditTest extends UndecidedWriteTest {
               }
               return invocation.call();
             });
-    CompletableFuture<Void> waiter = startWaiter(Scope.GLOBAL, inTransaction(createAction(amount)));
+    CompletableFuture<Void> waiter =
+        startWaiter(Scope.GLOBAL, inTransaction(connection -> executeSql(connection, sql)));
     earlier.commit();
     waiter.join();
 
