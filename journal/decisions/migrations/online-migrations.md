@@ -30,6 +30,12 @@ Instances of release 0.3 do not check the key, so format version 3 keeps the for
   outlasts the open writers of the table (`OnlineMigrationTest#branchThatOutlastsTheBuildLocksTheValueThatItRemoves`).
 - With the DDL guard installed, every `DROP INDEX CONCURRENTLY` failed, because the schema epoch's `setval` assigned a transaction id. The epoch is now renewed at the end of that statement (`#indexIsDroppedConcurrentlyUnderTheDdlGuard`).
 
+## The gate and a killed instance
+
+The first gate held its table lock on an idle connection. When the instance was killed, the server released that lock at once, but continued the build. The index became valid over a duplicate that an undecided delete hid,
+and that delete's undo failed (`OnlineMigrationTest#buildIsCancelledIfItsInstanceDiesBeforeTheScan`). The connection with the table lock now waits in the server for an advisory lock of a third one, and cancels the build if it gets it.
+`client_connection_check_interval` was rejected on paper: a small table's build ends within any interval.
+
 ## Result
 
 `scripts/check-migrations` runs the migrations on 1.5 million rows under 200 open-loop checkouts/s, each an insert and an update of that table, of which a fifth roll back. It also checks that every undo is exact.

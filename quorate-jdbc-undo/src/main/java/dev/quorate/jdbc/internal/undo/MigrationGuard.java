@@ -333,7 +333,7 @@ public final class MigrationGuard {
                 .keepsServer(connection));
   }
 
-  /** Returns false, and widens the guard to all changes, if it gets no second connection. */
+  /** Returns false, and widens the guard to all changes, if the pool lacks connections. */
   private boolean tryBuildIndexOnline(GuardedStatement statement) throws SQLException {
     TableName table = tables.keySet().iterator().next();
     try (IndexBuildGate gate =
@@ -425,10 +425,9 @@ public final class MigrationGuard {
       statement.runStatement();
       if (buildsUniqueIndex) {
         // A branch that wrote while the index was invalid has other lock keys for its values. It
-        // must
-        // still find the key held, so that it is replayed.
+        // must still find the key held, so that it is replayed.
         for (TableName table : tables.keySet()) {
-          IndexBuildGate.awaitOpenWriters(connection, dialect.quoteTable(table), () -> false);
+          IndexBuildGate.awaitOpenWriters(connection, dialect.quoteTable(table));
         }
       }
       return true;

@@ -10,11 +10,13 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.migration.MigrationCheck;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.proxy.MigrationConnection;
+import dev.quorate.jdbc.servers.DatabaseProxy;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.servers.TestCluster;
 import dev.quorate.jdbc.servers.WrappedDatabase;
 import dev.quorate.protocol.FormatVersions;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** Statements that wait only for the changes whose undo concerns them, and delay only those. */
 final class OnlineMigrationTest {
@@ -101,6 +104,35 @@ final class OnlineMigrationTest {
         wrapped.rollBack(removal);
         assertThat(wrapped.getDatabase().dumpTable("purchase")).isEqualTo(rows);
       }
+    }
+  }
+
+  /** A server continues the statement of a client that has died. */
+  @Test
+  void buildIsCancelledIfItsInstanceDiesBeforeTheScan() throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, SHORT_TIMEOUT);
+        DatabaseProxy proxy =
+            new DatabaseProxy(
+                URI.create(wrapped.getDatabase().getUrl().substring("jdbc:".length())).getPort())) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute("INSERT INTO purchase VALUES (3, 'a', 0)");
+      List<String> rows = database.dumpTable("purchase");
+      GlobalTransaction removal = wrapped.beginTransaction();
+      wrapped.execute(removal, "DELETE FROM purchase WHERE id = 3");
+      PGSimpleDataSource pool = new PGSimpleDataSource();
+      pool.setUrl(proxy.convertUrl(database.getUrl()));
+      Future<?> build = startBuild(pool, TestCluster.TIMEOUT, FormatVersions.V4);
+      createWait().until(() -> build.isDone() || !database.queryRows(INDEX_STATE_SQL).isEmpty());
+
+      proxy.closeConnections();
+
+      assertThatThrownBy(build::get).hasCauseInstanceOf(SQLException.class);
+      String progressSql =
+          "SELECT 1 FROM pg_stat_progress_create_index WHERE relid = 'purchase'::regclass";
+      createWait().until(() -> database.queryRows(progressSql).isEmpty());
+      assertThat(database.queryRows(INDEX_STATE_SQL)).containsExactly("false");
+      wrapped.rollBack(removal);
+      assertThat(database.dumpTable("purchase")).isEqualTo(rows);
     }
   }
 
@@ -309,10 +341,14 @@ final class OnlineMigrationTest {
 
   private static Future<?> startBuild(
       WrappedDatabase wrapped, Duration timeout, int formatVersion) {
+    return startBuild(wrapped.getDatabase().createDataSource(""), timeout, formatVersion);
+  }
+
+  private static Future<?> startBuild(DataSource pool, Duration timeout, int formatVersion) {
     FutureTask<?> migration =
         new FutureTask<>(
             () -> {
-              try (Connection connection = openConnection(wrapped, timeout, formatVersion)) {
+              try (Connection connection = openConnection(pool, timeout, formatVersion)) {
                 Queries.executeSql(connection, INDEX_SQL);
               }
               return true;
@@ -330,7 +366,11 @@ final class OnlineMigrationTest {
 
   private static Connection openConnection(
       WrappedDatabase wrapped, Duration timeout, int formatVersion) throws SQLException {
-    DataSource pool = wrapped.getDatabase().createDataSource("");
+    return openConnection(wrapped.getDatabase().createDataSource(""), timeout, formatVersion);
+  }
+
+  private static Connection openConnection(DataSource pool, Duration timeout, int formatVersion)
+      throws SQLException {
     return MigrationConnection.wrapConnection(
         pool,
         pool.getConnection(),
