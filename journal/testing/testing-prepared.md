@@ -43,4 +43,8 @@ The first came from the promotion, and the others from reading the code. Each ha
 ## Not covered
 
 A failover of MySQL, TLS, Fastify, the gateway's actions under faults, and JPA under faults were not tried.
-The statements behind the metadata's result sets, and behind a cursor from `getObject`, still lead to the pooled connection.
+
+## Two later fixes
+
+The last fix above recognized the guard's refusal by its text. A first `COMMIT` that failed on a deferred constraint had another text, and a second one then committed; a test confirmed that.
+After any failed statement on PostgreSQL, the branch now asks whether its guard cursor still exists. The result sets of metadata and of `getObject` have the proxy too.

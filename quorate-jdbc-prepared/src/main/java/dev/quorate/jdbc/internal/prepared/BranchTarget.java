@@ -372,8 +372,8 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     FailureKind kind = database.core.classifyFailure(failure);
     if (kind == FailureKind.CONNECTION
         || kind == FailureKind.LOCK_TIMEOUT
-        || database.dialect.isCommitRefusal(failure)
-        || (kind == FailureKind.TRANSACTION_ROLLBACK && !"25P02".equals(failure.getSQLState()))) {
+        || (kind == FailureKind.TRANSACTION_ROLLBACK && !"25P02".equals(failure.getSQLState()))
+        || (connection != null && database.dialect.hasTransactionEnded(connection))) {
       failBranch("a statement failed with SQLSTATE " + failure.getSQLState());
     } else if (transaction.isAutoCommit && database.dialect.abortsOnFailure()) {
       try {

@@ -256,15 +256,20 @@ public final class LogicalConnection implements InvocationHandler {
   }
 
   /** Only its target may commit or close the pooled connection. */
-  private Object wrapMetadata(Object metadata) {
+  private Object wrapMetadata(Object metadata) throws SQLException {
+    Target target = transaction != null ? transaction.target : selectTarget();
     return Proxy.newProxyInstance(
         PreparedConnection.class.getClassLoader(),
         new Class<?>[] {DatabaseMetaData.class},
         (self, method, arguments) ->
             method.getName().equals("getConnection")
                 ? proxy
-                : new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments)
-                    .invokeOn(metadata));
+                : ResultSetHandler.wrapResult(
+                    this,
+                    target,
+                    null,
+                    new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments)
+                        .invokeOn(metadata)));
   }
 
   private boolean isWrapperFor(DriverCall call) throws SQLException {

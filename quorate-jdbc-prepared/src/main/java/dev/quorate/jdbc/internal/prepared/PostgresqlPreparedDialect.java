@@ -22,8 +22,7 @@ import java.util.stream.Collectors;
 /** {@code PREPARE TRANSACTION}. See journal/decisions/jdbc/prepared-branches.md. */
 final class PostgresqlPreparedDialect implements PreparedDialect {
   private static final String UNDEFINED_OBJECT = "42704";
-  private static final String COMMIT_REFUSAL =
-      "Quorate refuses COMMIT in a branch of a global transaction";
+  private static final String ABORTED_TRANSACTION = "25P02";
 
   /**
    * A commit evaluates a held cursor, so this one makes a {@code COMMIT} of the application fail.
@@ -31,9 +30,7 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
    * PREPARE TRANSACTION} would succeed without preparing.
    */
   private static final String GUARD_SQL =
-      "DECLARE quorate_guard CURSOR WITH HOLD FOR SELECT CAST(pg_catalog.concat('"
-          + COMMIT_REFUSAL
-          + "') AS integer)";
+      "DECLARE quorate_guard CURSOR WITH HOLD FOR SELECT CAST(pg_catalog.concat('Quorate refuses COMMIT in a branch of a global transaction') AS integer)";
 
   /** A prepared transaction keeps the advisory lock, also across a crash. */
   private static final String START_SQL =
@@ -172,8 +169,13 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   }
 
   @Override
-  public boolean isCommitRefusal(SQLException failure) {
-    return String.valueOf(failure.getMessage()).contains(COMMIT_REFUSAL);
+  public boolean hasTransactionEnded(Connection connection) {
+    try {
+      Queries.executeSql(connection, "MOVE 0 IN quorate_guard");
+      return false;
+    } catch (SQLException failure) {
+      return !ABORTED_TRANSACTION.equals(failure.getSQLState());
+    }
   }
 
   @Override

@@ -61,8 +61,11 @@ interface PreparedDialect {
   /** Rolls back an open branch, if any. Like the other two ends, it leaves autocommit mode on. */
   void rollBackBranch(Connection connection, long transactionId) throws SQLException;
 
-  /** Returns whether {@code failure} is a refused {@code COMMIT} that has ended the transaction. */
-  default boolean isCommitRefusal(SQLException failure) {
+  /**
+   * Follows a failed statement. Returns whether that has ended the branch's transaction, as a
+   * failed {@code COMMIT} does.
+   */
+  default boolean hasTransactionEnded(Connection connection) {
     return false;
   }
 

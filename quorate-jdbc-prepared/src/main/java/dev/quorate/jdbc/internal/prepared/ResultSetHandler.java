@@ -17,18 +17,21 @@ final class ResultSetHandler implements InvocationHandler {
 
   private final LogicalConnection connection;
   private final Target target;
-  private final Statement statementProxy;
+  private final @Nullable Statement statementProxy;
   private final ResultSet rows;
 
-  ResultSetHandler(
-      LogicalConnection connection, Target target, Statement statementProxy, ResultSet rows) {
+  private ResultSetHandler(
+      LogicalConnection connection,
+      Target target,
+      @Nullable Statement statementProxy,
+      ResultSet rows) {
     this.connection = connection;
     this.target = target;
     this.statementProxy = statementProxy;
     this.rows = rows;
   }
 
-  ResultSet createProxy() {
+  private ResultSet createProxy() {
     return (ResultSet)
         Proxy.newProxyInstance(
             PreparedConnection.class.getClassLoader(), new Class<?>[] {ResultSet.class}, this);
@@ -47,7 +50,21 @@ final class ResultSetHandler implements InvocationHandler {
           ((Class<?>) call.getArgument(0)).isInstance(self) ? self : call.invokeOn(rows);
       case "insertRow", "updateRow", "deleteRow" ->
           connection.executeStatement(target, null, () -> call.invokeOn(rows));
-      default -> call.invokeOn(rows);
+      default -> wrapResult(connection, target, statementProxy, call.invokeOn(rows));
     };
+  }
+
+  /**
+   * Wraps {@code result} if it is a result set, as a cursor is. That of metadata has no {@code
+   * statementProxy}.
+   */
+  static @Nullable Object wrapResult(
+      LogicalConnection connection,
+      Target target,
+      @Nullable Statement statementProxy,
+      @Nullable Object result) {
+    return result instanceof ResultSet rows
+        ? new ResultSetHandler(connection, target, statementProxy, rows).createProxy()
+        : result;
   }
 }

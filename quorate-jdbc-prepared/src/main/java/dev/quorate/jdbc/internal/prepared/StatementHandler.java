@@ -6,7 +6,6 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Blob;
 import java.sql.Clob;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +38,7 @@ final class StatementHandler implements InvocationHandler {
       Object self, Method method, @Nullable Object @Nullable [] arguments) throws SQLException {
     Object result =
         invokeStatement(self, new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments));
-    return method.getReturnType() == ResultSet.class && result instanceof ResultSet rows
-        ? new ResultSetHandler(connection, target, (Statement) self, rows).createProxy()
-        : result;
+    return ResultSetHandler.wrapResult(connection, target, (Statement) self, result);
   }
 
   @SuppressWarnings("ReferenceEquality") // It implements equals of the proxy.

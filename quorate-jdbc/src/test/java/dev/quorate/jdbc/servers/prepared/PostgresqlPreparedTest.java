@@ -94,6 +94,24 @@ class PostgresqlPreparedTest {
   }
 
   @Test
+  void commitAfterOneThatViolatedADeferredConstraintCommitsNothing() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          String violationSql =
+              "CREATE TABLE tag (id int UNIQUE INITIALLY DEFERRED); INSERT INTO tag VALUES (1), (1)";
+          for (String sql : List.of(violationSql, DEBIT_SQL)) {
+            assertThat(catchThrowable(() -> Queries.executeSql(connection, sql + "; COMMIT")))
+                .isInstanceOf(SQLException.class);
+          }
+        });
+    transaction.rollback();
+    assertThat(readQuantity()).isEqualTo("10");
+  }
+
+  @Test
   void secondCommitInsideScriptCommitsNothing() throws Exception {
     GlobalTransaction transaction = instance.beginTransaction();
     instance.runBound(

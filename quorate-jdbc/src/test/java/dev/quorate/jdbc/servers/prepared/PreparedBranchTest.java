@@ -315,6 +315,20 @@ class PreparedBranchTest extends PreparedEngineTest {
   }
 
   @Test
+  void metadataRowsDoNotLeadToThePooledConnection() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          try (ResultSet rows = connection.getMetaData().getTables(null, null, "stock", null)) {
+            assertThat(rows.next()).isTrue();
+            assertThat(rows.getStatement()).isNull();
+          }
+        });
+    transaction.rollback();
+  }
+
+  @Test
   void localRollbackCoversUpdatableResultSet() throws Exception {
     GlobalTransaction transaction = instance.beginTransaction();
     instance.runBound(
