@@ -35,7 +35,15 @@ With 192 groups, `overload` committed 25,000, 23,100, 38,000 and 37,800 per seco
 | `flash_sale --reservable` | 10 cores at a load average of 70, 0.025 | Every eligible sale commits: 4,839/s at a p99 of 96 ms | Unrelated p99s of 55 and 94 ms, for 50 |
 
 The host withheld 3.2 of 32 cores on average during the second storm, and 0.2 during the first. The share of contended transactions follows the time for which they hold their rows, so that may explain its fall.
-A longer wait in the later build is not excluded.
+
+A later comparison alternated three builds on 14 cores that other processes also used, with the first two phases cut to 16 and 10 s. In every build, the share falls as the median begin takes longer.
+No regression shows, but the noise exceeds a difference of 0.1.
+
+| Build | Scale 0.4: share of `stock_first` (p50 of a begin, ms) | Scale 0.04 |
+|---|---|---|
+| 0d40ab26 | 0.30 (11.1), 0.25 (11.6) | 0.89 (1.4) |
+| e7a8f8bd | 0.25 (12.8), 0.27 (9.2) | 0.80 (1.9), 0.87 (1.4) |
+| e7a8f8bd, whose queues ignore the transaction's timeout | 0.36 (6.0), 0.19 (14.2) | 0.93 (1.0) |
 
 The history of the second `failover_undecided` shows where its tail is. The p99 of a second is about 100 ms before the fault, with young collections of 25 to 130 ms. It is 0.9 s at the kill, 0.5 s while the node replays its log,
 and 1.3 to 1.6 s for two seconds when three groups return to the cold node within 1.1 s. Those two seconds alone are over 1% of the run. Returning the groups one by one was not tried.

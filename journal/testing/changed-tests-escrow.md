@@ -27,3 +27,6 @@ with a corruption of its own. In the same record, 47 debits ran beside an undeci
 `CombinedDebitTest#sumOfTheFollowersMustLeaveRoomForEachGuard` timed out once at a load average near 100, with one lock still held. It expected the second follower's guard to fail, which holds only if the first follower runs before it.
 Followers run in any order once their leader has stalled for 1 s, and the other order is a valid success. That is the probable cause; the log does not show the order. Both followers now have the guard, so exactly one must fail with 40001 in either order,
 and the final stock is the same as before.
+
+Second reading: the old test was wrong, because a follower that succeeds in the other order is never committed by it, and keeps its lock until its timeout. The failure was not reproduced.
+The new test fails if the sum omits the guards, or takes their maximum. It no longer detects a sum that has only the first follower's guard, for which the guards must differ and the order must be fixed.
