@@ -29,5 +29,5 @@ Not tried: faults of nodes or databases during these paths, pools other than Hik
 ## The reproduction scripts
 
 At 4ff71f83 and load averages of 100 to 175, 183 of the 198 [scripts](regression-scripts-0.4.md) ran; operator/09 to operator/23 did not. 168 held at the first attempt.
-Twelve failed by timeouts and held on a later run, and protocol/10 held once its `deleteRecords` returned `void`. In the remaining two, mysql/17 met a group without a leader,
-and mysql/18 fails its case `new-unique-index`; that script already failed on release 0.3.
+Thirteen failed by timeouts and held on a later run, and protocol/10 held once its `deleteRecords` returned `void`.
+The last one, mysql/18, fails its case `new-unique-index`; that script already failed on release 0.3.
