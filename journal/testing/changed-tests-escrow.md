@@ -30,3 +30,5 @@ and the final stock is the same as before.
 
 Second reading: the old test was wrong, because a follower that succeeds in the other order is never committed by it, and keeps its lock until its timeout. The failure was not reproduced.
 The new test fails if the sum omits the guards, or takes their maximum. It no longer detects a sum that has only the first follower's guard, for which the guards must differ and the order must be fixed.
+
+A second reader found that version weaker: it would miss a sum that checks only the first follower's guard. An unguarded follower now precedes the two.

@@ -25,3 +25,8 @@ its transactions would displace other clients' entries from the 65,536 outcomes 
 
 It computes its receipt itself, because a response's `end` cannot wait for a request. Computing it when the headers are written was not enough: a handler that streams could make a later try, which the receipt would not count.
 So the response is held until its end. Express reports an exception as a status, so a 4xx after a try counts as a failure, unlike in Spring.
+
+## Latency
+
+`/v1/receipt` does not reach the cluster, so its time is what the gateway adds. From Node.js over loopback, one request every 4 ms after 9,600 for warm-up, its p50 was 0.95, 0.74 and 0.82 ms in three series of 500, on a busy machine.
+That includes Node's own HTTP client, and misses the target of 0.5 ms. The JDK's server hands each request to another thread and back; serving from the client's event loop was not tried.

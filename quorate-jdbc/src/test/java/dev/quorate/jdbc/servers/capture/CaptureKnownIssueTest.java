@@ -1,7 +1,10 @@
 package dev.quorate.jdbc.servers.capture;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.servers.EngineTest;
 import java.sql.Connection;
@@ -13,6 +16,22 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Known differences between captured writes and the bare drivers of MariaDB and MySQL. */
 @MethodSource("dev.quorate.jdbc.servers.capture.MysqlCaptureTest#listEngines")
 final class CaptureKnownIssueTest extends EngineTest {
+  @Test
+  @ExpectedToFail(withExceptions = SQLException.class)
+  void rowWithZeroDateInItsKeyCanBeUpdated() throws SQLException {
+    assumeTrue(engine.isMysql(), "MariaDB's default SQL mode accepts a zero date");
+    database.execute(
+        "CREATE TABLE sale (day DATE PRIMARY KEY, code INT UNIQUE, amount INT)",
+        "INSERT IGNORE INTO sale VALUES ('0000-00-00', 1, 0)");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try {
+      wrapped.execute(transaction, "UPDATE sale SET amount = 1 WHERE code = 1");
+      assertThat(database.queryRows("SELECT amount FROM sale")).containsExactly("1");
+    } finally {
+      wrapped.rollBack(transaction);
+    }
+  }
+
   /** Two such gap locks deadlock. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)

@@ -196,18 +196,19 @@ final class CombinedDebitTest {
   /** Each guard holds for the row that the leader leaves, but not after the other follower. */
   @Test
   void sumOfTheFollowersMustLeaveRoomForEachGuard() throws Exception {
-    // Only the first of the two passes its guard, in whichever order they run.
+    // Only the first of the last two passes its guard, in whichever order they run.
     List<Buyer> buyers =
-        runGroup(List.of(new Buyer(4, STOCK - 5), new Buyer(4, STOCK - 5)), () -> {});
-    createWait().until(() -> buyers.get(2).hasSucceeded() || buyers.get(3).hasSucceeded());
-    int failingIndex = buyers.get(2).hasSucceeded() ? 3 : 2;
+        runGroup(
+            List.of(new Buyer(1, 0), new Buyer(4, STOCK - 5), new Buyer(4, STOCK - 5)), () -> {});
+    createWait().until(() -> buyers.get(3).hasSucceeded() || buyers.get(4).hasSucceeded());
+    int failingIndex = buyers.get(3).hasSucceeded() ? 4 : 3;
 
     commitOthers(buyers, failingIndex);
     assertThatThrownBy(buyers.get(failingIndex).work::join)
         .cause()
         .extracting("SQLState")
         .isEqualTo("40001");
-    assertSold(1 + 1 + 4);
+    assertSold(1 + 1 + 1 + 4);
   }
 
   @Test
