@@ -108,3 +108,18 @@ applying the batch. It was not built, because a busy machine cannot show what it
 
 The medians differ by 8%, which is within the range of the old runs and includes the test kit's own changes. **So no gain is shown.** Every run ended at a p50 near 30 ms with half of the cores idle, so latency and
 not CPU limits this figure. At these rates the batching waits are as long as in 0.3, and are the first thing to change.
+
+## Saturation of 8ae4dcde against 5c106b41
+
+The same command, after the [latency budget](../decisions/runtime/latency-budget.md) and the [cheaper services](sqlite-service-cpu.md). The confirmation measures 5 s. Steal is the CPU time that the host took.
+
+| Commit | Seed | Settled/s | p50 (ms) | p99 (ms) | Total CPU (us) | Coordinator CPU (us) | Floor (ms) | Violations | Steal / wall (s) |
+|---|---|---|---|---|---|---|---|---|---|
+| 5c106b41 | 92701 | 2,969 | 25.7 | 40.4 | 3,028 | 911 | | 0 | 413 / 231 |
+| 8ae4dcde | 92701 | 18,608 | 31.2 | 49.5 | 1,267 | 335 | 0.50 | 0 | 35 / 194 |
+| 5c106b41 | 92702 | 8,368 | 30.1 | 47.0 | 2,115 | 561 | | 0 | 13 / 145 |
+| 8ae4dcde | 92702 | 17,618 | 27.7 | 44.7 | 1,315 | 351 | 0.49 | 0 | 9 / 182 |
+| 5c106b41 | 92703 | 9,461 | 30.3 | 47.5 | 1,913 | 496 | | 0 | 1 / 150 |
+| 8ae4dcde | 92703 | 14,297 | 26.5 | 43.1 | 1,499 | 424 | 0.61 | 0 | 44 / 97 |
+
+The medians differ by a factor of 2.1, and the pairs by 6.3, 2.1 and 1.5; steal distorts the first. The target was 3.5. The gain includes changes to the test kit.

@@ -29,7 +29,7 @@ coordinator traffic uses TLS. Each row is a single run of 44 to 75 s, of which t
 The p99 is two to three times the 120 ms that it should be, and no gain over 0.3 is shown. Without held frames the latency is worse, so they are needed here.
 
 **The network does not explain the latency.** In the run with 163 ms, a UDP echo to a coordinator took 2.3 to 2.9 ms. A sync took 0.4 ms, and the coordinators were 41% busy. So a begin has a floor of about 6.5 ms, and took 21.
-Shorter holds in the client did not change that. I did not measure where the rest goes; the held replies are the first suspect.
+Shorter holds in the client did not change that. I did not measure where the rest goes; the held replies are the first suspect. A later change answers a frame's begins and acquires before its commits, and has not run on separate machines.
 
 **A power loss meets its bound.** One coordinator was cut off and lost its unsynced writes, and restarted 12 s later, with `--audit`. The longest begin took 517 ms, the longest outage 714 ms, and 0.99992 of the load committed.
 
@@ -49,3 +49,4 @@ Both targets are missed: the ratio is 2.0 to 2.3 instead of 3, and the rate is b
 The twelve coordinators were 55 to 68% busy, so the runs do not show their limit. In the last run one of them was only 27% busy although its host took nothing; I did not check why.
 
 In the first and the last two runs, one load process fell behind for good: its begins took 8 to 18 s, and the open transactions grew to between 0.3 and 1.35 million. That alone can explain the missing share of the first run.
+The client's mailbox had no bound, and its throttle did not see it. A client now refuses begins while its event loop falls behind; that was tested on virtual time only.

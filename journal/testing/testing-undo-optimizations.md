@@ -31,3 +31,5 @@ Not tried: faults of nodes or databases during these paths, pools other than Hik
 At 4ff71f83 and load averages of 100 to 175, 183 of the 198 [scripts](regression-scripts-0.4.md) ran; operator/09 to operator/23 did not. 168 held at the first attempt.
 Thirteen failed by timeouts and held on a later run, and protocol/10 held once its `deleteRecords` returned `void`.
 The last one, mysql/18, fails its case `new-unique-index`; that script already failed on release 0.3.
+
+The 15 scripts that had not run, operator/09 to operator/23, ran at c19e317d on an idle machine. All held except the outdated 16 and 19, as before. So 195 of 198 hold, over two commits. At c19e317d, the 20,000 simulator seeds from 16000001 passed too.

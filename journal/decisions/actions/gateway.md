@@ -29,4 +29,4 @@ So the response is held until its end. Express reports an exception as a status,
 ## Latency
 
 `/v1/receipt` does not reach the cluster, so its time is what the gateway adds. From Node.js over loopback, one request every 4 ms after 9,600 for warm-up, its p50 was 0.95, 0.74 and 0.82 ms in three series of 500, on a busy machine.
-That includes Node's own HTTP client, and misses the target of 0.5 ms. The JDK's server hands each request to another thread and back; serving from the client's event loop was not tried.
+On an idle one it was 0.59, 0.56 and 0.45 ms, and a begin through the gateway took 1.3 to 1.5 ms. That includes Node's own HTTP client, and the median misses the target of 0.5 ms. The JDK's server hands each request to another thread and back; serving from the client's event loop was not tried.
