@@ -74,3 +74,8 @@ The p50 of the step was 255 ms, and its p99 4.9 s.
 ## Not run
 
 `overload` with 12 and 96 groups; any fault workload with SQLite, or with `memory` at full scale; and `flash_sale` without `--reservable`.
+
+## The full backlog
+
+`database_outage.toml --scale 0.25` ran once at c19e317d, with SQLite on 32 idle cores, and had no safety violation. Its 3.6 million branches drained in 192 s, for 180. The p99 was 157 ms during the recovery, for 100, and 56 ms for unrelated checkouts, for 50.
+The drain was uneven: about 6,000 branches/s for 145 s, and then about 50,000/s. I did not check why; the undos, which go first, are the likely slow part.

@@ -142,3 +142,41 @@ In the second sandbox, once the host was quiet, `scripts/bench-jdbc --workloads 
 | PostgreSQL | In the server's log, per checkout: three undo inserts 0.38 ms, two image queries 0.18, the record lock 0.15, three namespace checks 0.11, three idle timeouts 0.05, and phase two 0.04. Merging the last two checks would save under 2%, and was not built |
 | Page reads | A query keeps its connection during its check, so reads and branches share the stock service's 64. HikariCP's hand-off to waiters appears in the profile, which suggests that the pool is the limit. Releasing the connection first needs a copy of each result, and was not built |
 | New-Order on PostgreSQL | Each of its 11 locking reads waits for a grant before its query |
+
+The medians of those three runs were 1,750/s against 707 for Seata and 4,610 without a coordinator, with a p50 of 31 ms. The manual now has the next series.
+
+## Three runs of 9fd88d1e
+
+`scripts/bench-checkout --repeats 1 --modes none,quorate,seata --parts rate,cpu,counts --seed SEED`, seeds 92711, 92712, 92713. PostgreSQL and MySQL with fsync.
+Steal / wall: 2,140 / 419, 143 / 383 and 70 / 280 s. Cells list runs 1; 2; 3, with **the median in bold**.
+
+| | No coordinator | Quorate | Seata 2.0.0, AT |
+|---|---|---|---|
+| Highest rate (/s) | 3,640; **4,310**; 4,570 | 1,130; **2,040**; 2,230 | 674; **579**; 516 |
+| That rate over Seata's | | 1.68; **3.52**; 4.33 | |
+| p99 at that rate (ms) | 162; **139**; 58.8 | 620; 115; **118** | 234; 806; **286** |
+| CPU of the services at that rate (ms) | 2.47; **2.24**; 2.07 | 7.34; **5.10**; 4.72 | 10.1; **11.9**; 12.0 |
+| CPU of the databases at that rate (ms) | 3.25; 2.97; **2.99** | 6.63; **5.63**; 5.45 | 8.97; **9.31**; 9.58 |
+| CPU of the coordinators at that rate (ms) | 0 | 1.23; **0.733**; 0.731 | **11.9**; 14.4; 11.8 |
+| PostgreSQL CPU, with phase two (ms) | 2.12; **1.70**; 1.63 | 3.58; **3.01**; 2.53 | 4.89; 5.38; **5.12** |
+| MySQL CPU (ms) | 2.34; **1.96**; 1.88 | 3.69; **2.90**; 2.59 | 4.51; 5.22; **4.76** |
+| Database round trips in phase one | 21.5; **21.5**; 21.5 | 20.6; **20.5**; 20.4 | 47.3; 49.0; **48.1** |
+| Blocking waits for the coordinator | 0 | 6.38; 6.30; **6.34** | 12.1; 14.2; **12.9** |
+| p50 of one wait (ms) | | 1.57; **1.33**; 1.09 | 3.06; **3.13**; 3.68 |
+| Its floor (ms) | | 0.659; **0.578**; 0.452 | 0.519; 0.680; **0.593** |
+| p50 (ms) | 11.0; **8.58**; 7.66 | 37.4; **23.7**; 19.8 | 44.1; **45.7**; 46.9 |
+| p99 (ms) | 17.3; **12.9**; 11.2 | 60.1; **32.6**; 27.7 | 134; **71.7**; 67.1 |
+| Rolled back / committed | 0 | 353/51,470; 643/92,172; 693/93,708 | 2,321/37,169; 4,376/44,676; 3,411/49,297 |
+
+| Last line | Runs 1; 2; 3 |
+|---|---|
+| `postgresql_cpu_ratio` | **1.69**; 1.77; 1.55 |
+| `mysql_cpu_ratio` | 1.58; **1.48**; 1.38 |
+| `round_trip_ratio` | 0.955; **0.954**; 0.948 |
+| `rate_ratio` | 0.312; **0.474**; 0.488 |
+| `p50_over_seata` | 0.848; **0.519**; 0.422 |
+| `p99_over_seata` | **0.449**; 0.455; 0.413 |
+| `service_cpu_ratio` | 2.97; **2.28**; 2.28 |
+| `violation_count`, `seata_violation_count`, unknown outcomes | 0 in every run |
+
+Seata was slower than in the previous series, which raises the ratio: 2,040 over 707 is 2.9. These runs did not alternate with an earlier commit.
