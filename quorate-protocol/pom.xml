@@ -21,7 +21,7 @@
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>
-    <!-- For TomlReader. The modules that read files declare it themselves. -->
+    <!-- For TomlTable. The modules that read files declare it themselves. -->
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-toml</artifactId>

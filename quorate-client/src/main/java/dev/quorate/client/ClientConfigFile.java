@@ -1,6 +1,6 @@
 package dev.quorate.client;
 
-import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.protocol.Limits;
 import java.nio.file.Path;
 import java.time.Duration;

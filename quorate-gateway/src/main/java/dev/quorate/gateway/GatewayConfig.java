@@ -1,7 +1,7 @@
 package dev.quorate.gateway;
 
 import dev.quorate.client.ClientConfig;
-import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.protocol.ResourceName;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;

@@ -23,7 +23,7 @@ public final class TomlReader {
   private TomlReader() {}
 
   /** Returns what {@code parser} makes of the root table of {@code file}. Errors name the file. */
-  public static <T> T readFile(Path file, Function<ObjectNode, T> parser) {
+  static <T> T readFile(Path file, Function<ObjectNode, T> parser) {
     String toml = readText(file);
     try {
       return parser.apply(parseDocument(toml));
@@ -46,7 +46,7 @@ public final class TomlReader {
   }
 
   /** Parses a TOML document and returns its root table. */
-  public static ObjectNode parseDocument(String toml) {
+  static ObjectNode parseDocument(String toml) {
     String text = toml.startsWith(BYTE_ORDER_MARK) ? toml.substring(1) : toml;
     try {
       return (ObjectNode) new TomlMapper().readTree(text);

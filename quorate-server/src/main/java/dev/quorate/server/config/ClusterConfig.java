@@ -1,6 +1,5 @@
 package dev.quorate.server.config;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.quorate.protocol.Limits;
 import java.util.List;
 import java.util.UUID;
@@ -14,7 +13,6 @@ import java.util.stream.IntStream;
  * @param nodes for a founding node, every founding node; for a node that joins later, itself and at
  *     least one other. A running node learns the remaining addresses from its peers.
  */
-@JsonIgnoreProperties("header_key") // Node files of release 0.2 have it.
 public record ClusterConfig(
     String id, int groupCount, int replicasPerGroup, List<NodeEndpoint> nodes) {
   public static final int DEFAULT_GROUP_COUNT = 12;

@@ -1,6 +1,5 @@
 package dev.quorate.server.config;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.raft.RaftSettings;
 import dev.quorate.raft.storage.StorageSettings;
@@ -68,12 +67,10 @@ public record NodeConfig(
   }
 
   /** Returns the address at which others reach this node. */
-  @JsonIgnore
   public Address getAdvertisedAddress() {
     return cluster.getAddress(nodeId);
   }
 
-  @JsonIgnore
   public Address getListenAddress() {
     Address listenAddress = runtime.listenAddress();
     return listenAddress == null ? getAdvertisedAddress() : listenAddress;

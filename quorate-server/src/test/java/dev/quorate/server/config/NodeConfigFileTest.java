@@ -125,8 +125,8 @@ class NodeConfigFileTest {
       delimiter = '|',
       textBlock =
           """
-          node_id = 1      | nodeid = 1             | unknown field nodeid
-          node_id = 1      | ''                     | missing field node_id
+          node_id = 1      | nodeid = 1             | nodeid: unknown field
+          node_id = 1      | ''                     | node_id: required field is missing
           node_id = 1      | node_id = 2            | cluster.nodes has no node with that id
           node_id = 1      | node_id = "1"          | node_id: expected an integer
           node_id = 1      | node_id = 1.5          | node_id: expected an integer
@@ -134,11 +134,11 @@ class NodeConfigFileTest {
           node_id = 1      | node_id = = 1          | line 1
           group_count = 12 | group_count = 0        | cluster: group_count must be between 1 and 2048
           _group = 1       | _group = 2             | replicas_per_group must be 1, 3 or 5
-          address =        | adress =               | unknown field cluster.nodes.adress
-          :7450            | :99999                 | cluster.nodes.address: port must be between
+          address =        | adress =               | cluster.nodes[0].adress: unknown field
+          :7450            | :99999                 | cluster.nodes[0].address: port must be between
           localhost        | local host             | is not a host name
-          "data"           | ""                     | data_directory must not be empty
-          "shop"           | ""                     | cluster.id must not be empty
+          "data"           | ""                     | data_directory: expected a non-empty string
+          "shop"           | ""                     | cluster.id: expected a non-empty string
           "shop"           | “shop”                 | line 5, which contains LEFT DOUBLE QUOTATION MARK
           node_id =        | node_id\u00a0=         | line 1, which contains NO-BREAK SPACE
           """)
@@ -151,12 +151,12 @@ class NodeConfigFileTest {
       delimiter = '|',
       textBlock =
           """
-          runtime     | event_loops = 2           | unknown field runtime.event_loops
+          runtime     | event_loops = 2           | runtime.event_loops: unknown field
           runtime     | balance_leaders = 1       | runtime.balance_leaders: expected true or false
           coordinator | outcome_retention = 3600  | coordinator.outcome_retention: expected a duration
           raft        | election_timeout_ms = 1   | raft: expected heartbeat_interval_ms >= 1
-          tls         | certificate_file = "a"    | missing field tls.ca_certificate_file
-          metrix      | port = 1                  | unknown field metrix
+          tls         | certificate_file = "a"    | tls.ca_certificate_file: required field is missing
+          metrix      | port = 1                  | metrix: unknown field
           """)
   void invalidOptionalTableIsNamed(String table, String setting, String message) {
     assertReadFails(MINIMAL + "[" + table + "]\n" + setting, message);

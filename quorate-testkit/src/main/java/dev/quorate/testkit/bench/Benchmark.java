@@ -2,7 +2,7 @@ package dev.quorate.testkit.bench;
 
 import dev.quorate.cli.ClusterFiles;
 import dev.quorate.client.ClientConfig;
-import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.raft.storage.disk.FileSystemDisk;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.TlsCredentials;

@@ -1,6 +1,6 @@
 package dev.quorate.testkit.fault;
 
-import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.GroupStatus;
 import dev.quorate.testkit.cluster.Tasks;

@@ -1,6 +1,6 @@
 package dev.quorate.testkit.report;
 
-import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.testkit.history.TransactionRecord;
 import dev.quorate.testkit.workload.Subset;
 import dev.quorate.testkit.workload.TransactionType;

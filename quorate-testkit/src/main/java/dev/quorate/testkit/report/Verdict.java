@@ -1,6 +1,6 @@
 package dev.quorate.testkit.report;
 
-import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.testkit.workload.Expectations;
 import dev.quorate.testkit.workload.Subset;
 import java.math.BigDecimal;

@@ -1,6 +1,6 @@
 package dev.quorate.testkit.workload;
 
-import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.toml.TomlTable;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

@@ -1,7 +1,7 @@
 package dev.quorate.testkit.bench.remote;
 
 import dev.quorate.cli.ClusterFiles;
-import dev.quorate.client.internal.toml.TomlTable;
+import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.CertificateAuthority;

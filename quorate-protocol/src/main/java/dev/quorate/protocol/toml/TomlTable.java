@@ -1,8 +1,7 @@
-package dev.quorate.client.internal.toml;
+package dev.quorate.protocol.toml;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import dev.quorate.protocol.toml.TomlReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,12 +10,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.time.Duration;
 
 /**
  * Typed access to one TOML table. Every error is an {@link IllegalArgumentException} that names the
  * full path of the field.
  */
 public final class TomlTable {
+  private static final Pattern DURATION = Pattern.compile("([0-9]{1,12})(ms|s|m|h)");
+
   private final JsonNode node;
   private final String path;
 
@@ -63,6 +67,12 @@ public final class TomlTable {
 
   public IllegalArgumentException createError(String field, String problem) {
     return new IllegalArgumentException(path + field + ": " + problem);
+  }
+
+  /** Returns an error about this table as a whole. */
+  public IllegalArgumentException createError(String problem) {
+    return new IllegalArgumentException(
+        path.isEmpty() ? problem : path.substring(0, path.length() - 1) + ": " + problem);
   }
 
   /** Returns a nested table, which is empty if the field is absent. */
@@ -129,6 +139,23 @@ public final class TomlTable {
 
   public long getLong(String field) {
     return toLong(getRequired(field), field, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Returns a duration that is written as a whole number and a unit, such as {@code "30m"}. */
+  public Duration getDuration(String field) {
+    Matcher parts = DURATION.matcher(getRequired(field).asText());
+    if (!parts.matches()) {
+      throw createError(
+          field,
+          "expected a duration such as \"500ms\", \"45s\", \"30m\" or \"2h\", found " + node.get(field));
+    }
+    long amount = Long.parseLong(parts.group(1));
+    return switch (parts.group(2)) {
+      case "ms" -> Duration.ofMillis(amount);
+      case "s" -> Duration.ofSeconds(amount);
+      case "m" -> Duration.ofMinutes(amount);
+      default -> Duration.ofHours(amount);
+    };
   }
 
   public double getDouble(String field, double minimum, double maximum) {
