@@ -15,3 +15,5 @@ The test began at phase 0, the only one without that. An interval now starts at 
 In the source of JDK 25's `InetAddress`, only `getLocalHost` bypasses the cache, and a name with a NUL character, which the C library would ignore, is refused.
 
 **Tests.** `HostResolverTest.addressOfAShortNameIsRefreshedAtEvenIntervals`; `addressOfANameWithTwoLetters*` is expected to fail.
+
+**Closed in release 0.4.** [A resolver without a cache](../../decisions/runtime/host-resolution.md) replaces the spellings and these tests.

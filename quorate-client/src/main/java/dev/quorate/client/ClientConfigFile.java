@@ -1,7 +1,7 @@
 package dev.quorate.client;
 
-import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.toml.TomlTable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;

@@ -1,8 +1,8 @@
 package dev.quorate.gateway;
 
 import dev.quorate.client.ClientConfig;
-import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.toml.TomlTable;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

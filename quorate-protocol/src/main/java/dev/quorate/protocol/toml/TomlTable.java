@@ -3,6 +3,7 @@ package dev.quorate.protocol.toml;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -12,7 +13,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.time.Duration;
 
 /**
  * Typed access to one TOML table. Every error is an {@link IllegalArgumentException} that names the
@@ -147,7 +147,8 @@ public final class TomlTable {
     if (!parts.matches()) {
       throw createError(
           field,
-          "expected a duration such as \"500ms\", \"45s\", \"30m\" or \"2h\", found " + node.get(field));
+          "expected a duration such as \"500ms\", \"45s\", \"30m\" or \"2h\", found "
+              + node.get(field));
     }
     long amount = Long.parseLong(parts.group(1));
     return switch (parts.group(2)) {

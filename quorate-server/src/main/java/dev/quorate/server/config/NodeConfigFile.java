@@ -56,7 +56,8 @@ public final class NodeConfigFile {
 
   private static <T> T parseRecord(TomlTable table, Class<T> type) {
     List<RecordComponent> components = List.of(type.getRecordComponents());
-    List<String> fields = new ArrayList<>(components.stream().map(NodeConfigFile::getField).toList());
+    List<String> fields =
+        new ArrayList<>(components.stream().map(NodeConfigFile::getField).toList());
     if (type == ClusterConfig.class && table.hasField("header_key")) {
       fields.add("header_key"); // Node files of release 0.2 have it.
     }
@@ -94,7 +95,9 @@ public final class NodeConfigFile {
       case "Path" -> parseText(table, field, Path::of);
       case "Address" -> parseText(table, field, Address::parse);
       case "List" ->
-          table.getTables(field).stream().map(node -> parseRecord(node, NodeEndpoint.class)).toList();
+          table.getTables(field).stream()
+              .map(node -> parseRecord(node, NodeEndpoint.class))
+              .toList();
       default -> parseRecord(table.getTable(field), component.getType());
     };
   }

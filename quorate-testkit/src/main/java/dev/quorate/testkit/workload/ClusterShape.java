@@ -1,7 +1,7 @@
 package dev.quorate.testkit.workload;
 
-import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeEndpoint;

@@ -1,7 +1,7 @@
 package dev.quorate.testkit.workload;
 
-import dev.quorate.protocol.toml.TomlTable;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.toml.TomlTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

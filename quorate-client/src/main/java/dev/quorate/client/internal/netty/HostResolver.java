@@ -1,64 +1,64 @@
 package dev.quorate.client.internal.netty;
 
 import dev.quorate.client.ServerAddress;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.resolver.DefaultHostsFileEntriesResolver;
+import io.netty.resolver.dns.DnsNameResolver;
+import io.netty.resolver.dns.DnsNameResolverBuilder;
+import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
- * Resolves a node's host name with the JVM's resolver, but without its stale answers.
+ * Looks a node's host name up in the hosts file and in DNS, without a cache.
  *
  * <p>The JVM caches an address for 30 s and a failure for 10 s, which outlasts the restart of a
- * node under a new address, and a library must not change that for the whole process. Host names
- * ignore case and the cache does not, so each second uses its own spelling. A name of under five
- * letters has too few spellings for that, and spreads them over the lifetime of the cache.
+ * node under a new address, and a library must not change that for the whole process. So the JVM's
+ * resolver gets only the names that come from elsewhere, such as a name service plugin.
  */
-final class HostResolver {
-  /** No spelling is used again before this time, when its answer has left the cache. */
-  private static final int SPELLING_CYCLE_S = 32;
+final class HostResolver implements NettyEnvironment.HostLookup {
+  private static final long TIMEOUT_MS = 5_000;
 
-  /** The JVM has one cache, so all its clients take their spellings from one sequence. */
-  static final HostResolver SHARED = new HostResolver();
+  /** The wait for one name server, after which the next is asked. */
+  private static final long QUERY_TIMEOUT_MS = 1_000;
 
-  private final Map<String, Spelling> spellingsByHost = new ConcurrentHashMap<>();
+  private final EventLoopGroup eventLoops;
+  private final Supplier<DnsNameResolverBuilder> builders;
 
-  private record Spelling(long caseBits, long firstUseNanos) {}
-
-  /** Blocks, and returns an unresolved address if the lookup fails. */
-  InetSocketAddress resolveAddress(ServerAddress address, long nowNanos) {
-    var resolved = new InetSocketAddress(selectSpelling(address.host(), nowNanos), address.port());
-    // Unlike DNS and /etc/hosts, the resolver of jdk.net.hosts.file needs the exact spelling.
-    return resolved.isUnresolved()
-        ? new InetSocketAddress(address.host(), address.port())
-        : resolved;
+  HostResolver(EventLoopGroup eventLoops, Supplier<DnsNameResolverBuilder> builders) {
+    this.eventLoops = eventLoops;
+    this.builders = builders;
   }
 
-  /** An interval starts at the first use of its spelling, as the lifetime in the cache does. */
-  String selectSpelling(String host, long nowNanos) {
-    long letterCount = host.chars().filter(Character::isLetter).count();
-    long intervalS = Math.max(1, SPELLING_CYCLE_S >> Math.min(letterCount, Integer.SIZE - 1));
-    long caseBits =
-        spellingsByHost
-            .merge(
-                host,
-                new Spelling(1, nowNanos),
-                (current, unused) ->
-                    nowNanos - current.firstUseNanos() < TimeUnit.SECONDS.toNanos(intervalS)
-                        ? current
-                        : new Spelling(current.caseBits() + 1, nowNanos))
-            .caseBits();
-    char[] spelling = host.toCharArray();
-    for (int index = 0; index < spelling.length; index++) {
-      char character = spelling[index];
-      if (Character.isLetter(character)) {
-        spelling[index] =
-            (caseBits & 1) == 0
-                ? Character.toLowerCase(character)
-                : Character.toUpperCase(character);
-        caseBits >>= 1;
+  @Override
+  public InetSocketAddress resolveAddress(ServerAddress address) {
+    // That property replaces both DNS and the hosts file.
+    if (System.getProperty("jdk.net.hosts.file") == null && !eventLoops.isShuttingDown()) {
+      try (DnsNameResolver resolver = createResolver()) {
+        Future<InetAddress> answer = resolver.resolve(address.host());
+        if (answer.awaitUninterruptibly(TIMEOUT_MS) && answer.isSuccess()) {
+          return new InetSocketAddress(answer.getNow(), address.port());
+        }
       }
     }
-    return new String(spelling);
+    return new InetSocketAddress(address.host(), address.port());
+  }
+
+  /** A new resolver has an empty cache, and reads the hosts file again. */
+  private DnsNameResolver createResolver() {
+    Class<? extends DatagramChannel> channelType =
+        Epoll.isAvailable() ? EpollDatagramChannel.class : NioDatagramChannel.class;
+    return builders
+        .get()
+        .eventLoop(eventLoops.next())
+        .datagramChannelType(channelType)
+        .queryTimeoutMillis(QUERY_TIMEOUT_MS)
+        .hostsFileEntriesResolver(new DefaultHostsFileEntriesResolver())
+        .build();
   }
 }

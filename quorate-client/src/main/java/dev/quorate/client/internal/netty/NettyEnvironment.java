@@ -39,10 +39,10 @@ final class NettyEnvironment implements ClientEnvironment {
   private final HostLookup lookup;
   private final @Nullable TlsCredentials credentials;
 
-  /** See {@link HostResolver#resolveAddress}. */
+  /** Blocks, and returns an unresolved address if the lookup fails. */
   @FunctionalInterface
   interface HostLookup {
-    InetSocketAddress resolveAddress(ServerAddress address, long nowNanos);
+    InetSocketAddress resolveAddress(ServerAddress address);
   }
 
   NettyEnvironment(
@@ -129,7 +129,7 @@ final class NettyEnvironment implements ClientEnvironment {
           () -> {
             InetSocketAddress resolved =
                 hostAddresses.resolveAddress(
-                    host, address.port(), () -> lookup.resolveAddress(address, getTimeNanos()));
+                    host, address.port(), () -> lookup.resolveAddress(address));
             execute(() -> connection.open(bootstrap, resolved));
           });
     }

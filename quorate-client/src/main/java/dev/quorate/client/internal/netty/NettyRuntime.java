@@ -23,6 +23,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.resolver.dns.DnsNameResolverBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.List;
@@ -38,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
 
 /** The implementation of {@link ClientRuntime}, on epoll where it is available and else on NIO. */
 public final class NettyRuntime implements ClientRuntime {
@@ -68,11 +70,10 @@ public final class NettyRuntime implements ClientRuntime {
   private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
 
   public NettyRuntime(int threadCount) {
-    this(threadCount, HostResolver.SHARED::resolveAddress);
+    this(threadCount, eventLoops -> new HostResolver(eventLoops, DnsNameResolverBuilder::new));
   }
 
-  NettyRuntime(int threadCount, NettyEnvironment.HostLookup lookup) {
-    this.lookup = lookup;
+  NettyRuntime(int threadCount, Function<EventLoopGroup, NettyEnvironment.HostLookup> lookups) {
     if (threadCount < 1) {
       throw new IllegalArgumentException("threadCount must be positive, but is " + threadCount);
     }
@@ -81,6 +82,7 @@ public final class NettyRuntime implements ClientRuntime {
             threadCount,
             new DefaultThreadFactory("quorate-client", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    lookup = lookups.apply(eventLoops);
     handshakeExecutor =
         new ThreadPoolExecutor(
             threadCount,

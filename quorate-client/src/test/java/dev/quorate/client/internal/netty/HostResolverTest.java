@@ -1,63 +1,118 @@
 package dev.quorate.client.internal.netty;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.ServerAddress;
-import java.net.InetAddress;
-import java.util.HashMap;
-import java.util.Map;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.handler.codec.dns.DatagramDnsQuery;
+import io.netty.handler.codec.dns.DatagramDnsQueryDecoder;
+import io.netty.handler.codec.dns.DatagramDnsResponse;
+import io.netty.handler.codec.dns.DatagramDnsResponseEncoder;
+import io.netty.handler.codec.dns.DefaultDnsRawRecord;
+import io.netty.handler.codec.dns.DnsRecord;
+import io.netty.handler.codec.dns.DnsRecordType;
+import io.netty.handler.codec.dns.DnsSection;
+import io.netty.resolver.dns.DnsNameResolverBuilder;
+import io.netty.resolver.dns.SingletonDnsServerAddressStreamProvider;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HostResolverTest {
-  private final HostResolver localhostResolver = new HostResolver();
+  private static final long TIME_TO_LIVE_S = 3_600;
 
-  /** The JVM's cache returns the same object, and its resolver a new one. */
-  @Test
-  void answerIsCachedForOneSecond() {
-    InetAddress first = resolveLocalhost(SECONDS.toNanos(5));
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(
+          1, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  private final AtomicInteger lastAddressByte = new AtomicInteger(11);
+  private HostResolver resolver;
 
-    assertThat(resolveLocalhost(SECONDS.toNanos(6) - 1)).isSameAs(first);
-    assertThat(resolveLocalhost(SECONDS.toNanos(6))).isEqualTo(first).isNotSameAs(first);
+  @BeforeEach
+  void startNameServer() {
+    Channel server =
+        new Bootstrap()
+            .group(eventLoops)
+            .channel(Epoll.isAvailable() ? EpollDatagramChannel.class : NioDatagramChannel.class)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new DatagramDnsQueryDecoder(),
+                            new DatagramDnsResponseEncoder(),
+                            new NameServer());
+                  }
+                })
+            .bind("127.0.0.1", 0)
+            .syncUninterruptibly()
+            .channel();
+    var servers =
+        new SingletonDnsServerAddressStreamProvider((InetSocketAddress) server.localAddress());
+    resolver =
+        new HostResolver(
+            eventLoops,
+            () ->
+                new DnsNameResolverBuilder().nameServerProvider(servers).searchDomains(List.of()));
+  }
+
+  @AfterEach
+  void stopEventLoops() {
+    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   @ParameterizedTest
-  @CsvSource({"n1, 16", "db1, 8", "srv1, 4", "node1, 2", "quorate-1, 1"})
-  void addressOfAShortNameIsRefreshedAtEvenIntervals(String host, long expectedIntervalS) {
-    for (long startS = 0; startS < 32; startS++) {
-      assertThat(measureLongestRefreshIntervalS(host, startS)).isEqualTo(expectedIntervalS);
-    }
+  @ValueSource(strings = {"n1", "db1", "quorate-1.shop.test"})
+  void nextLookupReturnsTheNewAddress(String host) {
+    assertThat(resolveHost(host)).isEqualTo(new InetSocketAddress("127.0.0.11", 7450));
+    lastAddressByte.set(12);
+
+    assertThat(resolveHost(host)).isEqualTo(new InetSocketAddress("127.0.0.12", 7450));
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void addressOfANameWithTwoLettersIsRefreshedWithinTwoSeconds() {
-    assertThat(measureLongestRefreshIntervalS("db1", 0)).isLessThanOrEqualTo(2);
+  void hostsFilePrecedesTheNameServer() {
+    assertThat(resolveHost("localhost")).isEqualTo(new InetSocketAddress("127.0.0.1", 7450));
   }
 
-  /** Resolves {@code host} every second, through a cache with the JVM's default of 30 s. */
-  private static long measureLongestRefreshIntervalS(String host, long startS) {
-    HostResolver resolver = new HostResolver();
-    Map<String, Long> expiriesS = new HashMap<>();
-    long refreshS = startS;
-    long longestIntervalS = 0;
-    for (long nowS = startS; nowS < 200; nowS++) {
-      String spelling = resolver.selectSpelling(host, SECONDS.toNanos(nowS));
-      if (nowS >= expiriesS.getOrDefault(spelling, 0L)) {
-        expiriesS.put(spelling, nowS + 30);
-        longestIntervalS = Math.max(longestIntervalS, nowS - refreshS);
-        refreshS = nowS;
+  private InetSocketAddress resolveHost(String host) {
+    return resolver.resolveAddress(new ServerAddress(host, 7450));
+  }
+
+  /** Answers every query for an IPv4 address. */
+  private final class NameServer extends SimpleChannelInboundHandler<DatagramDnsQuery> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, DatagramDnsQuery query) {
+      DnsRecord question = query.recordAt(DnsSection.QUESTION);
+      var response = new DatagramDnsResponse(query.recipient(), query.sender(), query.id());
+      response.addRecord(DnsSection.QUESTION, question);
+      if (question.type().equals(DnsRecordType.A)) {
+        byte[] address = {127, 0, 0, lastAddressByte.byteValue()};
+        response.addRecord(
+            DnsSection.ANSWER,
+            new DefaultDnsRawRecord(
+                question.name(), DnsRecordType.A, TIME_TO_LIVE_S, Unpooled.wrappedBuffer(address)));
       }
+      var unused = context.writeAndFlush(response);
     }
-    return longestIntervalS;
-  }
-
-  private InetAddress resolveLocalhost(long nowNanos) {
-    return localhostResolver
-        .resolveAddress(new ServerAddress("localhost", 7450), nowNanos)
-        .getAddress();
   }
 }

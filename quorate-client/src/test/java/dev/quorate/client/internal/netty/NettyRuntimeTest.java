@@ -111,13 +111,13 @@ class NettyRuntimeTest {
   void newClientDoesNotUseTheLastAddressOfADeletedName() {
     AtomicBoolean isNameDeleted = new AtomicBoolean();
     NettyEnvironment.HostLookup lookup =
-        (address, nowNanos) ->
+        address ->
             isNameDeleted.get()
                 ? InetSocketAddress.createUnresolved(address.host(), address.port())
                 : new InetSocketAddress(InetAddress.getLoopbackAddress(), address.port());
     ClientConfig.Builder config =
         node.createConfig().setSeeds(List.of("localhost:" + node.getPort()));
-    try (NettyRuntime runtime = new NettyRuntime(1, lookup)) {
+    try (NettyRuntime runtime = new NettyRuntime(1, eventLoops -> lookup)) {
       runtime.connect(config.build()).close();
       isNameDeleted.set(true);
 
