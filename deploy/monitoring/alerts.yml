@@ -28,12 +28,12 @@ groups:
         expr: max by (resource) (quorate_resource_oldest_order_age_seconds) > 30
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.resource }} has not applied an order for {{ $value | humanizeDuration }}"}
+        annotations: {summary: "{{ $labels.resource }} has not applied a phase-two command for {{ $value | humanizeDuration }}"}
       - alert: QuorateBacklogHigh
         expr: max by (resource) (quorate_resource_backlog_orders) > 1000000
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.resource }} has {{ $value }} pending orders"}
+        annotations: {summary: "{{ $labels.resource }} has {{ $value }} pending phase-two commands"}
       - alert: QuorateNodeDown
         expr: up{job="quorate"} == 0
         for: 1m

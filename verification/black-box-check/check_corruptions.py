@@ -139,7 +139,7 @@ def report_missing_record_before_undo(record):
 
 @expect_violation(sqlite.check_phase_two, jpa.check_phase_two)
 def report_partial_loss_before_undo(record):
-    description = "so it has lost data. The order is applied to those that it has"
+    description = "so it has lost data. The phase-two command is applied to those that it has"
     add_conflict(record, 0, description, delay_ms=4000)
 
 

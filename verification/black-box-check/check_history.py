@@ -355,7 +355,7 @@ def is_settled_before(record, transaction, database_name, time_us):
 
 def reports_only_missing_rows(conflict):
     """Returns whether some or all branches had no row in quorate_undo, and nothing else failed."""
-    description = conflict["description"].removesuffix(". The order is applied to those that it has")
+    description = conflict["description"].removesuffix(". The phase-two command is applied to those that it has")
     return description.endswith("so it has lost data")
 
 
@@ -369,7 +369,7 @@ def check_conflicts(record, evidence):
         ):
             evidence["duplicates of settled orders"] += 1
         else:
-            yield f"an order had a conflict: {conflict}"
+            yield f"a phase-two command had a conflict: {conflict}"
     described_batches = {(c["database"], c["startUs"]) for c in record.events["Conflict"]}
     yield from (
         f"a batch had a conflict whose cause is not recorded: {b}"

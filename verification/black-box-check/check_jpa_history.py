@@ -194,7 +194,7 @@ def check_phase_two(record, evidence):
         if is_duplicate and check_history.reports_only_missing_rows(conflict):
             evidence["delayed duplicates"] += 1
         else:
-            yield f"an order had a conflict: {conflict}"
+            yield f"a phase-two command had a conflict: {conflict}"
 
 
 CHECKS = (

@@ -128,7 +128,7 @@ final class ResourcesCommand {
       name = "rebind",
       description = {
         "Make another database the resource's only one.",
-        "Its pending orders go there, and the previous database is refused from now on."
+        "Its phase-two commands go there, and the previous database is refused from now on."
       })
   static final class Rebind extends ReportingSubcommand {
     @Mixin private final ClusterOptions cluster = new ClusterOptions();
@@ -165,8 +165,8 @@ final class ResourcesCommand {
     private String resourceName = "";
 
     @Option(
-        names = "--discard-orders",
-        description = "Drop its pending orders. Rolled-back writes then stay in its database.")
+        names = {"--discard-commands", "--discard-orders"},
+        description = "Drop its phase-two commands. Rolled-back writes then stay in its database.")
     private boolean discardsOrders;
 
     @Override

@@ -124,7 +124,7 @@ final class UndoRecordCommands {
 
   @Command(
       name = "undo-records",
-      description = "List a resource's undo records or actions for which no order will come.")
+      description = "List a resource's undo records or actions that will get no phase-two command.")
   static final class ListOrphans extends DatabaseSubcommand {
     @Override
     public Integer call() throws IOException, SQLException {
@@ -207,7 +207,7 @@ final class UndoRecordCommands {
 
   @Command(
       name = "resolve",
-      description = "Apply or discard undo records that no order will apply.")
+      description = "Apply or discard undo records that no phase-two command will apply.")
   static final class Resolve extends DatabaseSubcommand {
     @Parameters(index = "2", paramLabel = "ID", description = "The transaction.")
     private String transactionId = "";

@@ -202,7 +202,7 @@ class DatabaseBindingTest {
     cluster.rollBack(stock.prepare(1));
     assertThat(retireResource(true).refusal()).contains("2 connected clients");
     stock.group.electLeader();
-    assertThat(retireResource(false).refusal()).contains("1 pending orders");
+    assertThat(retireResource(false).refusal()).contains("1 pending phase-two commands");
     retireResource(true);
     assertThat(retireResource(true).isDone()).as("before clients can reconnect").isFalse();
     cluster.runFor(3_000);

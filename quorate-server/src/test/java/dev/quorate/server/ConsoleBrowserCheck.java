@@ -157,7 +157,7 @@ class ConsoleBrowserCheck {
         client.openResource(new ResourceName("wallet"), batch -> new CompletableFuture<>());
     prepareBranch(wallet, "account").rollback();
     client.close();
-    waitForText("header", "unhealthy", "wallet has 1 pending order and no instance");
+    waitForText("header", "unhealthy", "wallet has 1 pending phase-two command and no instance");
 
     cluster.killNode(2);
     cluster.killNode(3);

@@ -231,7 +231,8 @@ class MonitoringTest {
             () -> {
               assertThat(getPage(1, "/api/status"))
                   .contains(
-                      "\"health\":\"unhealthy\"", "stock has 1 pending order and no instance");
+                      "\"health\":\"unhealthy\"",
+                      "stock has 1 pending phase-two command and no instance");
               assertThat(
                       List.of(
                           getPage(1, "/health"),

@@ -43,7 +43,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   private static final int MAX_PENDING_ORDER_COUNT = 4_096;
   private static final int MAX_REPEAT_BATCH_SIZE = 256;
   private static final PhaseTwoReport UNFINISHED =
-      new PhaseTwoReport.Failed("The order has not finished");
+      new PhaseTwoReport.Failed("The phase-two command has not finished");
 
   private final TccStore store;
   private final BranchFinisher finisher;

@@ -70,14 +70,16 @@ public record ResourceStatus(
     if (isUnserved()) {
       problems.add(
           new Problem(
-              describeCount(backlogCount - conflictCount, "pending order") + " and no instance",
-              name + " has an instance again, or no pending order"));
+              describeCount(backlogCount - conflictCount, "pending phase-two command")
+                  + " and no instance",
+              name + " has an instance again, or no pending phase-two command"));
     }
     if (oldestOrderAgeMs > MAX_HEALTHY_ORDER_AGE_MS) {
       problems.add(
           new Problem(
-              "%s has an order that is %d s old".formatted(name, oldestOrderAgeMs / 1_000),
-              name + " has no overdue order left"));
+              "%s has a phase-two command that is %d s old"
+                  .formatted(name, oldestOrderAgeMs / 1_000),
+              name + " has no overdue phase-two command left"));
     }
     return problems;
   }

@@ -134,7 +134,7 @@ final class NodeMetrics {
     Labels labels = Labels.of("resource", resource.name());
     metrics.addGauge(
         "resource_backlog_orders",
-        "Phase-two orders that are not applied",
+        "Phase-two commands that are not applied",
         labels,
         resource.backlogCount());
     metrics.addGauge(
@@ -158,7 +158,7 @@ final class NodeMetrics {
         resource.delivery().instanceCount());
     metrics.addGauge(
         "resource_oldest_order_age_seconds",
-        "How long the oldest order that is not parked has waited at this leader",
+        "How long the oldest phase-two command without a conflict has waited at this leader",
         labels,
         resource.delivery().oldestOrderAgeMs() / 1e3);
     metrics.addGauge(

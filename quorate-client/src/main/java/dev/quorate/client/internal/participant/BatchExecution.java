@@ -344,7 +344,9 @@ public final class BatchExecution<R> {
       results.conflicts.add(
           new Conflict(
               transactionId,
-              foundCount == 0 ? loss : loss + ". The order is applied to those that it has"));
+              foundCount == 0
+                  ? loss
+                  : loss + ". The phase-two command is applied to those that it has"));
     }
     if (!records.isEmpty()) {
       action.accept(records);

@@ -127,7 +127,7 @@ public final class MemoryAdmission {
               + resource.getName()
               + " has "
               + resource.getBacklogCount()
-              + " orders that await phase two");
+              + " pending phase-two commands");
       return false;
     }
     if (isTooLarge) {

@@ -107,7 +107,7 @@ public final class AttachedResources {
           .formatted(state.getName(), resource.attachments.getSessionCount(), state.getOpenCount());
     }
     if (state.getBacklogCount() > 0 && !discardsOrders) {
-      return "%s has %d pending orders, of which %d are undos or confirms; let an instance apply them, or pass --discard-orders"
+      return "%s has %d pending phase-two commands, of which %d are undos or confirms; let an instance apply them, or pass --discard-commands"
           .formatted(state.getName(), state.getBacklogCount(), state.getPendingCount());
     }
     if (context.nowMs - resource.lastDisconnectMs < RECONNECT_TIMEOUT_MS) {
@@ -119,7 +119,7 @@ public final class AttachedResources {
     activeResources.remove(resource);
     context.alerts.raise(
         context.nowMs,
-        "Resource %s is retired with %d pending orders"
+        "Resource %s is retired with %d pending phase-two commands"
             .formatted(state.getName(), state.getBacklogCount()));
     return null;
   }

@@ -319,7 +319,7 @@ public final class LockService {
       context.counters.increment(Counter.BACKLOG_REFUSALS);
       request.refuse(
           Status.BACKLOG_FULL,
-          state.getName() + " has " + state.getBacklogCount() + " orders that await phase two");
+          state.getName() + " has " + state.getBacklogCount() + " pending phase-two commands");
       return false;
     }
     return true;

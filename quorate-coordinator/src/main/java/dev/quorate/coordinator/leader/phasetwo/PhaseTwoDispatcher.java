@@ -349,7 +349,7 @@ public final class PhaseTwoDispatcher {
     if (completion.appliedCost() > 0) {
       recordProgress();
     } else {
-      lastFailure = "all " + reported.getOrderCount() + " orders of the batch were blocked";
+      lastFailure = "all " + reported.getOrderCount() + " commands of the batch were blocked";
       batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
     }
     context.proposals.addDeferrable(result.getSerializedSize()).addPhaseTwoResults(result);
