@@ -5,4 +5,6 @@ groups:
       - alert: QuoratePreparedTransactionOld
         expr: max by (resource) (quorate_prepared_oldest_age_seconds) > 120
         labels: {severity: critical}
-        annotations: {summary: "A transaction of {{ $labels.resource }} has been prepared for {{ $value | humanizeDuration }}, and keeps its locks"}
+        annotations:
+          summary: "A transaction of {{ $labels.resource }} has been prepared for {{ $value | humanizeDuration }}, and keeps its locks"
+          runbook: docs/guides/prepared.md#old-prepared-transactions

@@ -44,7 +44,7 @@ Seata 2.0.0 in Raft mode has no latency bound here; see the [driver](../../verif
 commits 4,880 to 5,150/s in runs that alternate with Quorate's (`--saturate --duration 30 --concurrency 1024 --batching false`).
 On MariaDB (`--participants mariadb --scale 0.09 --saturate`, alternating) Seata commits 1,721 to 1,900/s at a p99 of 388 to
 628 ms, and Quorate 6,221 to 7,321/s with its p99 bound raised to 500 ms. Those runs predate the current
-[schema checks](../../docs/guides/jdbc.md#schema-changes) and JVM options.
+[schema checks](../../docs/reference/jdbc.md#schema-changes) and JVM options.
 
 ### Roofline
 

@@ -16,7 +16,7 @@ import org.springframework.boot.context.properties.ConfigurationProperties;
 import org.springframework.boot.context.properties.bind.DefaultValue;
 
 /**
- * The {@code quorate.*} properties, which docs/guides/spring.md describes. An unknown one is an
+ * The {@code quorate.*} properties, which docs/reference/spring.md describes. An unknown one is an
  * error.
  *
  * @param clientFile a {@code client.toml}, instead of {@code seeds}, {@code tls} and {@code client}

@@ -6,7 +6,7 @@ import java.lang.reflect.Method;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
 
-/** Creates the observations that docs/guides/spring.md lists. Each becomes a timer and a span. */
+/** Creates the observations of docs/reference/spring.md. Each becomes a timer and a span. */
 public final class Observations implements SmartInitializingSingleton {
   public static final String OUTCOME_KEY = "outcome";
   public static final String TRANSACTION_ID_KEY = "quorate.transaction.id";
