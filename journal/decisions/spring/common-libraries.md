@@ -17,4 +17,4 @@ Status: current.
 - **A reclaimed connection is closed at its next borrow.** The connection's lease shows that its owner's handle was closed by someone else. The first version of this fix was not enough: phase two then never recovered, because it kept using the
   reclaimed handle. It now checks `isClosed` first. Prepared branches hold no lease in phase two, so they are not covered.
 - **Each target of dynamic-datasource is wrapped inside its `ItemDataSource`.** `addDataSource` would close the pool that it replaces.
-- **The starter adds its classes to `spring.cloud.refresh.never-refreshable`.** A subclass proxy of the pool would keep the pool's type for every library. That was not built: each pool has its own methods that return unwrapped connections, so a bean must still be injected as a `DataSource`.
+- **The starter adds its classes to `spring.cloud.refresh.never-refreshable`.** A subclass proxy of the pool would keep the pool's type for every library. That was not built: each pool has its own methods that return unwrapped connections, and Spring Boot's pool metrics read HikariCP's private field, which is null in a subclass proxy. So a bean must still be injected as a `DataSource`, whose `unwrap` returns the pool.

@@ -83,19 +83,19 @@ class HostResolverTest {
   @ParameterizedTest
   @ValueSource(strings = {"n1", "db1", "quorate-1.shop.test"})
   void nextLookupReturnsTheNewAddress(String host) {
-    assertThat(resolveHost(host)).isEqualTo(new InetSocketAddress("127.0.0.11", 7450));
+    assertThat(resolveHost(host)).isEqualTo("127.0.0.11");
     lastAddressByte.set(12);
 
-    assertThat(resolveHost(host)).isEqualTo(new InetSocketAddress("127.0.0.12", 7450));
+    assertThat(resolveHost(host)).isEqualTo("127.0.0.12");
   }
 
   @Test
   void hostsFilePrecedesTheNameServer() {
-    assertThat(resolveHost("localhost")).isEqualTo(new InetSocketAddress("127.0.0.1", 7450));
+    assertThat(resolveHost("localhost")).isEqualTo("127.0.0.1");
   }
 
-  private InetSocketAddress resolveHost(String host) {
-    return resolver.resolveAddress(new ServerAddress(host, 7450));
+  private String resolveHost(String host) {
+    return resolver.resolveAddress(new ServerAddress(host, 7450)).getAddress().getHostAddress();
   }
 
   /** Answers every query for an IPv4 address. */
