@@ -87,6 +87,22 @@ public interface QuorateClient extends AutoCloseable {
   CompletableFuture<GlobalTransaction> beginWithKeyAsync(String key, Duration timeout);
 
   /**
+   * Like {@link #begin}, for a transaction that will lock a contended row of {@code hotResource}.
+   * That resource's group decides the transaction, so the log entry that commits it also grants the
+   * row to the next waiter. The name affects only speed, and this client need not open the
+   * resource. See docs/guides/hot-rows.md.
+   */
+  default GlobalTransaction beginWithHotResource(ResourceName hotResource, Duration timeout) {
+    return begin(timeout);
+  }
+
+  /** Like {@link #beginWithHotResource}, but binds nothing to any thread. */
+  default CompletableFuture<GlobalTransaction> beginWithHotResourceAsync(
+      ResourceName hotResource, Duration timeout) {
+    return beginAsync(timeout);
+  }
+
+  /**
    * Like {@link #begin}, but binds nothing, and sends the begin with the transaction's first lock
    * request, which saves a wait. An earlier call that needs the id, such as {@link
    * GlobalTransaction#getId}, sends it and blocks. That request or call, and then the commit, throw

@@ -32,7 +32,15 @@ final class ContentionRun {
   private static final int LOCK_WAIT_MS = 2_000;
 
   /** A branch that writes one row. */
-  record Step(String service, int rowIndex, double thinkTimeMs) {}
+  record Step(String service, int rowIndex, double thinkTimeMs, boolean isNamedByBegin) {
+    Step(String service, int rowIndex, double thinkTimeMs) {
+      this(service, rowIndex, thinkTimeMs, /* isNamedByBegin= */ false);
+    }
+
+    ResourceName getResourceName() {
+      return new ResourceName(service + "-" + rowIndex % DATABASES_PER_SERVICE);
+    }
+  }
 
   /** Figures of the arrivals after the warm-up. {@code p99Ms} covers every outcome. */
   record Result(
@@ -40,7 +48,7 @@ final class ContentionRun {
 
   private final TimedCluster cluster;
   private final List<TimedCluster.Connection> homes;
-  private final Map<String, Database> databases = new HashMap<>();
+  private final Map<ResourceName, Database> databases = new HashMap<>();
   private final Map<Status, Integer> counts = new EnumMap<>(Status.class);
   private final List<Double> latenciesMs = new ArrayList<>();
 
@@ -77,15 +85,16 @@ final class ContentionRun {
     private final long id;
     private final TimedCluster.Connection connection;
 
-    Database(String name) {
-      ResourceName resource = new ResourceName(name);
+    Database(ResourceName resource) {
       id = resource.computeId();
       connection = cluster.connect(resource.computeGroupId(TimedCluster.GROUP_COUNT));
       connection.call(
           requestId ->
               RequestBatch.newBuilder()
                   .addAttaches(
-                      AttachRequest.newBuilder().setRequestId(requestId).setResourceName(name)),
+                      AttachRequest.newBuilder()
+                          .setRequestId(requestId)
+                          .setResourceName(resource.value())),
           _ -> {});
       poll(RequestBatch.newBuilder());
       poll(RequestBatch.newBuilder());
@@ -109,11 +118,19 @@ final class ContentionRun {
   private final class Checkout {
     private final List<Step> steps;
     private final double startMs = cluster.getTimeMs();
-    private final TimedCluster.Connection home = homes.get(cluster.random.nextInt(homes.size()));
+    private final TimedCluster.Connection home;
     private long transactionId;
 
     Checkout(List<Step> steps) {
       this.steps = steps;
+      int defaultGroupId = cluster.random.nextInt(homes.size());
+      home =
+          homes.get(
+              steps.stream()
+                  .filter(Step::isNamedByBegin)
+                  .map(step -> step.getResourceName().computeGroupId(TimedCluster.GROUP_COUNT))
+                  .findFirst()
+                  .orElse(defaultGroupId));
     }
 
     void begin() {
@@ -137,9 +154,7 @@ final class ContentionRun {
 
     private void acquire(int index) {
       Step step = steps.get(index);
-      Database database =
-          databases.computeIfAbsent(
-              step.service() + "-" + step.rowIndex() % DATABASES_PER_SERVICE, Database::new);
+      Database database = databases.computeIfAbsent(step.getResourceName(), Database::new);
       AcquireRequest.Builder acquire =
           AcquireRequest.newBuilder()
               .setResourceId(database.id)

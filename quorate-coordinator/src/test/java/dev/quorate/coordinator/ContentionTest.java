@@ -7,6 +7,7 @@ import dev.quorate.coordinator.ContentionRun.Step;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +43,19 @@ class ContentionTest {
     // Messages and local commits add 2.2 ms, and 3% of the holders roll back.
     assertThat(result.commitsPerS()).isGreaterThan(0.97 * 1_000 / (5 * roundMs + 2.2));
     assertThat(result.p99Ms()).isLessThan(500);
+  }
+
+  /** A row that is written last is held for two rounds instead of three. */
+  @Test
+  void beginInTheGroupOfAHotRowSavesTheRoundOfItsRelease() {
+    double otherGroupPerS = measureSingleRowRate(/* isNamedByBegin= */ false);
+
+    assertThat(measureSingleRowRate(/* isNamedByBegin= */ true))
+        .isGreaterThan(1.3 * otherGroupPerS);
+  }
+
+  private static double measureSingleRowRate(boolean isNamedByBegin) {
+    return run(3, 500, _ -> List.of(new Step("stock", 0, 0, isNamedByBegin))).commitsPerS();
   }
 
   static List<Step> drawOppositeOrders(RandomGenerator random) {

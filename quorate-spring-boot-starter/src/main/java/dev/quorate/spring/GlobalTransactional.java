@@ -36,6 +36,14 @@ public @interface GlobalTransactional {
    */
   String key() default "";
 
+  /**
+   * A SpEL expression for the name of a resource in which the transaction locks a contended row,
+   * such as {@code 'stock'}. Its group then decides the transaction, which shortens the time for
+   * which the row is held. The begin is a wait of its own. The name has no effect if it is null, if
+   * the call has a {@link #key}, or if it joins a transaction. See docs/guides/hot-rows.md.
+   */
+  String hotResource() default "";
+
   Propagation propagation() default Propagation.REQUIRED;
 
   /** How a method relates to its caller's global transaction. */

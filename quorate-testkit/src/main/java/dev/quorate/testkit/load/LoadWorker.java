@@ -31,6 +31,7 @@ public final class LoadWorker implements AutoCloseable {
   private final List<ArrivalGenerator> generators;
   private final int totalGeneratorCount;
   private final TransactionRun.Environment environment;
+  private final HotResources hotResources;
   private final ClusterProber prober;
   private volatile boolean isStopped;
 
@@ -72,6 +73,7 @@ public final class LoadWorker implements AutoCloseable {
         new TransactionRun.Environment(
             new BranchRouter(catalog, branchCaller),
             new TransactionRecorder(sourcePool, historyDirectory, workerName));
+    hotResources = new HotResources(catalog, spec.participants());
     prober = new ClusterProber(clients, environment.router(), historyDirectory, workerName);
   }
 
@@ -140,7 +142,8 @@ public final class LoadWorker implements AutoCloseable {
         startTimeUs,
         () -> isStopped,
         (plan, arrivalTimeUs) ->
-            new TransactionRun(environment, plan, selectInitiator(plan), arrivalTimeUs).start());
+            new TransactionRun(environment, plan, selectInitiator(plan), arrivalTimeUs)
+                .start(hotResources.findResource(plan)));
   }
 
   /** Each generator cycles through all clients. */

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.load;
 
+import dev.quorate.testkit.participant.ParticipantSettings;
 import dev.quorate.testkit.workload.DatabasePartition;
 
 /**
@@ -9,7 +10,11 @@ import dev.quorate.testkit.workload.DatabasePartition;
  * @param partition the databases that its transactions use
  */
 public record LoadWorkerSpec(
-    int workerIndex, int workerCount, int generatorCount, DatabasePartition partition) {
+    int workerIndex,
+    int workerCount,
+    int generatorCount,
+    DatabasePartition partition,
+    ParticipantSettings participants) {
   public LoadWorkerSpec {
     if (workerIndex < 0 || workerIndex >= workerCount || generatorCount < 1) {
       throw new IllegalArgumentException(

@@ -26,7 +26,11 @@ public record TransactionPlan(
     List<LongList> rowsByEntry) {
 
   public record PlannedBranch(
-      BranchWrite write, long thinkTimeUs, long localCommitDelayUs, boolean isConcurrent) {}
+      BranchWrite write,
+      long thinkTimeUs,
+      long localCommitDelayUs,
+      boolean isConcurrent,
+      boolean isHot) {}
 
   /** Returns the scripted delays in series: the sum of the longest one of each stage. */
   long sumDelaysUs() {

@@ -87,8 +87,9 @@ final class TransactionPlanner {
       long uniqueValue =
           FIRST_UNIQUE_VALUE + serialNumber * Limits.MAX_BRANCH_COUNT + rowsByEntry.size();
       rowsByEntry.add(rows);
-      addBranches(branch, rows, uniqueValue, branches);
-      isHot = isHot || containsHotRow(branch.table(), rows, mix, offsetMs);
+      boolean hasHotRow = containsHotRow(branch.table(), rows, mix, offsetMs);
+      addBranches(branch, rows, uniqueValue, hasHotRow, branches);
+      isHot |= hasHotRow;
     }
     Ending ending = drawEnding(type);
     int calledBranchCount =
@@ -190,6 +191,7 @@ final class TransactionPlanner {
       Branch branch,
       LongList rows,
       long uniqueValue,
+      boolean isHot,
       List<TransactionPlan.PlannedBranch> branches) {
     Table table = branch.table();
     long operand =
@@ -209,7 +211,7 @@ final class TransactionPlanner {
           new BranchWrite(databaseIndex, table.index(), branch.statement(), operand, databaseRows);
       branches.add(
           new TransactionPlan.PlannedBranch(
-              write, thinkTimeUs, commitDelayUs, branch.isConcurrent()));
+              write, thinkTimeUs, commitDelayUs, branch.isConcurrent(), isHot));
       thinkTimeUs = 0;
       commitDelayUs = 0;
     }

@@ -7,6 +7,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.internal.core.ClientEnvironment;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.testkit.history.BranchRecord;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.Ending;
@@ -95,11 +96,12 @@ final class TransactionRun implements BranchRouter.ResultHandler {
     Arrays.fill(results, BranchResult.NOT_CALLED);
   }
 
-  void start() {
+  void start(@Nullable ResourceName hotResource) {
     if (environment.recorder().admitArrival()) {
-      initiator
-          .client()
-          .beginAsync(Duration.ofMillis(plan.timeoutMs()))
+      Duration timeout = Duration.ofMillis(plan.timeoutMs());
+      (hotResource == null
+              ? initiator.client().beginAsync(timeout)
+              : initiator.client().beginWithHotResourceAsync(hotResource, timeout))
           .whenComplete(this::handleBegin);
     } else {
       beginTimeUs = HistoryClock.getTimeUs();

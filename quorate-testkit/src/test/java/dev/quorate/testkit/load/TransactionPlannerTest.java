@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.Ending;
+import dev.quorate.testkit.participant.ParticipantSettings;
 import dev.quorate.testkit.workload.DatabasePartition;
 import dev.quorate.testkit.workload.WorkloadSource;
 import java.util.List;
@@ -109,6 +110,21 @@ class TransactionPlannerTest {
   }
 
   @Test
+  void hotResourceIsTheDatabaseOfAHotRowThatIsNotReservable() {
+    Catalog catalog = createCatalog(1);
+    var exclusive = new HotResources(catalog, new ParticipantSettings(false, false));
+    var reservable = new HotResources(catalog, new ParticipantSettings(true, false));
+
+    for (TransactionPlan plan : planSales(1, 0, 500)) {
+      assertThat(reservable.findResource(plan)).isNull();
+      assertThat(exclusive.findResource(plan) != null).isEqualTo(plan.isHot());
+      if (plan.isHot()) {
+        assertThat(exclusive.findResource(plan)).asString().startsWith("stock");
+      }
+    }
+  }
+
+  @Test
   void eachCommittedSourceIsSelectedOnce() {
     Catalog catalog = createCatalog(1);
     SourcePool sources = new SourcePool(catalog.getWorkload());
@@ -133,10 +149,10 @@ class TransactionPlannerTest {
     BranchWrite write = planSales(1, 0, 1).getFirst().branches().getFirst().write();
     List<TransactionPlan.PlannedBranch> branches =
         List.of(
-            new TransactionPlan.PlannedBranch(write, 10, 20, true),
-            new TransactionPlan.PlannedBranch(write, 25, 0, true),
-            new TransactionPlan.PlannedBranch(write, 100, 0, false),
-            new TransactionPlan.PlannedBranch(write, 0, 200, true));
+            new TransactionPlan.PlannedBranch(write, 10, 20, true, false),
+            new TransactionPlan.PlannedBranch(write, 25, 0, true, false),
+            new TransactionPlan.PlannedBranch(write, 100, 0, false, false),
+            new TransactionPlan.PlannedBranch(write, 0, 200, true, false));
 
     assertThat(
             new TransactionPlan(0, 0, 0, false, 1, Ending.COMMIT, 4, false, branches, List.of())

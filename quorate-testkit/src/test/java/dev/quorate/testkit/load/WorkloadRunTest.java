@@ -91,6 +91,7 @@ class WorkloadRunTest {
                 historyDirectory));
 
     runLoad(
+        settings,
         participants,
         load -> {
           awaitMoreCommits(load);
@@ -151,6 +152,7 @@ class WorkloadRunTest {
     instanceIndexes.forEach(index -> caller.setAddress(index, host.getAddress()));
 
     runLoad(
+        settings.participant(),
         caller,
         load -> {
           awaitMoreCommits(load);
@@ -166,12 +168,14 @@ class WorkloadRunTest {
   }
 
   /** Repeats the load on the same worker until {@code faultScript} has ended, then drains it. */
-  private void runLoad(BranchCaller caller, Consumer<LoadWorker> faultScript) throws IOException {
+  private void runLoad(
+      ParticipantSettings settings, BranchCaller caller, Consumer<LoadWorker> faultScript)
+      throws IOException {
     LoadWorker load =
         workspace.addResource(
             new LoadWorker(
                 catalog,
-                new LoadWorkerSpec(0, 1, 2, DatabasePartition.ALL),
+                new LoadWorkerSpec(0, 1, 2, DatabasePartition.ALL, settings),
                 clientFactory,
                 caller,
                 historyDirectory));

@@ -3,6 +3,7 @@ package dev.quorate.client.internal.core;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.BeginRequest;
@@ -12,6 +13,7 @@ import dev.quorate.protocol.wire.Status;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A begin. Any group can serve it; a repetition may leave an empty transaction that times out. */
 class BeginCall extends FutureCall<GlobalTransaction> {
@@ -20,6 +22,7 @@ class BeginCall extends FutureCall<GlobalTransaction> {
   private final Dispatcher dispatcher;
 
   private final int timeoutMs;
+  private @Nullable ResourceName hotResource;
   private int currentGroupId = ANY_GROUP;
   private long submitNanos;
   private boolean isQueued;
@@ -33,6 +36,12 @@ class BeginCall extends FutureCall<GlobalTransaction> {
             dispatcher.getRequestTimeoutNanos(), dispatcher.getConfig().beginTimeout().toNanos()));
     this.dispatcher = dispatcher;
     this.timeoutMs = timeoutMs;
+  }
+
+  /** Makes the call prefer the group of {@code name}. */
+  BeginCall setHotResource(ResourceName name) {
+    hotResource = name;
+    return this;
   }
 
   /** Hands the call to the event loop, or refuses it in the calling thread. */
@@ -59,7 +68,12 @@ class BeginCall extends FutureCall<GlobalTransaction> {
           .getBeginThrottle()
           .recordLoopWait(TimeUnit.NANOSECONDS.toMillis(nowNanos - submitNanos), nowNanos);
     }
-    moveTo(dispatcher.getHomeGroupSelector().selectSession(nowNanos), nowNanos);
+    HomeGroupSelector selector = dispatcher.getHomeGroupSelector();
+    moveTo(
+        hotResource == null
+            ? selector.selectSession(nowNanos)
+            : selector.selectSessionOf(hotResource, nowNanos),
+        nowNanos);
   }
 
   /**

@@ -79,16 +79,23 @@ public final class ClientCore implements QuorateClient {
 
   @Override
   public GlobalTransaction begin(Duration timeout) {
-    BeginCall call = createBeginCall(timeout);
-    TransactionHandle transaction =
-        (TransactionHandle) dispatcher.awaitResult(call::submitUnlessThrottled);
-    transaction.bindToThread();
-    return transaction;
+    return beginAndBind(createBeginCall(timeout));
   }
 
   @Override
   public CompletableFuture<GlobalTransaction> beginAsync(Duration timeout) {
     return createBeginCall(timeout).submitUnlessThrottled();
+  }
+
+  @Override
+  public GlobalTransaction beginWithHotResource(ResourceName hotResource, Duration timeout) {
+    return beginAndBind(createBeginCall(timeout).setHotResource(hotResource));
+  }
+
+  @Override
+  public CompletableFuture<GlobalTransaction> beginWithHotResourceAsync(
+      ResourceName hotResource, Duration timeout) {
+    return createBeginCall(timeout).setHotResource(hotResource).submitUnlessThrottled();
   }
 
   @Override
@@ -242,6 +249,13 @@ public final class ClientCore implements QuorateClient {
   public void abort() {
     dispatcher.startAbort();
     awaitTermination();
+  }
+
+  private GlobalTransaction beginAndBind(BeginCall call) {
+    TransactionHandle transaction =
+        (TransactionHandle) dispatcher.awaitResult(call::submitUnlessThrottled);
+    transaction.bindToThread();
+    return transaction;
   }
 
   private BeginCall createBeginCall(Duration timeout) {

@@ -126,6 +126,13 @@ final class ClusterView {
     return new ResourceRoute(name, id, resource);
   }
 
+  /** Returns the presumed owner, and stores nothing for a resource that the client does not use. */
+  int findOwnerGroupId(ResourceName name) {
+    return resourcesById.containsKey(name.computeId())
+        ? getRoute(name).groupId()
+        : name.computeGroupId(foundingGroupCount);
+  }
+
   private static int getFoundingGroupCount(Topology topology) {
     return topology.getFoundingGroupCount() == 0
         ? topology.getGroupsCount()

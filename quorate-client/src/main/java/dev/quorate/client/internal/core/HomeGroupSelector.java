@@ -2,6 +2,7 @@ package dev.quorate.client.internal.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -88,6 +89,16 @@ final class HomeGroupSelector {
       leaveGroup(currentGroupId, nowNanos);
     }
     return sessions.apply(currentGroupId);
+  }
+
+  /** Returns the session of the presumed owner of {@code resource}, unless that has no leader. */
+  GroupSession selectSessionOf(ResourceName resource, long nowNanos) {
+    GroupSession session = sessions.apply(view.findOwnerGroupId(resource));
+    if (!session.getTracker().isFailing(nowNanos)) {
+      return session;
+    }
+    session.getTracker().searchForLeader(nowNanos);
+    return selectSession(nowNanos);
   }
 
   /** Tries to move away from {@code groupId}, and returns whether another group is current. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
@@ -32,6 +33,31 @@ class RoutingTest extends ClientFixture {
 
     assertThat(beginAndGetGroupId()).isZero();
     assertThat(cluster.listOpenConnections()).hasSize(1);
+  }
+
+  @Test
+  void beginWithHotResourceUsesItsGroupAndDoesNotMoveOtherBegins() {
+    client = cluster.connectClient(MockCluster.createConfig(), 1);
+
+    assertThat(beginWithHotResourceAndGetGroupId()).isZero();
+    assertThat(beginAndGetGroupId()).isEqualTo(1);
+  }
+
+  @Test
+  void beginWithHotResourceLeavesItsGroupOnlyWhileThatHasNoLeader() {
+    client = cluster.connectClient(MockCluster.createConfig(), 1);
+    beginTransaction();
+    cluster.crashNode(1);
+
+    assertThat(beginWithHotResourceAndGetGroupId()).isEqualTo(1);
+    assertThat(cluster.measureMs(() -> client.beginWithHotResourceAsync(RESOURCE_NAME, TIMEOUT)))
+        .isLessThan(10);
+
+    cluster.setLeader(0, 2);
+    cluster.runFor(Timeouts.SILENCE_MS);
+    beginWithHotResourceAndGetGroupId();
+    cluster.runFor(Timeouts.SILENCE_MS);
+    assertThat(beginWithHotResourceAndGetGroupId()).isZero();
   }
 
   @Test
@@ -262,6 +288,11 @@ class RoutingTest extends ClientFixture {
 
   private List<CompletableFuture<GlobalTransaction>> startBegins(int count) {
     return IntStream.range(0, count).mapToObj(index -> client.beginAsync(TIMEOUT)).toList();
+  }
+
+  private int beginWithHotResourceAndGetGroupId() {
+    return TransactionIds.getGroupId(
+        getResult(client.beginWithHotResourceAsync(RESOURCE_NAME, TIMEOUT)).getId());
   }
 
   private int beginAndGetGroupId() {

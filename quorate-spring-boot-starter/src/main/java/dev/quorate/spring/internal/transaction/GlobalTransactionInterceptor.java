@@ -103,12 +103,12 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
           "cannot begin a global transaction inside a local one, which would commit after the"
               + " global decision. Put @GlobalTransactional on the outermost @Transactional method");
     }
+    Initiator.BeginOptions options =
+        new Initiator.BeginOptions(
+            annotation.timeoutMs(), key, keys.evaluateHotResource(call, annotation.hotResource()));
     try (LocalSuspension ignored = suspendCallerResources()) {
       return RequestAdmission.runIfAdmitted(
-          () ->
-              initiator
-                  .get()
-                  .runTransaction((ProxyMethodInvocation) call, annotation.timeoutMs(), key));
+          () -> initiator.get().runTransaction((ProxyMethodInvocation) call, options));
     }
   }
 

@@ -14,6 +14,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.DeferredId;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.internal.context.DecisionListeners;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionOutcome;
@@ -43,6 +44,9 @@ public final class Initiator {
   /** Retry advice repeats clones of one invocation, and the clones share their attributes. */
   private static final String ATTEMPT_ATTRIBUTE = Attempt.class.getName();
 
+  /** The attributes of one call's annotation. A {@code timeoutMs} of 0 selects the default. */
+  record BeginOptions(long timeoutMs, @Nullable String key, @Nullable ResourceName hotResource) {}
+
   private final QuorateClient client;
   private final OutcomeCallbacks callbacks;
   private final Observations observations;
@@ -65,33 +69,29 @@ public final class Initiator {
   /**
    * A retry after an unknown outcome repeats the commit request, and runs the method again only if
    * that transaction rolled back.
-   *
-   * @param timeoutMs 0 for the default timeout
    */
-  @Nullable Object runTransaction(ProxyMethodInvocation call, long timeoutMs, @Nullable String key)
+  @Nullable Object runTransaction(ProxyMethodInvocation call, BeginOptions options)
       throws Throwable {
     if (call.getUserAttribute(ATTEMPT_ATTRIBUTE) instanceof Attempt previous
         && previous.status == STATUS_UNKNOWN
         && previous.repeatCommit()) {
       return previous.result;
     }
-    Duration timeout = timeoutMs == 0 ? defaultTimeout : Duration.ofMillis(timeoutMs);
     Observation observation = observations.createTransactionObservation(call.getMethod());
     Attempt attempt =
         observation.<Attempt, Throwable>observeChecked(
-            () -> runAttempt(call, timeout, key, observation));
+            () -> runAttempt(call, options, observation));
     return requireNonNull(attempt).result;
   }
 
   private Attempt runAttempt(
-      ProxyMethodInvocation call, Duration timeout, @Nullable String key, Observation observation)
-      throws Throwable {
+      ProxyMethodInvocation call, BeginOptions options, Observation observation) throws Throwable {
     Attempt attempt =
         new Attempt(
             requireNonNull(
                 observations
                     .createRequestObservation("begin", KeyValue.NONE_VALUE)
-                    .observe(() -> beginTransaction(timeout, key))));
+                    .observe(() -> beginTransaction(options))));
     TransactionContext context = attempt.transaction.getContext();
     hosts.attachToContext(context);
     call.setUserAttribute(ATTEMPT_ATTRIBUTE, attempt);
@@ -123,12 +123,19 @@ public final class Initiator {
     }
   }
 
-  /** A key must be granted before the method runs, so that begin is not deferred. */
-  private GlobalTransaction beginTransaction(Duration timeout, @Nullable String key) {
-    if (key == null) {
-      return client.beginDeferred(timeout);
+  /** A key must be granted before the method runs, and a deferred begin uses the client's group. */
+  private GlobalTransaction beginTransaction(BeginOptions options) {
+    Duration timeout =
+        options.timeoutMs == 0 ? defaultTimeout : Duration.ofMillis(options.timeoutMs);
+    if (options.key != null) {
+      return awaitBegin(client.beginWithKeyAsync(options.key, timeout));
     }
-    CompletableFuture<GlobalTransaction> begin = client.beginWithKeyAsync(key, timeout);
+    return options.hotResource == null
+        ? client.beginDeferred(timeout)
+        : awaitBegin(client.beginWithHotResourceAsync(options.hotResource, timeout));
+  }
+
+  private static GlobalTransaction awaitBegin(CompletableFuture<GlobalTransaction> begin) {
     try {
       return begin.get();
     } catch (InterruptedException interruption) {

@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.protocol.ResourceName;
 import java.lang.reflect.Method;
 import java.util.Map;
 import java.util.UUID;
@@ -19,7 +20,10 @@ import org.springframework.expression.spel.standard.SpelExpression;
 import org.springframework.expression.spel.standard.SpelExpressionParser;
 import org.springframework.expression.spel.support.StandardEvaluationContext;
 
-/** Evaluates {@link GlobalTransactional#key}. It is thread-safe. */
+/**
+ * Evaluates {@link GlobalTransactional#key} and {@link GlobalTransactional#hotResource}. It is
+ * thread-safe.
+ */
 final class KeyExpressions {
   private static final SpelExpressionParser PARSER = new SpelExpressionParser();
   private static final ParameterNameDiscoverer NAMES = new DefaultParameterNameDiscoverer();
@@ -28,6 +32,21 @@ final class KeyExpressions {
 
   /** Returns null if the call has no key. */
   @Nullable String evaluateKey(MethodInvocation call, String source) {
+    return evaluateText(call, source, "key");
+  }
+
+  /** Returns null if the call has no hot resource. */
+  @Nullable ResourceName evaluateHotResource(MethodInvocation call, String source) {
+    String name = evaluateText(call, source, "hotResource");
+    try {
+      return name == null ? null : new ResourceName(name);
+    } catch (IllegalArgumentException invalid) {
+      throw MethodResults.createRefusal(
+          call, "has an invalid hotResource. " + invalid.getMessage());
+    }
+  }
+
+  private @Nullable String evaluateText(MethodInvocation call, String source, String attribute) {
     if (source.isEmpty()) {
       return null;
     }
@@ -35,7 +54,7 @@ final class KeyExpressions {
         AopUtils.getMostSpecificMethod(
             call.getMethod(), AopUtils.getTargetClass(requireNonNull(call.getThis())));
     SpelNode expression = expressions.computeIfAbsent(source, PARSER::parseRaw).getAST();
-    ExpressionState state = new ExpressionState(new ArgumentContext(call, method));
+    ExpressionState state = new ExpressionState(new ArgumentContext(call, method, attribute));
     Object key = hasNullOperand(expression, state) ? null : expression.getValue(state);
     if (key == null
         || key instanceof CharSequence
@@ -45,7 +64,9 @@ final class KeyExpressions {
     }
     // The text of another object may differ between equal requests.
     throw MethodResults.createRefusal(
-        call, "has a key of " + key.getClass() + ", which is not a string, a number or a UUID");
+        call,
+        "has a %s of %s, which is not a string, a number or a UUID"
+            .formatted(attribute, key.getClass()));
   }
 
   /** Concatenating a null would give all such calls one key, which ends in "null". */
@@ -60,10 +81,12 @@ final class KeyExpressions {
   private static final class ArgumentContext extends StandardEvaluationContext {
     private final MethodInvocation call;
     private final Method method;
+    private final String attribute;
 
-    ArgumentContext(MethodInvocation call, Method method) {
+    ArgumentContext(MethodInvocation call, Method method, String attribute) {
       this.call = call;
       this.method = method;
+      this.attribute = attribute;
     }
 
     @Override
@@ -77,8 +100,8 @@ final class KeyExpressions {
       }
       throw MethodResults.createRefusal(
           call,
-          "has no parameter '%s' for its key. Compile with -parameters, or write #p0 for the first one"
-              .formatted(name));
+          "has no parameter '%s' for its %s. Compile with -parameters, or write #p0 for the first one"
+              .formatted(name, attribute));
     }
   }
 }

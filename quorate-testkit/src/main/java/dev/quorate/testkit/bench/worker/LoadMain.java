@@ -71,7 +71,12 @@ public final class LoadMain implements LoadProcessControl {
     worker =
         new LoadWorker(
             catalog,
-            new LoadWorkerSpec(workerIndex, workerCount, generatorCount, partition),
+            new LoadWorkerSpec(
+                workerIndex,
+                workerCount,
+                generatorCount,
+                partition,
+                spec.run().settings().participant()),
             ClientFactory.rotateOver(clientFactories),
             caller,
             spec.getHistoryPath());
