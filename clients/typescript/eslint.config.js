@@ -3,7 +3,7 @@ import typescript from "typescript-eslint";
 
 export default defineConfig(
   { ignores: ["dist"] },
-  { files: ["test/**"], extends: [typescript.configs.strict] },
+  { files: ["test/**", "bench/**"], extends: [typescript.configs.strict] },
   {
     files: ["src/**"],
     extends: [typescript.configs.strictTypeChecked],

@@ -21,6 +21,11 @@ paths:
               required: [timeoutMs]
               properties:
                 timeoutMs: { type: integer, minimum: 1 }
+                key:
+                  type: string
+                  minLength: 1
+                  maxLength: 1024
+                  description: A business key. The request waits up to timeoutMs for an undecided transaction with this key, and fails with DUPLICATE_KEY if one has committed.
       responses:
         "200":
           description: The transaction has begun.
@@ -288,7 +293,7 @@ components:
     Error:
       description: |
         400 INVALID_REQUEST; 403 PERMISSION_DENIED; 404 NOT_FOUND; 400 or 413 LIMIT_EXCEEDED;
-        409 ROLLED_BACK, ALREADY_COMMITTED or TRANSACTION_CLOSED; 422 TRY_REJECTED; 500 INTERNAL_ERROR; 502 CALLBACK_FAILED;
+        409 ROLLED_BACK, ALREADY_COMMITTED, DUPLICATE_KEY, LOCK_WAIT_TIMEOUT or TRANSACTION_CLOSED; 422 TRY_REJECTED; 500 INTERNAL_ERROR; 502 CALLBACK_FAILED;
         503 UNAVAILABLE, OVERLOADED, BACKLOG_FULL, WRONG_DATABASE, CLOSED or DATABASE_FAILED; 504 OUTCOME_UNKNOWN.
       content:
         application/json:
@@ -297,4 +302,7 @@ components:
             required: [code, message]
             properties:
               code: { type: string }
+              transactionId:
+                $ref: "#/components/schemas/TransactionId"
+                description: With DUPLICATE_KEY, the transaction that has committed.
               message: { type: string }

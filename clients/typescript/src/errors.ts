@@ -30,6 +30,16 @@ export class OutcomeUnknownError extends QuorateError {
   }
 }
 
+/** The transaction `transactionId` has committed with the same business key, so no new one began. */
+export class DuplicateTransactionError extends QuorateError {
+  constructor(
+    readonly transactionId: string,
+    message: string,
+  ) {
+    super("DUPLICATE_KEY", message);
+  }
+}
+
 /** A try throws it if it has certainly had no effect. The transaction rolls back without a cancel. */
 export class TryRejectedError extends QuorateError {
   constructor(message: string) {

@@ -6,7 +6,7 @@ import type { Action } from "./actions.js";
 import { createDatabase, type Database } from "./database.js";
 import { OutcomeUnknownError, QuorateError, RolledBackError } from "./errors.js";
 import { fetchInTransaction, type Hosts } from "./fetch.js";
-import { Gateway } from "./gateway.js";
+import { Gateway, REQUEST_TIMEOUT_MS } from "./gateway.js";
 import {
   attachReceipt,
   getHeader,
@@ -53,20 +53,32 @@ export class Quorate {
    * throws, the transaction rolls back and the error is rethrown. Inside a transaction, `work`
    * joins that one, and its initiator decides.
    *
+   * Of the transactions with one business `key`, at most one commits.
+   *
+   * @throws DuplicateTransactionError if one with `key` has committed; `work` then does not run
    * @throws RolledBackError or OutcomeUnknownError from the commit
    */
   async runTransaction<T>(
-    options: { timeoutMs: number },
+    { timeoutMs, key }: { timeoutMs: number; key?: string | undefined },
     work: (transaction: Transaction) => Promise<T>,
   ): Promise<T> {
     const outer = this.#contexts.getStore();
     if (outer !== undefined) {
+      if (key !== undefined) {
+        outer.markRollbackOnly("a business key in a nested runTransaction");
+        throw new QuorateError(
+          "INVALID_REQUEST",
+          `A runTransaction with a key cannot join transaction ${outer.id}. Give the key to its initiator`,
+        );
+      }
       return runMarkingFailure(outer, work);
     }
+    // A begin waits up to `timeoutMs` for an undecided transaction with its key.
+    const requestTimeoutMs = REQUEST_TIMEOUT_MS + (key === undefined ? 0 : timeoutMs);
     const { header, commitToken } = await this.#gateway.postJson<{
       header: string;
       commitToken: string;
-    }>("begin", { timeoutMs: options.timeoutMs });
+    }>("begin", { timeoutMs, key }, requestTimeoutMs);
     const context = this.#createContext(header);
     let result: T;
     try {

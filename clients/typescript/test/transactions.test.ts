@@ -9,6 +9,7 @@ import express from "express";
 import {
   type Action,
   createActionListener,
+  DuplicateTransactionError,
   OutcomeUnknownError,
   Quorate,
   RolledBackError,
@@ -253,4 +254,24 @@ test("a commit outlasts a crash of the gateway, or reports an unknown outcome", 
 
   await restart;
   assert.equal(await quorate.queryOutcome(transactionId), "COMMITTED");
+});
+
+test("a business key commits once, and is free after a rollback", async () => {
+  const options = { ...OPTIONS, key: "checkout/7" };
+  const failure = new Error("declined");
+  await assert.rejects(
+    quorate.runTransaction(options, () => Promise.reject(failure)),
+    failure,
+  );
+
+  const committedId = await quorate.runTransaction(options, async (transaction) => transaction.id);
+
+  await assert.rejects(
+    quorate.runTransaction(options, async () => assert.fail("The duplicate has run")),
+    (error) => error instanceof DuplicateTransactionError && error.transactionId === committedId,
+  );
+  await assert.rejects(
+    quorate.runTransaction(OPTIONS, () => quorate.runTransaction(options, async () => 0)),
+    { code: "INVALID_REQUEST" },
+  );
 });

@@ -21,7 +21,8 @@ final class ActionEndpoints {
 
   void addRoutes(Router router) {
     for (CallbackAction action : actions) {
-      router.addRoute("/v1/actions/" + action.getName() + "/try", body -> executeTry(action, body));
+      router.addBlockingRoute(
+          "/v1/actions/" + action.getName() + "/try", body -> executeTry(action, body));
     }
   }
 

@@ -1,9 +1,5 @@
 package dev.quorate.gateway;
 
-import static java.util.Objects.requireNonNull;
-
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsServer;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.QuorateClient;
@@ -26,16 +22,6 @@ import javax.sql.DataSource;
 
 /** A running gateway: its client, its pool and its HTTP server. */
 final class Gateway implements AutoCloseable {
-  private static final int ACCEPT_QUEUE_LENGTH = 4_096;
-  private static final int SHUTDOWN_TIMEOUT_S = 2;
-
-  static {
-    // The JDK's server reads these once. Without the first, each response waits 40 ms for an ACK.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    System.setProperty("sun.net.httpserver.maxIdleConnections", "10000");
-    System.setProperty("sun.net.httpserver.maxReqTime", "30");
-  }
-
   /** The most recently started part is first. */
   private final Deque<Runnable> closeActions;
 
@@ -64,18 +50,19 @@ final class Gateway implements AutoCloseable {
           new PreparedEndpoints(resource).addRoutes(router);
         }
       }
-      HttpServer server = createServer(config);
-      server.createContext("/", router);
-      server.setExecutor(Thread::startVirtualThread);
-      server.start();
-      closeActions.push(() -> server.stop(SHUTDOWN_TIMEOUT_S));
+      HttpListener server =
+          new HttpListener(
+              config.listenAddress(),
+              config.tls() == null ? null : config.tls().createServerContext(),
+              router);
+      closeActions.push(server::close);
       String scheme = config.tls() == null ? "http://" : "https://";
       return new Gateway(
           closeActions,
           URI.create(
               scheme
                   + NetUtil.toSocketAddressString(
-                      config.listenAddress().getHostString(), server.getAddress().getPort())));
+                      config.listenAddress().getHostString(), server.getPort())));
     } catch (IOException | SQLException | RuntimeException failure) {
       closeActions.forEach(Runnable::run);
       throw failure;
@@ -130,20 +117,5 @@ final class Gateway implements AutoCloseable {
     pool.setPassword(System.getenv("QUORATE_DATABASE_PASSWORD"));
     pool.setMaximumPoolSize(database.poolSize());
     return new HikariDataSource(pool);
-  }
-
-  private static HttpServer createServer(GatewayConfig config) throws IOException {
-    try {
-      if (config.tls() == null) {
-        return HttpServer.create(config.listenAddress(), ACCEPT_QUEUE_LENGTH);
-      }
-      HttpsServer server = HttpsServer.create();
-      server.setHttpsConfigurator(requireNonNull(config.tls()).createConfigurator());
-      server.bind(config.listenAddress(), ACCEPT_QUEUE_LENGTH);
-      return server;
-    } catch (IOException failure) {
-      throw new IOException(
-          "Listening on " + config.listenAddress() + " failed: " + failure.getMessage(), failure);
-    }
   }
 }

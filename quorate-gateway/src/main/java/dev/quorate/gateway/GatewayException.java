@@ -1,8 +1,13 @@
 package dev.quorate.gateway;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.quorate.client.DuplicateTransactionException;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.tcc.TccStoreException;
 import dev.quorate.client.tcc.TryRejectedException;
+import dev.quorate.protocol.TransactionIds;
+import org.jspecify.annotations.Nullable;
 
 /** A failed request, with the status and the {@code code} of its response. */
 final class GatewayException extends RuntimeException {
@@ -12,17 +17,21 @@ final class GatewayException extends RuntimeException {
   private final String code;
 
   GatewayException(int status, String code, String message) {
-    super(message);
+    this(status, code, message, null);
+  }
+
+  private GatewayException(int status, String code, String message, @Nullable Throwable cause) {
+    super(message, cause);
     this.status = status;
     this.code = code;
   }
 
-  static GatewayException convertFailure(RuntimeException failure) {
+  static GatewayException convertFailure(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case GatewayException converted -> converted;
       case QuorateException refusal ->
-          new GatewayException(findStatus(refusal), refusal.getCode().name(), message);
+          new GatewayException(findStatus(refusal), refusal.getCode().name(), message, refusal);
       case TryRejectedException _ -> new GatewayException(422, "TRY_REJECTED", message);
       case TccStoreException _ -> new GatewayException(503, "DATABASE_FAILED", message);
       case IllegalArgumentException _ -> new GatewayException(400, "INVALID_REQUEST", message);
@@ -34,8 +43,11 @@ final class GatewayException extends RuntimeException {
     return status;
   }
 
-  String getCode() {
-    return code;
+  JsonNode formatBody() {
+    ObjectNode body = Json.createObject().put("code", code).put("message", getMessage());
+    return getCause() instanceof DuplicateTransactionException duplicate
+        ? body.put("transactionId", TransactionIds.format(duplicate.getTransactionId()))
+        : body;
   }
 
   private static int findStatus(QuorateException refusal) {

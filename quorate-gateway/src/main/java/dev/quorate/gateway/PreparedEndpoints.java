@@ -34,9 +34,9 @@ final class PreparedEndpoints {
   }
 
   void addRoutes(Router router) {
-    router.addRoute("/v1/prepared/begin", this::beginBranch);
-    router.addRoute("/v1/prepared/end", this::endBranch);
-    router.addRoute("/v1/prepared/status", this::getStatus);
+    router.addBlockingRoute("/v1/prepared/begin", this::beginBranch);
+    router.addBlockingRoute("/v1/prepared/end", this::endBranch);
+    router.addBlockingRoute("/v1/prepared/status", this::getStatus);
   }
 
   private JsonNode beginBranch(JsonNode body) {

@@ -1,27 +1,41 @@
 package dev.quorate.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import java.io.IOException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes the JSON body of a POST request to its path's endpoint, and sends the result or an error.
+ * Passes the JSON body of a POST request to its path's endpoint, and returns the result or an
+ * error.
  */
-final class Router implements HttpHandler {
+final class Router {
   static final int MAX_BODY_BYTES = 1 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Router.class);
 
   /** Handles one request on its own virtual thread. */
   @FunctionalInterface
-  interface Endpoint {
+  interface BlockingEndpoint {
     JsonNode handleRequest(JsonNode body);
+  }
+
+  /** Starts one request on the connection's event loop, and must not block. */
+  @FunctionalInterface
+  interface Endpoint {
+    CompletableFuture<? extends JsonNode> handleRequest(JsonNode body);
+  }
+
+  record Response(int status, JsonNode body) {
+    static Response forError(GatewayException error) {
+      return new Response(error.getStatus(), error.formatBody());
+    }
   }
 
   private final Map<String, Endpoint> endpointsByPath = new TreeMap<>();
@@ -31,56 +45,61 @@ final class Router implements HttpHandler {
     endpointsByPath.put(path, endpoint);
   }
 
-  @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      int status = 200;
-      JsonNode result;
-      try {
-        result = findEndpoint(exchange).handleRequest(readBody(exchange));
-      } catch (RuntimeException failure) {
-        GatewayException error = GatewayException.convertFailure(failure);
-        status = error.getStatus();
-        if (status == 500) {
-          LOGGER.error("A request to {} failed", exchange.getRequestURI().getRawPath(), failure);
-        }
-        result =
-            Json.createObject().put("code", error.getCode()).put("message", error.getMessage());
+  void addBlockingRoute(String path, BlockingEndpoint endpoint) {
+    addRoute(
+        path,
+        body ->
+            CompletableFuture.supplyAsync(
+                () -> endpoint.handleRequest(body), Thread::startVirtualThread));
+  }
+
+  /** It does not block, and the future never fails. */
+  CompletableFuture<Response> routeRequest(HttpRequest request, byte[] body) {
+    int queryIndex = request.uri().indexOf('?');
+    String path = queryIndex < 0 ? request.uri() : request.uri().substring(0, queryIndex);
+    try {
+      Endpoint endpoint = findEndpoint(request, path);
+      if (body.length > MAX_BODY_BYTES) {
+        throw new GatewayException(
+            413, "LIMIT_EXCEEDED", "The body exceeds " + MAX_BODY_BYTES + " bytes");
       }
-      byte[] body = Json.formatValue(result);
-      exchange.getResponseHeaders().set("Content-Type", "application/json");
-      exchange.sendResponseHeaders(status, body.length);
-      exchange.getResponseBody().write(body);
+      return endpoint
+          .handleRequest(Json.parseValue(body))
+          .handle(
+              (result, failure) ->
+                  failure == null ? new Response(200, result) : convertFailure(path, failure));
+    } catch (RuntimeException failure) {
+      return CompletableFuture.completedFuture(convertFailure(path, failure));
     }
   }
 
-  private Endpoint findEndpoint(HttpExchange exchange) {
+  private static Response convertFailure(String path, Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() instanceof Throwable cause) {
+      return convertFailure(path, cause);
+    }
+    GatewayException error = GatewayException.convertFailure(failure);
+    if (error.getStatus() == 500) {
+      LOGGER.error("A request to {} failed", path, failure);
+    }
+    return Response.forError(error);
+  }
+
+  private Endpoint findEndpoint(HttpRequest request, String path) {
     // A web page can reach a loopback port. Browsers name its origin in each POST request.
-    Headers headers = exchange.getRequestHeaders();
-    if (headers.containsKey("Origin")) {
+    if (request.headers().contains(HttpHeaderNames.ORIGIN)) {
       throw new GatewayException(
           403,
           "PERMISSION_DENIED",
           "The gateway refuses a request with an Origin header, as browsers send it");
     }
-    Endpoint endpoint = endpointsByPath.get(exchange.getRequestURI().getRawPath());
+    Endpoint endpoint = endpointsByPath.get(path);
     if (endpoint == null) {
       throw new GatewayException(
           404, "NOT_FOUND", "This gateway has the paths " + endpointsByPath.keySet());
     }
-    if (!exchange.getRequestMethod().equals("POST")) {
-      exchange.getResponseHeaders().set("Allow", "POST");
+    if (!request.method().equals(HttpMethod.POST)) {
       throw new GatewayException(405, "INVALID_REQUEST", "The method must be POST");
     }
     return endpoint;
-  }
-
-  private static JsonNode readBody(HttpExchange exchange) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-    if (body.length > MAX_BODY_BYTES) {
-      throw new GatewayException(
-          413, "LIMIT_EXCEEDED", "The body exceeds " + MAX_BODY_BYTES + " bytes");
-    }
-    return Json.parseValue(body);
   }
 }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
-import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.core.ClientCore;
 import dev.quorate.client.internal.participant.CallReceipts;
@@ -15,7 +14,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 
 /** Begins, joins and decides transactions. The service keeps the header and the calls' receipts. */
 final class TransactionEndpoints {
@@ -40,8 +39,8 @@ final class TransactionEndpoints {
     return TransactionHeader.parseValue(Json.getText(body, "header"));
   }
 
-  private JsonNode beginTransaction(JsonNode body) {
-    Json.checkFields(body, "timeoutMs");
+  private CompletableFuture<JsonNode> beginTransaction(JsonNode body) {
+    Json.checkFields(body, "timeoutMs", "key");
     JsonNode timeoutMs = body.path("timeoutMs");
     if (!timeoutMs.isInt()
         || timeoutMs.intValue() < 1
@@ -49,12 +48,15 @@ final class TransactionEndpoints {
       throw new IllegalArgumentException(
           "The field timeoutMs must be an integer from 1 to " + Limits.MAX_TIMEOUT_MS);
     }
-    TransactionContext context;
-    try {
-      context = client.beginAsync(Duration.ofMillis(timeoutMs.intValue())).join().getContext();
-    } catch (CompletionException failure) {
-      throw failure.getCause() instanceof QuorateException refusal ? refusal : failure;
-    }
+    Duration timeout = Duration.ofMillis(timeoutMs.intValue());
+    return (body.has("key")
+            ? client.beginWithKeyAsync(Json.getText(body, "key"), timeout)
+            : client.beginAsync(timeout))
+        .thenApply(this::formatBegin);
+  }
+
+  private JsonNode formatBegin(GlobalTransaction transaction) {
+    TransactionContext context = transaction.getContext();
     return Json.createObject()
         .put("transactionId", context.toString())
         .put(
@@ -62,10 +64,10 @@ final class TransactionEndpoints {
             new TransactionHeader(
                     context.getTransactionId(), context.getSignature(), context.getRemainingTime())
                 .formatValue())
-        .put("commitToken", HexFormat.of().toHexDigits(client.getInitiatorToken()));
+        .put("commitToken", HexFormat.of().toHexDigits(client.getCommitToken(transaction)));
   }
 
-  private JsonNode commitTransaction(JsonNode body) {
+  private CompletableFuture<JsonNode> commitTransaction(JsonNode body) {
     Json.checkFields(body, "header", "commitToken", "calls");
     String token = Json.getText(body, "commitToken");
     if (token.length() != TOKEN_LENGTH || !token.chars().allMatch(HexFormat::isHexDigit)) {
@@ -75,40 +77,48 @@ final class TransactionEndpoints {
     GlobalTransaction transaction =
         client.resumeTransaction(getHeader(body), HexFormat.fromHexDigitsToLong(token));
     addReceipts(transaction.getContext(), body);
-    transaction.commit();
-    ObjectNode result = formatOutcome(Outcome.COMMITTED);
-    return transaction.hasInvisibleWrites() ? result.put("hasInvisibleWrites", true) : result;
+    return transaction
+        .commitAsync()
+        .thenApply(
+            unused -> {
+              ObjectNode result = formatOutcome(Outcome.COMMITTED);
+              return transaction.hasInvisibleWrites()
+                  ? result.put("hasInvisibleWrites", true)
+                  : result;
+            });
   }
 
-  private JsonNode rollBackTransaction(JsonNode body) {
+  private CompletableFuture<JsonNode> rollBackTransaction(JsonNode body) {
     Json.checkFields(body, "header", "reason");
     GlobalTransaction transaction =
         client.resumeTransaction(getHeader(body), /* initiatorToken= */ 0);
     if (body.has("reason")) {
       transaction.getContext().markRollbackOnly(Json.getText(body, "reason"));
     }
-    transaction.rollback();
-    return formatOutcome(Outcome.ROLLED_BACK);
+    return transaction.rollbackAsync().thenApply(unused -> formatOutcome(Outcome.ROLLED_BACK));
   }
 
-  private JsonNode queryOutcome(JsonNode body) {
+  private CompletableFuture<JsonNode> queryOutcome(JsonNode body) {
     Json.checkFields(body, "transactionId");
-    return formatOutcome(
-        client.queryOutcome(TransactionIds.parse(Json.getText(body, "transactionId"))));
+    return client
+        .queryOutcomeAsync(TransactionIds.parse(Json.getText(body, "transactionId")))
+        .thenApply(TransactionEndpoints::formatOutcome);
   }
 
-  private JsonNode joinTransaction(JsonNode body) {
+  private CompletableFuture<JsonNode> joinTransaction(JsonNode body) {
     Json.checkFields(body, "header");
     TransactionContext context = TransactionContext.fromHeader(getHeader(body));
-    client.verifyContext(context);
-    return Json.createObject().put("transactionId", context.toString());
+    return client
+        .verifyContextAsync(context)
+        .thenApply(unused -> Json.createObject().put("transactionId", context.toString()));
   }
 
-  private static JsonNode createReceipt(JsonNode body) {
+  private static CompletableFuture<JsonNode> createReceipt(JsonNode body) {
     Json.checkFields(body, "header", "calls");
     TransactionContext context = TransactionContext.fromHeader(getHeader(body));
     addReceipts(context, body);
-    return Json.createObject().put("receipt", context.createReceipt());
+    return CompletableFuture.completedFuture(
+        Json.createObject().put("receipt", context.createReceipt()));
   }
 
   /** A call without a valid receipt makes {@code context} rollback-only. */

@@ -17,6 +17,7 @@ import dev.quorate.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -209,6 +210,8 @@ final class GatewayTest {
       begin            | {'timeout':5}                | 400 | Unknown field timeout
       begin            | {'timeoutMs':5} x            | 400 | not JSON
       begin            | ``                           | 400 | Expected a JSON object
+      begin            | {'timeoutMs':5,'key':7}      | 400 | key must be a string
+      begin            | {'timeoutMs':5,'key':''}     | 400 | key
       join             | {'header':'x'}               | 400 | has the form
       commit           | {'commitToken':'x'}          | 400 | commitToken
       actions/post/try | {}                           | 404 | /v1/actions/ship/try
@@ -219,6 +222,49 @@ final class GatewayTest {
 
     assertThat(reply.status()).isEqualTo(expectedStatus);
     assertThat(reply.getText("message")).contains(expectedText);
+  }
+
+  @Test
+  void businessKeyCommitsOnceAcrossARestart() throws Exception {
+    String request = "{'timeoutMs':60000,'key':'checkout/7'}";
+    Reply begin = postJson("begin", request);
+
+    gateway.close();
+    startGateway();
+    assertThat(commitTransaction(begin, "").getText("outcome")).isEqualTo("COMMITTED");
+    Reply duplicate = postJson("begin", request);
+
+    assertThat(duplicate.status()).isEqualTo(409);
+    assertThat(duplicate.getText("code")).isEqualTo("DUPLICATE_KEY");
+    assertThat(duplicate.getText("transactionId")).isEqualTo(begin.getText("transactionId"));
+  }
+
+  @Test
+  void largeBodyIsRefused() throws Exception {
+    assertThat(postJson("begin", " ".repeat(Router.MAX_BODY_BYTES - 2) + "{}").status())
+        .isEqualTo(400);
+    assertThat(postJson("begin", " ".repeat(Router.MAX_BODY_BYTES - 1) + "{}").status())
+        .isEqualTo(413);
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() throws Exception {
+    String requests =
+        """
+        POST /v1/begin HTTP/1.1\r
+        Content-Length: 18\r
+        \r
+        {"timeoutMs":9000}GET /v1/begin HTTP/1.1\r
+        \r
+        no HTTP\r
+        \r
+        """;
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getUrl().getPort())) {
+      socket.getOutputStream().write(requests.getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence("200 OK", "commitToken", "405 Method", "allow: POST", "400 Bad");
+    }
   }
 
   @Test

@@ -141,10 +141,13 @@ public final class ClientCore implements QuorateClient {
 
   @Override
   public void verifyContext(TransactionContext context) {
-    dispatcher.awaitResult(
-        () ->
-            new VerifySignatureCall(context, dispatcher.getRequestTimeoutNanos())
-                .submitTo(dispatcher));
+    dispatcher.awaitResult(() -> verifyContextAsync(context));
+  }
+
+  /** Like {@link #verifyContext}, but never blocks. */
+  public CompletableFuture<Void> verifyContextAsync(TransactionContext context) {
+    return new VerifySignatureCall(context, dispatcher.getRequestTimeoutNanos())
+        .submitTo(dispatcher);
   }
 
   @Override
@@ -156,6 +159,13 @@ public final class ClientCore implements QuorateClient {
   /** Returns the secret with which another client can commit the results of {@link #beginAsync}. */
   public long getInitiatorToken() {
     return dispatcher.getInitiatorToken();
+  }
+
+  /** Like {@link #getInitiatorToken}, also for a result of {@link #beginWithKeyAsync}. */
+  public long getCommitToken(GlobalTransaction transaction) {
+    return transaction instanceof TransactionHandle handle && handle.getCommitToken() != 0
+        ? handle.getCommitToken()
+        : getInitiatorToken();
   }
 
   /**

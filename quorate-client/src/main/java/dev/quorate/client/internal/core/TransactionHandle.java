@@ -57,6 +57,10 @@ final class TransactionHandle implements GlobalTransaction {
     this.deadlineNanos = deadlineNanos;
   }
 
+  long getCommitToken() {
+    return commitToken;
+  }
+
   void setCommitToken(long commitToken) {
     this.commitToken = commitToken;
   }
