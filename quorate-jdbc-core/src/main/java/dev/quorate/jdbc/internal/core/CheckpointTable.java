@@ -35,6 +35,13 @@ public final class CheckpointTable {
   /** Updates both rows with one sync, if the database can. */
   private final @Nullable String combinedSql;
 
+  /**
+   * The same for MySQL, which cannot make one row's update depend on the other's. If another
+   * instance has replaced the position, the checkpoint precedes the new one by a statement. A
+   * restored group refuses the database in between, and halts afterwards.
+   */
+  private final @Nullable String twoRowSql;
+
   /** The position that this instance stored last. Another instance may have replaced it. */
   private volatile String cachedPosition = "";
 
@@ -53,6 +60,15 @@ public final class CheckpointTable {
             """
                 .formatted(sqlName, KEY_PREDICATE, checkpointPlaceholder)
             : null;
+    this.twoRowSql =
+        dialect.supportsWritingWith() || dialect.hasSingleWriter()
+            ? null
+            : """
+            UPDATE %s SET log_index = ?, cluster_id = IF(resource_name = ?, ?, cluster_id)
+            WHERE log_index < ? AND (resource_name = ? AND cluster_id = ?
+              OR resource_name = ? AND cluster_id = ? AND log_index >= ?)
+            """
+                .formatted(sqlName);
     this.positionRowName =
         "~position:%016x".formatted(Digests.computeHash(clusterId + "/" + resourceName));
   }
@@ -133,9 +149,39 @@ public final class CheckpointTable {
       CoreSession session, String signedPosition, long minCheckpoint, long newCheckpoint)
       throws SQLException {
     String expectedPosition = cachedPosition;
-    if (combinedSql != null
-        && !signedPosition.isEmpty()
+    if (!signedPosition.isEmpty()
         && !expectedPosition.isEmpty()
+        && replaceBothRows(
+            session, expectedPosition, signedPosition, minCheckpoint, newCheckpoint)) {
+      cachedPosition = signedPosition;
+      return true;
+    }
+    storePosition(session, signedPosition, newCheckpoint);
+    return raiseCheckpoint(session, minCheckpoint, newCheckpoint);
+  }
+
+  private boolean replaceBothRows(
+      CoreSession session,
+      String expectedPosition,
+      String signedPosition,
+      long minCheckpoint,
+      long newCheckpoint)
+      throws SQLException {
+    if (twoRowSql != null) {
+      return session.updateRows(
+              twoRowSql,
+              newCheckpoint,
+              positionRowName,
+              signedPosition,
+              newCheckpoint,
+              positionRowName,
+              expectedPosition,
+              resourceName,
+              clusterId,
+              minCheckpoint)
+          == 2;
+    }
+    return combinedSql != null
         && writeRow(
             session,
             combinedSql,
@@ -148,12 +194,7 @@ public final class CheckpointTable {
             resourceName,
             clusterId,
             minCheckpoint,
-            newCheckpoint)) {
-      cachedPosition = signedPosition;
-      return true;
-    }
-    storePosition(session, signedPosition, newCheckpoint);
-    return raiseCheckpoint(session, minCheckpoint, newCheckpoint);
+            newCheckpoint);
   }
 
   /** Names the whole primary key: MySQL's gap locks for a prefix could deadlock two resources. */

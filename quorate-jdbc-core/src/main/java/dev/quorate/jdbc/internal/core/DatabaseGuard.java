@@ -55,6 +55,9 @@ public final class DatabaseGuard {
    */
   private record Route(String server, String description, String endpoint, boolean keepsServer) {}
 
+  /** A checkpoint that phase two has stored, with a statement that began at {@code startNanos}. */
+  private record StoredCheckpoint(String server, long checkpoint, long startNanos) {}
+
   /** Runs when a server has been accepted in place of another or none, before its first write. */
   @FunctionalInterface
   public interface ServerChangeListener {
@@ -82,6 +85,7 @@ public final class DatabaseGuard {
   private final Map<String, String> acceptedServersByEndpoint = new ConcurrentHashMap<>();
   private volatile @Nullable DurabilityMonitor durabilityMonitor;
   private volatile @Nullable String acceptedServer;
+  private volatile @Nullable StoredCheckpoint storedCheckpoint;
   private volatile long verifiedCheckpoint;
   private volatile long claimedCheckpoint;
   private volatile long nextIdentificationNanos = System.nanoTime();
@@ -239,6 +243,24 @@ public final class DatabaseGuard {
     }
   }
 
+  /**
+   * Like {@link #verifyCheckpoint(Connection, long)}, for work that began at {@code startNanos}. It
+   * runs no SQL if phase two has verified and raised that server's checkpoint since then.
+   */
+  public void verifyCheckpointSince(Connection connection, long minCheckpoint, long startNanos)
+      throws SQLException {
+    StoredCheckpoint stored = storedCheckpoint;
+    Route route = findRoute(connection);
+    if (stored == null
+        || stored.startNanos - startNanos <= 0
+        || !isExpected(stored.checkpoint, minCheckpoint)
+        || route == null
+        || !route.server.equals(stored.server)
+        || !isAccepted(route)) {
+      verifyCheckpoint(connection, minCheckpoint);
+    }
+  }
+
   /** Like {@link #verifyCheckpoint(Connection, long)}, with the statement cache of SQLite. */
   public void verifyCheckpoint(CoreSession session, long minCheckpoint) throws SQLException {
     if (!isExpected(checkpoints.readCheckpoint(session), minCheckpoint)) {
@@ -312,13 +334,17 @@ public final class DatabaseGuard {
    */
   public void applyBinding(CoreSession session, PhaseTwoBatch.Binding binding) throws SQLException {
     Connection connection = session.getConnection();
+    Route route = findRoute(connection);
     if (isIdentified(binding)
-        && isAccepted(connection)
-        && !mayChangeServer(connection)
+        && route != null
+        && isAccepted(route)
+        && route.keepsServer
         && binding.newCheckpoint() > 0) {
+      long startNanos = System.nanoTime();
       if (checkpoints.storePositionAndCheckpoint(
           session, binding.signedPosition(), binding.minCheckpoint(), binding.newCheckpoint())) {
         verifiedCheckpoint = binding.newCheckpoint();
+        storedCheckpoint = new StoredCheckpoint(route.server, binding.newCheckpoint(), startNanos);
         return;
       }
     }

@@ -38,6 +38,9 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   private final ReentrantLock lock = new ReentrantLock();
   private final Set<LocalTransaction> openTransactions = new HashSet<>();
 
+  /** Precedes every statement of the branch. */
+  private final long startNanos = System.nanoTime();
+
   private @Nullable Connection connection;
   private Map<String, DriverCall> appliedSettings = Map.of();
   private @Nullable Registration registration;
@@ -228,7 +231,8 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     isBegun = false;
     try {
       // Outside the branch, whose snapshot may be older than the checkpoint.
-      database.guard.verifyCheckpoint(branchConnection, resource.handle().getMinCheckpoint());
+      database.guard.verifyCheckpointSince(
+          branchConnection, resource.handle().getMinCheckpoint(), startNanos);
     } catch (SQLException | RuntimeException failure) {
       if (!isReadOnly) {
         current.reportUnknownPrepare();

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import javax.sql.DataSource;
 
 /** One instance of a service in prepared mode, whose SQL and batches a test can intercept. */
@@ -37,6 +38,9 @@ final class PreparedInstance implements AutoCloseable {
   final PreparedDataSource dataSource;
   final List<String> conflicts = new CopyOnWriteArrayList<>();
   volatile SqlInterceptor sqlInterceptor = (sql, execution) -> execution.call();
+
+  /** Gets the SQL of each prepared statement, on the thread that creates it. */
+  volatile Consumer<String> preparationListener = sql -> {};
 
   private volatile PhaseTwoHandler handler;
   private CompletableFuture<Void> deliveryGate = CompletableFuture.completedFuture(null);
@@ -147,6 +151,8 @@ final class PreparedInstance implements AutoCloseable {
       throws Exception {
     if (method.getName().equals("execute") && arguments != null) {
       return sqlInterceptor.interceptSql((String) arguments[0], invocation);
+    } else if (method.getName().equals("prepareStatement")) {
+      preparationListener.accept((String) arguments[0]);
     }
     Class<?> type = method.getReturnType();
     return type == Connection.class || type == Statement.class

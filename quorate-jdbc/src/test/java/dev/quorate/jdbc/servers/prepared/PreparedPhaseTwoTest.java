@@ -12,6 +12,7 @@ import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.internal.core.BranchRepair;
 import dev.quorate.jdbc.internal.core.Resolution;
@@ -316,6 +317,33 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
     second.close();
     waitUntilSettled();
     assertThat(readQuantities()).containsExactly("10", "19");
+  }
+
+  /** Once a second, a batch identifies the server with more statements, so it is repeated. */
+  @Test
+  void oneCheckpointStatementServesBatchAndOpenBranch() {
+    List<String> statements = new CopyOnWriteArrayList<>();
+    instance.preparationListener =
+        sql -> {
+          if (sql.contains("quorate_checkpoint")) {
+            statements.add(sql);
+          }
+        };
+    createWait()
+        .untilAsserted(
+            () -> {
+              GlobalTransaction first = instance.beginTransaction();
+              instance.serveCall(first, DEBIT_SQL);
+              GlobalTransaction second = instance.beginTransaction();
+              instance.execute(second.getContext(), OTHER_DEBIT_SQL);
+              statements.clear();
+              first.commit();
+              OpenBranches.prepareForReceipt(second.getContext());
+              List<String> observed = List.copyOf(statements);
+              second.commit();
+
+              assertThat(observed).singleElement().asString().contains("UPDATE");
+            });
   }
 
   @Test
