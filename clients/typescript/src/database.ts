@@ -2,17 +2,16 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { QuorateError } from "./errors.js";
 import type { Gateway } from "./gateway.js";
 import { type PostgresPool, PreparedBranch } from "./prepared.js";
+import { listStatements } from "./statements.js";
 import type { OpenBranch, TransactionContext } from "./transaction.js";
 
-const LEADING_COMMENTS = /^(?:\s|--[^\n]*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)+/;
 const TRANSACTION_KEYWORD =
-  /^(BEGIN|START|COMMIT|END|ABORT|PREPARE\s+TRANSACTION|ROLLBACK(?!\s+(?:(?:WORK|TRANSACTION)\s+)?TO\b))\b/i;
-const ROLLBACK_TO_SAVEPOINT =
-  /(?:^|;)(?:\s|--[^\n]*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)*ROLLBACK\s+(?:(?:WORK|TRANSACTION)\s+)?TO\b/i;
+  /^(BEGIN|START|COMMIT|END|ABORT|PREPARE(?:\s+TRANSACTION|(?=\s*(?:--|\/\*)))|ROLLBACK(?!\s+(?:(?:WORK|TRANSACTION)\s+)?TO\b))\b/i;
+const ROLLBACK_TO_SAVEPOINT = /^ROLLBACK\s+(?:(?:WORK|TRANSACTION)\s+)?TO\b/i;
 const PLAIN_TRANSACTION_STATEMENT = /^[A-Z]+(?:\s+(?:WORK|TRANSACTION))?[\s;]*$/i;
 /** The server refuses a COMMIT in a script, but would commit what follows a ROLLBACK. */
 const ROLLBACK_IN_SCRIPT =
-  /;(?:\s|--[^\n]*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)*(?:ROLLBACK|ABORT)(?:\s+(?:WORK|TRANSACTION|AND|NO|CHAIN))*\s*(?:;|--|\/\*|$)/i;
+  /^(?:ROLLBACK|ABORT)(?:\s+(?:WORK|TRANSACTION|AND|NO|CHAIN))*\s*(?:;|--|\/\*|$)/i;
 const SAVEPOINT_NAME = "quorate_local";
 
 /** What `connect` returns. In a transaction, its `BEGIN`, `COMMIT` and `ROLLBACK` become savepoints. */
@@ -137,14 +136,14 @@ class BranchSession implements OpenBranch {
         "a callback, a cursor or a stream; pass SQL text and await the result",
       );
     }
-    const sql = config.text.replace(LEADING_COMMENTS, "");
+    const [sql = "", ...laterStatements] = listStatements(config.text);
     const keyword = TRANSACTION_KEYWORD.exec(sql)?.[1]?.toUpperCase();
-    if (ROLLBACK_IN_SCRIPT.test(sql)) {
+    if (laterStatements.some((statement) => ROLLBACK_IN_SCRIPT.test(statement))) {
       throw refuseQuery(this.#context, "ROLLBACK in a script");
     }
     if (keyword === undefined) {
       this.#isInterleaved ||= this.#owner !== undefined && this.#owner !== client;
-      if (ROLLBACK_TO_SAVEPOINT.test(sql)) {
+      if ([sql, ...laterStatements].some((statement) => ROLLBACK_TO_SAVEPOINT.test(statement))) {
         this.#checkRollback();
       }
       return this.#branch.runQuery(query, values);

@@ -234,6 +234,8 @@ for (const sql of [
   "SELECT 1; ROLLBACK; INSERT INTO parcel VALUES ('cup')",
   "SELECT 1 / 0",
   "/* text */ ROLLBACK",
+  "/* a /* nested */ comment */ ROLLBACK; INSERT INTO parcel VALUES ('cup')",
+  "SELECT 1; -- a comment\rROLLBACK; INSERT INTO parcel VALUES ('cup')",
 ]) {
   test(`ignoring the failure of ${sql} commits nothing`, async () => {
     await assertRollsBack(async () => {
@@ -247,6 +249,13 @@ test("a query that follows a refused COMMIT does not commit by itself", async ()
   await assertRollsBack(async () => {
     await assert.rejects(database.query("INSERT INTO parcel VALUES ('vase'); COMMIT"));
     await insertParcel("cup").catch(() => undefined);
+  });
+});
+
+test("a COMMIT after an empty statement does not end an aborted transaction", async () => {
+  await assertRollsBack(async () => {
+    await assert.rejects(database.query("SELECT 1 / 0"));
+    await assert.rejects(database.query("; COMMIT; INSERT INTO parcel VALUES ('cup')"));
   });
 });
 

@@ -111,6 +111,30 @@ class PostgresqlPreparedTest {
     assertThat(readQuantity()).isEqualTo("10");
   }
 
+  /** In an aborted transaction, {@code COMMIT} rolls back without an error. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/* a /* nested */ comment */ ROLLBACK",
+        "/* a /* nested */ comment */ COMMIT",
+        "-- a comment\rROLLBACK",
+        "PREPARE /* a comment */ TRANSACTION 'other'",
+        "; COMMIT"
+      })
+  void scriptThatEndsAbortedTransactionCommitsNothing(String sql) throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          for (String script : List.of("SELECT 1 / 0", sql + "; " + DEBIT_SQL)) {
+            var unused = catchThrowable(() -> Queries.executeSql(connection, script));
+          }
+        });
+    transaction.rollback();
+    assertThat(readQuantity()).isEqualTo("10");
+  }
+
   @Test
   void secondCommitInsideScriptCommitsNothing() throws Exception {
     GlobalTransaction transaction = instance.beginTransaction();
