@@ -84,14 +84,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean isShutdown = SHUTDOWN.equals(event);
     isShuttingDown |= isShutdown;
     if ((isShutdown || event instanceof IdleStateEvent) && requests.isEmpty()) {
-      var unused = context.close();
+      var _ = context.close();
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     LOGGER.debug("The connection from {} failed", context.channel().remoteAddress(), failure);
-    var unused = context.close();
+    var _ = context.close();
   }
 
   private void addRequest(ChannelHandlerContext context, Request request) {
@@ -104,7 +104,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void startRequest(ChannelHandlerContext context, Request request) {
-    var unused =
+    var _ =
         request
             .handler()
             .get()
@@ -131,13 +131,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpUtil.setKeepAlive(response, keepsConnection);
     // A caller that reads no responses then gets no more of them.
     ChannelFuture write = context.writeAndFlush(response);
-    var unused =
+    var _ =
         write.addListener(done -> finishRequest(context, keepsConnection && done.isSuccess()));
   }
 
   private void finishRequest(ChannelHandlerContext context, boolean keepsConnection) {
     if (!keepsConnection) {
-      var unused = context.close();
+      var _ = context.close();
       return;
     }
     requests.remove();

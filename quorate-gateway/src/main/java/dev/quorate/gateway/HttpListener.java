@@ -49,7 +49,7 @@ final class HttpListener implements AutoCloseable {
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      var unused = loops.shutdownGracefully(0, SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS);
+      var _ = loops.shutdownGracefully(0, SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS);
       throw new IOException(
           "Listening on " + address + " failed: " + binding.cause().getMessage(), binding.cause());
     }

@@ -80,7 +80,7 @@ final class TransactionEndpoints {
     return transaction
         .commitAsync()
         .thenApply(
-            unused -> {
+            _ -> {
               ObjectNode result = formatOutcome(Outcome.COMMITTED);
               return transaction.hasInvisibleWrites()
                   ? result.put("hasInvisibleWrites", true)
@@ -95,7 +95,7 @@ final class TransactionEndpoints {
     if (body.has("reason")) {
       transaction.getContext().markRollbackOnly(Json.getText(body, "reason"));
     }
-    return transaction.rollbackAsync().thenApply(unused -> formatOutcome(Outcome.ROLLED_BACK));
+    return transaction.rollbackAsync().thenApply(_ -> formatOutcome(Outcome.ROLLED_BACK));
   }
 
   private CompletableFuture<JsonNode> queryOutcome(JsonNode body) {
@@ -110,7 +110,7 @@ final class TransactionEndpoints {
     TransactionContext context = TransactionContext.fromHeader(getHeader(body));
     return client
         .verifyContextAsync(context)
-        .thenApply(unused -> Json.createObject().put("transactionId", context.toString()));
+        .thenApply(_ -> Json.createObject().put("transactionId", context.toString()));
   }
 
   private static CompletableFuture<JsonNode> createReceipt(JsonNode body) {
