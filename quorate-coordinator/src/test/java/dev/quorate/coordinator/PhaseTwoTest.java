@@ -207,7 +207,7 @@ class PhaseTwoTest {
       instance.report(batch, OrderReport.newBuilder().setApplyTimeUs(applyTimeUs));
     }
 
-    assertThat(applyTimeUs).isBetween(10_000, 25_000);
+    assertThat(applyTimeUs).isBetween(4_000, 10_000);
   }
 
   @Test
