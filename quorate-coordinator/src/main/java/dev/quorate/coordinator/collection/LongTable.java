@@ -63,6 +63,13 @@ public final class LongTable {
   }
 
   /** Returns the keys in no particular order. */
+  public LongTable copyTable() {
+    LongTable copy = new LongTable();
+    copy.words = words.clone();
+    copy.size = size;
+    return copy;
+  }
+
   public long[] copyKeys() {
     long[] keys = new long[size];
     for (int offset = 0, count = 0; count < size; offset += 2) {

@@ -4,6 +4,7 @@ import dev.quorate.coordinator.collection.LongTable;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.resource.Participation.Open;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * The open participations of one resource that have only a few write locks and marks, and have
@@ -39,7 +40,7 @@ final class CompactParticipations {
   private static final int INITIAL_CAPACITY = 4;
   private static final int MAX_RETAINED_CAPACITY = 32;
 
-  private final LongTable slotsByTransactionId = new LongTable();
+  private final LongTable slotsByTransactionId;
   private long[] words = LongArraySets.EMPTY;
 
   /** The last freed slot is reused first, because it is still in the cache. */
@@ -48,6 +49,14 @@ final class CompactParticipations {
   private int endOffset = FIRST_SLOT;
   private int markCount;
   private int maxCount = MAX_COUNT;
+
+  CompactParticipations() {
+    this(new LongTable());
+  }
+
+  private CompactParticipations(LongTable slotsByTransactionId) {
+    this.slotsByTransactionId = slotsByTransactionId;
+  }
 
   /** Lets a test compare the results with those of a resource that has only objects. */
   void setMaxCount(int maxCount) {
@@ -89,6 +98,16 @@ final class CompactParticipations {
 
   long[] copyTransactionIds() {
     return slotsByTransactionId.copyKeys();
+  }
+
+  /** Copies two arrays. Any thread can then convert the slots, which takes far longer. */
+  Supplier<Object[]> captureParticipations() {
+    CompactParticipations copy = new CompactParticipations(slotsByTransactionId.copyTable());
+    copy.words = words.clone();
+    return () ->
+        Arrays.stream(copy.copyTransactionIds())
+            .mapToObj(id -> copy.convertToOpen(id, copy.findSlot(id)))
+            .toArray();
   }
 
   long getFirstGrantMs(int slot) {

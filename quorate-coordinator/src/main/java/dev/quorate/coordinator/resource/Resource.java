@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -412,15 +413,22 @@ public final class Resource {
         && holder.marks().length + holder.amounts().length >= Limits.MAX_MARK_COUNT;
   }
 
-  /** Returns the open and the pending participations in no particular order, as of now. */
-  public List<Object[]> copyParticipations() {
+  /**
+   * Captures the open and the pending participations, which any thread can then list in no
+   * particular order.
+   */
+  public Supplier<List<Object[]>> captureParticipations() {
     // Untyped arrays are filled without a type check, which would read millions of objects.
-    Object[] openHolders = open.values().toArray(new Object[getOpenCount()]);
-    int count = open.size();
-    for (long transactionId : compact.copyTransactionIds()) {
-      openHolders[count++] = compact.convertToOpen(transactionId, compact.findSlot(transactionId));
-    }
-    return List.of(openHolders, pending.values().toArray());
+    Object[] openHolders = open.values().toArray();
+    Supplier<Object[]> compactHolders = compact.captureParticipations();
+    Object[] pendingHolders = pending.values().toArray();
+    int openCount = getOpenCount();
+    return () -> {
+      Object[] allOpenHolders = Arrays.copyOf(openHolders, openCount);
+      Object[] converted = compactHolders.get();
+      System.arraycopy(converted, 0, allOpenHolders, openHolders.length, converted.length);
+      return List.of(allOpenHolders, pendingHolders);
+    };
   }
 
   public long[] copyOpenIds() {

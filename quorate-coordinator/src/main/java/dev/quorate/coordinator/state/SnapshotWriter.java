@@ -17,11 +17,12 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 
 /**
  * A point-in-time view of a {@link GroupState} that any thread can write out. Capturing it copies
- * only references to objects that no longer change, so it neither stalls the event loop nor doubles
- * the heap.
+ * only a few arrays, and references to objects that no longer change, so it neither stalls the
+ * event loop nor doubles the heap.
  */
 public final class SnapshotWriter {
   private static final int RECORDS_PER_PAGE = 512;
@@ -34,7 +35,7 @@ public final class SnapshotWriter {
 
   private record ResourceView(
       StoredResource stored,
-      List<Object[]> participations,
+      Supplier<List<Object[]>> participations,
       List<Waiter> waiters,
       LongQueue verificationQueue,
       LongQueue cleanupQueue,
@@ -111,7 +112,7 @@ public final class SnapshotWriter {
             .setCleanupPosition(resource.getCleanupQueue().getStartPosition())
             .setBarrierCleanupPosition(resource.getBarrierCleanupQueue().getStartPosition())
             .build(),
-        resource.copyParticipations(),
+        resource.captureParticipations(),
         resource.getLocks().getQueues().copyWaiters(),
         resource.getVerificationQueue().copy(),
         resource.getCleanupQueue().copy(),
@@ -120,7 +121,7 @@ public final class SnapshotWriter {
 
   private static void writeResource(OutputStream output, ResourceView resource) throws IOException {
     SnapshotPage.newBuilder().setResource(resource.stored()).build().writeDelimitedTo(output);
-    for (Object[] participations : resource.participations()) {
+    for (Object[] participations : resource.participations().get()) {
       writePages(
           output,
           participations.length,

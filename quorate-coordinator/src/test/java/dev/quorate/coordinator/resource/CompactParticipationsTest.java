@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,22 @@ class CompactParticipationsTest {
     LongStream.rangeClosed(1, count).forEach(resource::discard);
 
     assertThat(resource.estimateSizeBytes()).isEqualTo(emptyBytes);
+  }
+
+  @Test
+  void captureIsUnaffectedByLaterCommands() {
+    Acquire request = new Acquire(0, 1, 1, new long[] {7}, EMPTY, new long[] {-1}, true, 0);
+    resource.acquire(request);
+    reference.acquire(request);
+    Supplier<List<Object[]>> capture = resource.captureParticipations();
+
+    resource.discard(1);
+    resource.acquire(new Acquire(0, 2, 2, new long[] {8}, EMPTY, new long[] {-2}, true, 0));
+
+    assertThat(countCompactParticipations(resource)).isOne();
+    assertThat(capture.get())
+        .usingRecursiveComparison()
+        .isEqualTo(reference.captureParticipations().get());
   }
 
   private Function<Resource, Object> generateCommand(SplittableRandom random, int keyCount) {

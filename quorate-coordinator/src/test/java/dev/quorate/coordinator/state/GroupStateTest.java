@@ -102,7 +102,8 @@ class GroupStateTest {
   private static void checkKey(Resource resource, long key) {
     List<Long> writers = new ArrayList<>();
     List<Long> holders = new ArrayList<>();
-    for (Object element : resource.copyParticipations().stream().flatMap(Arrays::stream).toList()) {
+    for (Object element :
+        resource.captureParticipations().get().stream().flatMap(Arrays::stream).toList()) {
       Participation participation = (Participation) element;
       boolean isWriter = Arrays.stream(participation.writeKeys()).anyMatch(each -> each == key);
       if (isWriter) {
