@@ -131,8 +131,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpUtil.setKeepAlive(response, keepsConnection);
     // A caller that reads no responses then gets no more of them.
     ChannelFuture write = context.writeAndFlush(response);
-    var _ =
-        write.addListener(done -> finishRequest(context, keepsConnection && done.isSuccess()));
+    var _ = write.addListener(done -> finishRequest(context, keepsConnection && done.isSuccess()));
   }
 
   private void finishRequest(ChannelHandlerContext context, boolean keepsConnection) {

@@ -31,6 +31,9 @@ final class ClusterDirectory {
   private static final Comparator<RouteRecord> ROUTE_ORDER =
       Comparator.comparingLong(RouteRecord::getTerm).thenComparingLong(RouteRecord::getSequence);
 
+  /** So few groups have few channels, and each limits its undecided transactions. */
+  private static final int MIN_HOME_GROUP_COUNT = 12;
+
   private final int nodeId;
   private final int foundingGroupCount;
 
@@ -48,6 +51,7 @@ final class ClusterDirectory {
   private int clusterFormatVersion = FormatVersions.V3;
   private long repairEpoch;
   private int groupCount;
+  private int loopCount = 1;
 
   /**
    * A peer's configured address overrides the stored one if it was edited since {@code stored} was
@@ -228,6 +232,7 @@ final class ClusterDirectory {
         }
       }
       builder.setFoundingGroupCount(groupCount == foundingGroupCount ? 0 : foundingGroupCount);
+      builder.setHomeGroupCount(computeHomeGroupCount(builder.getNodesCount()));
       for (RouteRecord route : listRoutes()) {
         builder.addGroups(
             GroupRoute.newBuilder()
@@ -237,6 +242,21 @@ final class ClusterDirectory {
       topology = builder.build();
     }
     return topology;
+  }
+
+  void setLoopCount(int count) {
+    loopCount = count;
+    topology = null;
+  }
+
+  /**
+   * Each round of the {@link LoopLayout} has one leader for each loop of each node, so further home
+   * groups would add only channels. Added groups follow no such pattern.
+   */
+  private int computeHomeGroupCount(int nodeCount) {
+    int roundSize = Math.max(1, nodeCount) * loopCount;
+    int count = Math.ceilDiv(MIN_HOME_GROUP_COUNT, roundSize) * roundSize;
+    return groupCount == foundingGroupCount && count < groupCount ? count : 0;
   }
 
   private void putNode(NodeRecord node) {

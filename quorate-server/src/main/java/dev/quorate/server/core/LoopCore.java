@@ -92,6 +92,7 @@ public final class LoopCore {
     this.random = random;
     log = dataDirectory.getStorage().createChannel(runtime);
     directory = new ClusterDirectory(config, dataDirectory.getInitialMetadata());
+    directory.setLoopCount(layout.loopCount());
     directory.mergeRevocations(dataDirectory.listRevokedSerialNumbers());
     directory.setGroupCount(dataDirectory.getGroupCount());
     directory.setFormatVersions(

@@ -3,15 +3,17 @@ package dev.quorate.server.core;
 import dev.quorate.protocol.Limits;
 
 /**
- * Assigns groups to the event loops of a node. Each loop owns a range of consecutive groups.
- * Consecutive groups have their leaders on different nodes, so a node's leaders spread over its
- * loops; a modulo would put them on one loop whenever the loop count equals the node count. Groups
- * that are added later go to the loops in rotation, three at a time.
+ * Assigns groups to the event loops of a node. Consecutive groups have their leaders on different
+ * nodes, and host the resources of one service. So the loops take {@code nodeCount} consecutive
+ * groups each in rotation, which spreads both a node's leaders and a service over all loops. The
+ * groups of an incomplete last round are divided evenly, and groups that are added later go to the
+ * loops three at a time. See journal/decisions/runtime/many-groups.md.
  *
  * @param groupCount the founding number of groups
+ * @param nodeCount the number of nodes in this node's configuration. It affects only the balance
  */
-public record LoopLayout(int groupCount, int loopCount) {
-  private static final int ADDED_GROUPS_PER_TURN = 3;
+public record LoopLayout(int groupCount, int loopCount, int nodeCount) {
+  private static final int MIN_GROUPS_PER_TURN = 3;
 
   public LoopLayout {
     if (loopCount < 1) {
@@ -37,8 +39,14 @@ public record LoopLayout(int groupCount, int loopCount) {
   }
 
   public int getLoopIndex(int groupId) {
-    return groupId < groupCount
-        ? groupId * loopCount / groupCount
-        : (groupId - groupCount) / ADDED_GROUPS_PER_TURN % loopCount;
+    if (groupId >= groupCount) {
+      return (groupId - groupCount) / MIN_GROUPS_PER_TURN % loopCount;
+    }
+    int groupsPerTurn = Math.max(MIN_GROUPS_PER_TURN, nodeCount);
+    int lastRoundSize = groupCount % (groupsPerTurn * loopCount);
+    int lastRoundOffset = groupId - (groupCount - lastRoundSize);
+    return lastRoundOffset < 0
+        ? groupId / groupsPerTurn % loopCount
+        : lastRoundOffset * loopCount / lastRoundSize;
   }
 }

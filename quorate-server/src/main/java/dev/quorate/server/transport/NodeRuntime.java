@@ -85,7 +85,8 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
         new NodeContext(
             config,
             heap,
-            new LoopLayout(config.cluster().groupCount(), loopCount),
+            new LoopLayout(
+                config.cluster().groupCount(), loopCount, config.cluster().nodes().size()),
             sockets,
             new SchedulingDelayMeter(),
             new LoadLevelMeter(),

@@ -45,7 +45,8 @@ class LatencyMonitorTest {
             .addAllMemberNodeIds(List.of(1, 2, 3))
             .build());
     RecordingRuntime runtime = new RecordingRuntime(Set.of());
-    MessageRouter router = new MessageRouter(1, new LoopLayout(1, 1), directory, runtime, _ -> {});
+    MessageRouter router =
+        new MessageRouter(1, new LoopLayout(1, 1, 3), directory, runtime, _ -> {});
     LatencyMonitor monitor =
         new LatencyMonitor(1, directory, router, runtime, new TickDelayGauge(0));
     monitor.tick(0, /* isStarting= */ false);

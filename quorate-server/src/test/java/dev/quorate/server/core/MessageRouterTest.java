@@ -122,7 +122,7 @@ class MessageRouterTest {
       directory = new ClusterDirectory(config, NodeMetadata.getDefaultInstance());
       router =
           new MessageRouter(
-              config.nodeId(), new LoopLayout(GROUP_COUNT, 1), directory, this, _ -> {});
+              config.nodeId(), new LoopLayout(GROUP_COUNT, 1, 3), directory, this, _ -> {});
     }
 
     @Override

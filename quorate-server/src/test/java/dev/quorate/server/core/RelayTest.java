@@ -44,7 +44,7 @@ class RelayTest {
             .addAllMemberNodeIds(List.of(2, 3, 4))
             .build());
     RecordingRuntime runtime = new RecordingRuntime(failingNodeIds);
-    new MessageRouter(1, new LoopLayout(1, 1), directory, runtime, _ -> {})
+    new MessageRouter(1, new LoopLayout(1, 1, 3), directory, runtime, _ -> {})
         .sendToLeader(0, new byte[1]);
     return runtime.recipientIds();
   }

@@ -53,6 +53,7 @@ final class ClusterView {
 
   private final String clusterId;
   private final int foundingGroupCount;
+  private final int homeGroupCount;
   private final List<ServerAddress> seeds;
 
   /** Entries are never removed, because a stale topology may lack the only reachable node. */
@@ -71,6 +72,8 @@ final class ClusterView {
     seeds = config.seeds();
     routes = welcome.getTopology().getGroupsList().toArray(GroupRoute[]::new);
     appliedIndexes = new AtomicLongArray(routes.length);
+    int announcedCount = welcome.getTopology().getHomeGroupCount();
+    homeGroupCount = announcedCount > 0 ? Math.min(announcedCount, routes.length) : routes.length;
     updateTopology(welcome.getTopology());
     raiseFormatVersion(welcome.getClusterFormatVersion());
   }
@@ -99,6 +102,11 @@ final class ClusterView {
   /** Returns the number of groups by which names and business keys are assigned. */
   int getFoundingGroupCount() {
     return foundingGroupCount;
+  }
+
+  /** Returns the number of groups among which a client without a resource chooses its home. */
+  int getHomeGroupCount() {
+    return homeGroupCount;
   }
 
   void raiseGroupCount(int groupCount) {

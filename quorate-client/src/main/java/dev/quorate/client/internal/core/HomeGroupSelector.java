@@ -57,7 +57,7 @@ final class HomeGroupSelector {
     this.sessions = sessions;
     this.view = view;
     this.beginTimeoutNanos = beginTimeoutNanos;
-    preferredGroupId = Math.floorMod(clientIndex, view.getGroupCount());
+    preferredGroupId = Math.floorMod(clientIndex, view.getHomeGroupCount());
     currentGroupId = preferredGroupId;
   }
 

@@ -47,6 +47,8 @@ final class MockCluster implements ClientEnvironment {
   /** Until then, the nodes are completing the handshakes of other clients of the process. */
   private long otherHandshakesEndNanos = Long.MIN_VALUE;
 
+  int homeGroupCount;
+
   /** How long a task waits for the event loop. */
   long loopDelayNanos;
 
@@ -226,7 +228,7 @@ final class MockCluster implements ClientEnvironment {
   }
 
   private Topology createTopology() {
-    Topology.Builder topology = Topology.newBuilder();
+    Topology.Builder topology = Topology.newBuilder().setHomeGroupCount(homeGroupCount);
     for (int nodeId : nodeIds) {
       topology.addNodes(NodeAddress.newBuilder().setNodeId(nodeId).setHost("node").setPort(nodeId));
     }

@@ -27,6 +27,15 @@ class RoutingTest extends ClientFixture {
   }
 
   @Test
+  void clientsWithoutResourcesUseAnnouncedHomeGroups() {
+    cluster.homeGroupCount = 2;
+    for (int clientIndex = 0; clientIndex < 2 * MockCluster.GROUP_COUNT; clientIndex++) {
+      client = cluster.connectClient(MockCluster.createConfig(), clientIndex);
+      assertThat(beginAndGetGroupId()).isEqualTo(clientIndex % 2);
+    }
+  }
+
+  @Test
   void participantBeginsInGroupOfItsResource() {
     client = cluster.connectClient(MockCluster.createConfig(), 4);
     openResource();

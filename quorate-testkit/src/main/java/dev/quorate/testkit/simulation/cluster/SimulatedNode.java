@@ -66,7 +66,9 @@ public final class SimulatedNode {
                 .withStorage(StorageSettings.SMALL)
                 .withRaft(drawRaftSettings())
                 .withCoordinator(drawCoordinatorSettings());
-    layout = new LoopLayout(view.groupCount(), Math.min(eventLoopCount, view.groupCount()));
+    layout =
+        new LoopLayout(
+            view.groupCount(), Math.min(eventLoopCount, view.groupCount()), view.nodes().size());
     heapBytes = hasSmallCapacities() && scheduler.drawChance(0.1) ? SMALL_HEAP_BYTES : 2L << 30;
     disk = new NodeDisk(scheduler);
     process = new SimulatedProcess(scheduler, nodeId);
