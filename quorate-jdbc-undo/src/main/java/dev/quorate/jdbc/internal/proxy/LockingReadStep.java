@@ -16,10 +16,14 @@ import dev.quorate.protocol.LockKey;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A query that returns only once its rows' global locks are held, so none of them is undone. */
-final class LockingReadStep implements Step {
+final class LockingReadStep implements Step, Step.RowQuery {
+  private static final Pattern EXCLUSIVE_LOCKING_CLAUSE =
+      Pattern.compile("(?i)FOR\\s+(?:NO\\s+KEY\\s+)?UPDATE(?:\\s+OF\\s+\\w+)?");
+
   private final Planner planner;
   private final String namespace;
   private final Command command;
@@ -67,6 +71,27 @@ final class LockingReadStep implements Step {
     return query.getPlan().readsOnlyLockedRows()
         && !query.getPlan().readsThroughStoredCode()
         && getPlan(capture).selectsOneRowByKey(command.parameters());
+  }
+
+  @Override
+  public @Nullable RowQuery findRowQuery(Capture capture) throws SQLException {
+    String clause = getPlan(capture).getStatement().lockingClause().text();
+    return EXCLUSIVE_LOCKING_CLAUSE.matcher(clause).matches()
+            && command.sql().stripTrailing().endsWith(clause)
+            && locksOneRow(capture)
+        ? this
+        : null;
+  }
+
+  @Override
+  public void setSkipsLockedRow(boolean isEnabled) {
+    query.getStatement().replaceSql(isEnabled ? command.sql() + " SKIP LOCKED" : command.sql());
+  }
+
+  @Override
+  public void discardResult() throws SQLException {
+    query.getStatement().closeCursor();
+    getRead().discardKeys();
   }
 
   @Override

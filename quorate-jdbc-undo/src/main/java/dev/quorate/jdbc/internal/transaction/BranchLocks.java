@@ -142,10 +142,10 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   /** Requests {@code missing} without queueing, and runs {@code work} during the request. */
-  AcquireResult confirmLocksDuring(LockSet missing, long declarationsVersion, Runnable work) {
+  AcquireResult confirmLocksDuring(LockSet missing, List<ReadSet> reads, long declarationsVersion, Runnable work) {
     return acquireLocks(
         missing,
-        List.of(),
+        reads,
         declarationsVersion,
         request -> branch.acquire(request, Duration.ZERO, work));
   }

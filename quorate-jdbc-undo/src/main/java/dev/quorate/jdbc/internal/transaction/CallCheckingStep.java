@@ -75,6 +75,11 @@ public final class CallCheckingStep implements Step {
   }
 
   @Override
+  public @Nullable RowQuery findRowQuery(Capture capture) throws SQLException {
+    return step.findRowQuery(capture);
+  }
+
+  @Override
   public boolean hasFoundRow() throws SQLException {
     return step.hasFoundRow();
   }

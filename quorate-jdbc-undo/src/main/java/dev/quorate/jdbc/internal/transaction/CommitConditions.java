@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * What the coordinator must confirm before a local transaction commits a write: its locks, its
@@ -127,6 +128,13 @@ final class CommitConditions {
    * waits for another transaction, so the caller may hold database locks.
    */
   boolean tryConfirm(LockSet missing, List<RecordedRead> dueReads) throws SQLException {
+    return tryConfirmWith(
+        missing, dueReads, sets -> locks.confirmLocks(missing, sets, agreement.version()));
+  }
+
+  private boolean tryConfirmWith(
+      LockSet missing, List<RecordedRead> dueReads, Function<List<ReadSet>, AcquireResult> sender)
+      throws SQLException {
     List<Request> requests = reads.createRequests(dueReads, locks);
     if (dueReads.stream().anyMatch(RecordedRead::isStale)) {
       return false;
@@ -134,10 +142,7 @@ final class CommitConditions {
     boolean isConfirmed =
         (isEmpty(missing) && requests.isEmpty())
             || (!areDeclarationsOutdated()
-                && recordResult(
-                    requests,
-                    locks.confirmLocks(
-                        missing, createReadSets(missing, requests), agreement.version())));
+                && recordResult(requests, sender.apply(createReadSets(missing, requests))));
     if (isConfirmed) {
       unconfirmedLocks = unconfirmedLocks.subtractLocks(missing);
     }
@@ -150,7 +155,18 @@ final class CommitConditions {
       work.run();
       return false;
     }
-    return recordResult(List.of(), branch.confirmLocksDuring(missing, agreement.version(), work));
+    return recordResult(List.of(), branch.confirmLocksDuring(missing, List.of(), agreement.version(), work));
+  }
+
+  /**
+   * Like {@link #tryConfirm} for a {@code missing} that is not empty. It runs {@code work} during
+   * the request, and so not at all if it returns false without one.
+   */
+  boolean tryConfirmDuring(
+      BranchLocks branch, LockSet missing, List<RecordedRead> dueReads, Runnable work)
+      throws SQLException {
+    return tryConfirmWith(
+        missing, dueReads, sets -> branch.confirmLocksDuring(missing, sets, agreement.version(), work));
   }
 
   /** Like {@link #tryConfirm}, but waits. The caller must hold no database locks. */

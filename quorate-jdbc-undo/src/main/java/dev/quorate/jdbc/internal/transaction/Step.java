@@ -18,6 +18,17 @@ public interface Step {
     WRITE
   }
 
+  /** The query of a step that can run as an {@link OverlappedRead}. */
+  interface RowQuery {
+    RecordedRead getRead();
+
+    /** Sets whether further runs return no row instead of waiting for its database lock. */
+    void setSkipsLockedRow(boolean isEnabled);
+
+    /** Forgets the latest run, of which the application has received nothing. */
+    void discardResult() throws SQLException;
+  }
+
   Access getAccess();
 
   /** Returns what each run of the step records of its reads; null if it reads no rows. */
@@ -51,6 +62,11 @@ public interface Step {
   /** Returns whether the step is a query that locks one row by its key, if that row exists. */
   default boolean locksOneRow(Capture capture) throws SQLException {
     return false;
+  }
+
+  /** Returns null unless the step {@link #locksOneRow} exclusively, and can skip that row. */
+  default @Nullable RowQuery findRowQuery(Capture capture) throws SQLException {
+    return null;
   }
 
   /** Follows the run of a step that {@link #locksOneRow}. */

@@ -55,6 +55,9 @@ final class StepRunner {
   /** The current attempt's request during its write, if it may send one. */
   private @Nullable OverlappedRequest overlappedRequest;
 
+  /** Present if the next attempt is a locking read that sends the request for its lock itself. */
+  private @Nullable OverlappedRead overlappedRead;
+
   private int failedAttemptCount;
   private @Nullable FailedDebitCheck debitCheck;
   private boolean hasRepeatedSkippingRead;
@@ -210,7 +213,10 @@ final class StepRunner {
     }
     if (holder.isInUse() || holder.isInTransaction() || !mayWait()) {
       missing.addAll(conditions.getUnconfirmedLocks(sendsAllMarks));
-      confirmOrWait(missing);
+      overlappedRead = tryOverlapRead(branchLocks, missing);
+      if (overlappedRead == null) {
+        confirmOrWait(missing);
+      }
       return;
     }
     isReplayPending = true;
@@ -226,8 +232,29 @@ final class StepRunner {
       return false;
     }
     step.predictLocks(capture, false);
+    return !predictsContendedRow();
+  }
+
+  private boolean predictsContendedRow() {
     return capture.getLocks().getWriteKeys().stream()
-        .noneMatch(participant.contendedRows()::containsRow);
+        .anyMatch(participant.contendedRows()::containsRow);
+  }
+
+  /** Only PostgreSQL's READ COMMITTED is known to lock nothing for a row that it skips. */
+  private @Nullable OverlappedRead tryOverlapRead(BranchLocks branchLocks, LockSet missing)
+      throws SQLException {
+    Step.RowQuery query =
+        mayWait()
+                && !precedesCommit
+                && log.isRecording()
+                && missing.getMarks().isEmpty()
+                && holder.hasStatementSnapshots()
+                && !dialect.locksBeyondSnapshot()
+            ? step.findRowQuery(capture)
+            : null;
+    return query == null || predictsContendedRow()
+        ? null
+        : new OverlappedRead(conditions, branchLocks, query, missing);
   }
 
   /** See {@link dev.quorate.jdbc.DataSourceOptions.Builder#returnProvisionalResults}. */
@@ -263,6 +290,8 @@ final class StepRunner {
 
   /** Returns false if the database transaction was rolled back and another attempt is due. */
   private boolean attemptStep() throws SQLException {
+    OverlappedRead overlapped = overlappedRead;
+    overlappedRead = null;
     if (isReplayPending) {
       reads.checkComparable(step.getRead());
       reads.repeatEndedReads();
@@ -288,7 +317,11 @@ final class StepRunner {
     }
     allowOverlappedRequest();
     try {
-      step.execute(capture);
+      if (overlapped == null) {
+        step.execute(capture);
+      } else {
+        overlapped.executeStep(step, capture);
+      }
     } catch (SQLException failure) {
       if (branch == null && step.isRefused()) {
         cancelStep(failure);
@@ -298,6 +331,10 @@ final class StepRunner {
       } else if (confirmFailure(failure)) {
         throw failure;
       }
+      return false;
+    }
+    if (overlapped != null && overlapped.isDeclined()) {
+      awaitDeclinedRequest(overlapped.getRequestedLocks(), overlapped.getDueReads());
       return false;
     }
     failedAttempt = null;
@@ -531,9 +568,17 @@ final class StepRunner {
         HeaderVerification.verifyHeader(branch.getContext()); // A write may need no lock.
       }
       return true;
-    } else if (conditions.areDeclarationsOutdated()) {
+    }
+    awaitDeclinedRequest(missing, dueReads);
+    return false;
+  }
+
+  /** Rolls back, and returns once another attempt may get {@code missing}. */
+  private void awaitDeclinedRequest(LockSet missing, List<RecordedRead> dueReads)
+      throws SQLException {
+    if (conditions.areDeclarationsOutdated()) {
       rollBackForReplay(null);
-      return false;
+      return;
     }
     reads.logImprecision(dueReads);
     rollBackForReplay(null);
@@ -547,7 +592,6 @@ final class StepRunner {
       recordContention(missing);
       wait.awaitConditions(missing.withoutMarks());
     }
-    return false;
   }
 
   private void recordContention(LockSet missing) throws SQLException {
@@ -555,7 +599,7 @@ final class StepRunner {
         && !missing.getWriteKeys().isEmpty()
         && dialect.getSingleWriter().isEmpty()) {
       Set<LockKey> lockedKeys = branch.findLockedKeys(missing.getWriteKeys());
-      if (participant.returnsProvisionalResults()) {
+      if (participant.returnsProvisionalResults() || step.getAccess() == Step.Access.LOCK) {
         lockedKeys.forEach(participant.contendedRows()::addRow);
       }
       step.recordContention(capture, lockedKeys);
@@ -580,6 +624,7 @@ final class StepRunner {
   void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
     isReplayPending = true;
     overlappedRequest = null;
+    overlappedRead = null;
     debitPermit.releasePermit();
     boolean wasInTransaction = holder.isInTransaction();
     holder.prepareReplay();
