@@ -35,6 +35,11 @@ final class BufferedResultSet extends JdbcProxy {
     this.statement = statement;
   }
 
+  /** Returns the index of the current row; it is -1 before the first. */
+  int getRowIndex() {
+    return rowIndex;
+  }
+
   @Override
   @Nullable LogicalConnection findConnection() {
     return findConnection(statement);

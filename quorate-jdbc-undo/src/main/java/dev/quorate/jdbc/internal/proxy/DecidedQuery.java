@@ -5,9 +5,11 @@ import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.internal.proxy.QueryRun.Fetch;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.reads.ResultUsage;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.transaction.CreditPause;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
+import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
@@ -78,11 +80,16 @@ final class DecidedQuery {
 
   /** Returns the run whose result the application gets. */
   QueryRun runQuery() throws SQLException {
+    ResultUsage usage = isEarlyReleaseUseful() ? plan.getResultUsage() : null;
     QueryRun run;
     try {
-      run = repeatUntilDecided();
+      run = repeatUntilDecided(usage != null && usage.permitsCopy());
     } finally {
       resumeCredits();
+    }
+    if (usage != null) {
+      run.getStep().getStatement().getResults().setUsage(usage);
+      holder.observeUsage(usage);
     }
     if (!hasSideEffect && !connection.isAutoCommit()) {
       transaction.getLog().recordPureQuery();
@@ -90,15 +97,33 @@ final class DecidedQuery {
     return run;
   }
 
-  private QueryRun repeatUntilDecided() throws SQLException {
+  /** Returns whether others wait for the connection, and only the result may depend on it. */
+  private boolean isEarlyReleaseUseful() {
+    Participant participant = connection.getParticipant();
+    return participant.poolQueue().isExhausted()
+        && connection.isAutoCommit()
+        && !hasSideEffect
+        && holder.hasServer()
+        && !holder.isInUse()
+        && !holder.isPinned()
+        && participant.queryValidator().expectsCoordinatorAnswer();
+  }
+
+  /** With {@code mayDetach}, the first run returns its connection before its validation. */
+  private QueryRun repeatUntilDecided(boolean mayDetach) throws SQLException {
     QueryKeys parameterKeys = QueryKeys.computeForParameters(plan, command.parameters(), holder);
-    while (true) {
+    for (boolean isFirstRun = true; ; isFirstRun = false) {
       Fetch previousFetch = fetch;
       transaction.resumeTransaction();
       QueryRun run = new QueryRun(connection, stepFactory.get(), command, parameterKeys, fetch);
-      run.executeQuery();
+      boolean isDetached = false;
+      if (mayDetach && isFirstRun) {
+        isDetached = run.executeAndDetach(plan.getResultUsage());
+      } else {
+        run.executeQuery();
+      }
       try {
-        ReadStatus status = validateRun(run);
+        ReadStatus status = isDetached ? validateDetachedRun(run) : validateRun(run);
         if (status == ReadStatus.VALID) {
           run.acceptResult(wait.hasIgnoredWriter());
           return run;
@@ -129,6 +154,23 @@ final class DecidedQuery {
         throw failure;
       }
     }
+  }
+
+  /** Returns VALID, or discards {@code run} and returns STALE. */
+  private ReadStatus validateDetachedRun(QueryRun run) throws SQLException {
+    holder.releaseSession();
+    Set<ReadKey> keys = run.getKeys().keys();
+    ReadStatus status = wait.checkKeys(run.getRead(), keys);
+    if (status == ReadStatus.UNDECIDED) {
+      waitCount++;
+      status = wait.awaitWriters(run.getRead(), keys);
+    }
+    if (status == ReadStatus.UNDECIDED) {
+      throw wait.createFailure(status);
+    } else if (status != ReadStatus.VALID) {
+      discardRun(run);
+    }
+    return status;
   }
 
   /**

@@ -15,6 +15,9 @@ public abstract class JdbcWrapper implements Wrapper {
     return null;
   }
 
+  /** Precedes each request of the application for the object of {@link #findDelegate}. */
+  void recordUnwrapping() {}
+
   /** Returns the connection whose large objects this object can return. */
   @Nullable LogicalConnection findConnection() {
     return null;
@@ -58,6 +61,7 @@ public abstract class JdbcWrapper implements Wrapper {
 
   /** The driver's objects write without locks and undo records. */
   private @Nullable Wrapper findExposedDelegate() throws SQLException {
+    recordUnwrapping();
     return TransactionContext.getCurrent() == null ? findDelegate() : null;
   }
 

@@ -503,6 +503,7 @@ public final class LogicalConnection {
 
   void close() throws SQLException {
     isClosed = true;
+    holder.recordClose();
     try {
       rollback();
     } finally {

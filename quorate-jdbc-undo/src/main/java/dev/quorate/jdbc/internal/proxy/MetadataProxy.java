@@ -24,6 +24,8 @@ final class MetadataProxy extends JdbcProxy {
       return connection;
     } else if (connection.isClosed() && method.getExceptionTypes().length > 0) {
       throw createClosedError("connection");
+    } else if (method.getName().equals("supportsMultipleResultSets") && holder.hasServer()) {
+      return true; // MyBatis asks after each query, whose connection may be back in the pool.
     }
     Object result;
     try {

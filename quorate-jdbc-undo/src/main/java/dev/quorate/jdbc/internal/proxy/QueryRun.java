@@ -7,6 +7,7 @@ import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.internal.dialect.PlanMarker;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.reads.ResultUsage;
 import dev.quorate.jdbc.internal.reads.RowKeys;
 import dev.quorate.jdbc.internal.reads.ValidationLevel;
 import dev.quorate.jdbc.internal.session.BufferedRows;
@@ -124,6 +125,48 @@ final class QueryRun {
   void executeQuery() throws SQLException {
     exposeRowKeys();
     runStep();
+  }
+
+  /**
+   * Like {@link #executeQuery}, and then replaces the driver's result by a {@link DetachedResult}
+   * if that is possible.
+   *
+   * @return whether the result no longer needs the session
+   */
+  boolean executeAndDetach(ResultUsage usage) throws SQLException {
+    Session session = connection.getHolder().getSession();
+    if (statement.getRequest().options().hasFetchSize(session.getConnectionForSettings())) {
+      executeQuery();
+      return false;
+    }
+    statement.exposeRowKeys(null, 0, /* scrolls= */ true);
+    executeQuery();
+    try {
+      return tryDetachResult(usage);
+    } catch (SQLException | RuntimeException failure) {
+      abortQuery(failure);
+      throw failure;
+    }
+  }
+
+  private boolean tryDetachResult(ResultUsage usage) throws SQLException {
+    RecordedResultSet results = statement.getResults();
+    ResultSet rows = results.findDelegate();
+    if (rows == null
+        || hasRunUnknownCode
+        || !canCopyRows()
+        || requireNonNull(statement.findStatement()).getWarnings() != null) {
+      return false;
+    }
+    ResultSet copy =
+        DetachedResult.tryCopyRows(rows, usage, results.getStatement(), this::getOpenSession);
+    if (copy == null) {
+      rows.beforeFirst();
+      return false;
+    }
+    statement.closeCursor();
+    results.attachDelegate(copy);
+    return true;
   }
 
   private void exposeRowKeys() {

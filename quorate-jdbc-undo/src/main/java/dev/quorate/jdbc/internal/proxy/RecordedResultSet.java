@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.jdbc.internal.reads.ResultUsage;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
@@ -47,6 +48,7 @@ final class RecordedResultSet extends JdbcProxy {
   private int hiddenColumnCount;
   private @Nullable VisibleColumns visibleColumns;
   private @Nullable Integer requestedType;
+  private @Nullable ResultUsage usage;
 
   RecordedResultSet(Statement statement, LocalTransaction transaction) {
     this.statement = statement;
@@ -56,6 +58,11 @@ final class RecordedResultSet extends JdbcProxy {
   /** Makes {@code read} observe the rows, from which it may take its keys. */
   void setRead(RecordedRead read) {
     this.read = read;
+  }
+
+  /** Makes {@code usage} observe the calls of the application. */
+  void setUsage(ResultUsage usage) {
+    this.usage = usage;
   }
 
   /** Hides the last {@code hiddenColumnCount} columns, and reports {@code requestedType}. */
@@ -74,6 +81,10 @@ final class RecordedResultSet extends JdbcProxy {
     attachDelegate(
         new BufferedResultSet(rows, statement, sessions, new ReceivedColumns())
             .createProxy(ResultSet.class));
+  }
+
+  Statement getStatement() {
+    return statement;
   }
 
   @Nullable RecordedRead getRead() {
@@ -214,6 +225,13 @@ final class RecordedResultSet extends JdbcProxy {
   }
 
   @Override
+  void recordUnwrapping() {
+    if (usage != null) {
+      usage.recordUnsupportedUse();
+    }
+  }
+
+  @Override
   @Nullable LogicalConnection findConnection() {
     return findConnection(statement);
   }
@@ -221,6 +239,9 @@ final class RecordedResultSet extends JdbcProxy {
   @Override
   @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
       throws SQLException {
+    if (usage != null) {
+      DetachedResult.recordCall(usage, method, arguments);
+    }
     return switch (method.getName()) {
       case "getStatement" -> statement;
       case "isClosed" -> delegate == null || delegate.isClosed();

@@ -55,6 +55,7 @@ public final class ReadPlan {
   private final AtomicBoolean isProvisionalLogged = new AtomicBoolean();
   private final List<ResultColumn> resultColumns;
   private final List<TableName> readTables;
+  private final ResultUsage resultUsage = new ResultUsage();
 
   ReadPlan(
       Reads reads,
@@ -80,6 +81,10 @@ public final class ReadPlan {
   /** Returns the declarations under which it was planned. */
   public Agreement getAgreement() {
     return agreement;
+  }
+
+  public ResultUsage getResultUsage() {
+    return resultUsage;
   }
 
   /** Returns whether its keys may miss writers under the current declarations. */

@@ -30,6 +30,9 @@ public final class PoolQueue {
 
   private static final long STARVATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** The pool counts as exhausted for this long after a borrower has waited. */
+  private static final long EXHAUSTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final class Waiter {
     private final long deadlineNanos;
     private final long arrivalIndex = arrivalCount++;
@@ -61,6 +64,7 @@ public final class PoolQueue {
   private long globalWaitStartNanos;
 
   private volatile boolean isOverloaded;
+  private volatile long exhaustionEndNanos = startNanos;
 
   public PoolQueue(SessionSupplier pool) {
     this.pool = pool;
@@ -90,14 +94,19 @@ public final class PoolQueue {
 
   /** Without a {@code context}, only the pool's own timeout applies. */
   Session borrowSession(@Nullable TransactionContext context) throws SQLException {
-    enterPool(context);
+    int exhaustedCount = enterPool(context);
     Session session = null;
     try {
       session = pool.getSession();
       return session;
     } finally {
-      leavePool(context, session != null);
+      leavePool(context, session != null, exhaustedCount);
     }
+  }
+
+  /** Returns whether a recent borrower has had to wait for the return of a connection. */
+  public boolean isExhausted() {
+    return System.nanoTime() - exhaustionEndNanos < 0;
   }
 
   /** Returns whether global transactions have been waiting for connections without a break. */
@@ -119,12 +128,14 @@ public final class PoolQueue {
     }
   }
 
-  private void enterPool(@Nullable TransactionContext context) throws SQLException {
+  /** Returns the number of known connections if all of them are borrowed, and otherwise 0. */
+  private int enterPool(@Nullable TransactionContext context) throws SQLException {
     lock.lock();
     try {
+      int exhaustedCount = borrowedCount >= maxBorrowedCount ? maxBorrowedCount : 0;
       if (context == null) {
         localCount++;
-        return;
+        return exhaustedCount;
       }
       checkDeadline(context);
       if (globalCount == 0) {
@@ -136,6 +147,7 @@ public final class PoolQueue {
       } else {
         awaitAdmission(context);
       }
+      return exhaustedCount;
     } finally {
       lock.unlock();
     }
@@ -165,7 +177,7 @@ public final class PoolQueue {
     }
   }
 
-  private void leavePool(@Nullable TransactionContext context, boolean hasBorrowed) {
+  private void leavePool(@Nullable TransactionContext context, boolean hasBorrowed, int exhaustedCount) {
     lock.lock();
     try {
       if (context == null) {
@@ -175,6 +187,9 @@ public final class PoolQueue {
       }
       borrowedCount += hasBorrowed ? 1 : 0;
       maxBorrowedCount = Math.max(maxBorrowedCount, borrowedCount);
+      if (exhaustedCount > 0 && exhaustedCount == maxBorrowedCount) { // The pool had no other.
+        exhaustionEndNanos = System.nanoTime() + EXHAUSTION_NANOS;
+      }
       updateWaiters();
     } finally {
       lock.unlock();

@@ -92,6 +92,11 @@ public final class QueryValidator {
     return monitor.computeOutageDelayNanos();
   }
 
+  /** Returns whether the next validation will probably need no connection. */
+  public boolean expectsCoordinatorAnswer() {
+    return getRouting() == Routing.PRIMARY && monitor.getRecovery().isDone();
+  }
+
   public Routing getRouting() {
     return servers.getRouting();
   }

@@ -4,6 +4,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.reads.ResultUsage;
 import dev.quorate.jdbc.internal.session.Diagnostics;
 import dev.quorate.jdbc.internal.session.ReplanException;
 import dev.quorate.jdbc.internal.session.Session;
@@ -62,6 +63,10 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private final ReadScope readScope;
   private volatile @Nullable Session session;
   private @Nullable Diagnostics lastDiagnostics;
+
+  /** That of the last query, until the application needs the session again. */
+  private @Nullable ResultUsage observedUsage;
+
   private String namespace;
   private int isolationLevel;
   private Snapshot snapshot;
@@ -111,6 +116,10 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   @Override
   public Session getSession() throws SQLException {
+    if (observedUsage != null) {
+      observedUsage.recordUnsupportedUse();
+      observedUsage = null;
+    }
     Session current = session;
     if (current == null) {
       if (hasLostState) {
@@ -281,6 +290,24 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       PoolQueue.checkDeadline(context);
       participant.sessions().checkAvailable();
     }
+  }
+
+  /** Follows a query, and tells {@code usage} whether the session is needed after it. */
+  public void observeUsage(ResultUsage usage) {
+    observedUsage = usage;
+  }
+
+  /** Follows the close of the logical connection. */
+  public void recordClose() {
+    if (observedUsage != null) {
+      observedUsage.recordClose();
+      observedUsage = null;
+    }
+  }
+
+  /** Returns false for an embedded database. */
+  public boolean hasServer() {
+    return participant.sessions().getDialect().getSingleWriter().isEmpty();
   }
 
   public LastGeneratedKey getLastKey() {
@@ -540,7 +567,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   /**
    * Returns whether the application has used the session, so that it is kept if there is no wait.
    */
-  boolean isInUse() {
+  public boolean isInUse() {
     return session != null && (hasRunStatement || isSessionModified);
   }
 
