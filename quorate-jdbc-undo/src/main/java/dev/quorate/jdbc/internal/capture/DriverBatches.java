@@ -62,7 +62,9 @@ final class DriverBatches {
           .getWrittenTables()
           .addCommitCondition(table.getMetadata(), deleteCondition);
     }
-    capture.prepareBatch();
+    if (!capture.getSession().checksEachEntry(writes)) {
+      capture.prepareBatch();
+    }
     writes.get(0).markApplicationWrite();
     capture.markWritten(); // A driver may continue after an entry that fails.
     return capture.getSession().executeBatch(writes, keyColumns);

@@ -251,7 +251,7 @@ record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect diale
       }
       keys.add(new Tuple(values));
     }
-    List<Tuple> images = table.lockRows(capture.getSession(), keys);
+    List<Tuple> images = KeyLookups.lockRows(capture.getSession(), table, keys);
     plan.checkRowCount(images.size(), entries.size());
     return images;
   }

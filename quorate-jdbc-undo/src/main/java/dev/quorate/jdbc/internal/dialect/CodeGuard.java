@@ -14,9 +14,10 @@ public interface CodeGuard {
   @Nullable String addCheck(String sql);
 
   /**
-   * Returns whether {@link #formatAssertion} covers the relations of a write whose table is locked.
+   * Returns whether a batch of {@code entryCount} writes, whose table is locked, should follow
+   * {@link #formatAssertion} instead of having the check in each entry.
    */
-  boolean readsOnlyWrittenTable();
+  boolean prefersAssertion(int entryCount);
 
   /** Returns whether a new lookup may give a faster check after DDL. */
   boolean needsRenewal();

@@ -136,7 +136,9 @@ final class DetachedResult extends JdbcProxy {
     return arguments.getValue(1) instanceof Class<?> type ? new Getter(method, column, type) : null;
   }
 
-  /** Returns null if a getter fails on the current row, or returns a value that cannot be copied. */
+  /**
+   * Returns null if a getter fails on the current row, or returns a value that cannot be copied.
+   */
   private static Answer @Nullable [] readAnswers(
       ResultSet row, Map<Getter, Integer> indexesByGetter) {
     Answer[] answers = new Answer[indexesByGetter.size()];

@@ -193,7 +193,12 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
 
   /** Returns what the caller must send instead of {@code sql}, after the leading statements. */
   public String applyCodeGuard(String sql) {
-    return sender.applyCodeGuard(sql, /* isBatch= */ false);
+    return sender.applyCodeGuard(sql);
+  }
+
+  /** Returns whether the guard checks each plan of the batch {@code writes}. */
+  public boolean checksEachEntry(List<SqlBuilder> writes) {
+    return sender.findCheckedText(writes) != null;
   }
 
   /** Returns a {@link NewCodeException} if the guard has caused {@code failure}. */

@@ -77,14 +77,24 @@ final class StatementSender {
   }
 
   /** Returns {@code sql} with the check of the guard, or else makes that check precede it. */
-  String applyCodeGuard(String sql, boolean isBatch) {
+  String applyCodeGuard(String sql) {
+    return applyCodeGuard(sql, codeGuard == null ? null : codeGuard.addCheck(sql));
+  }
+
+  /**
+   * Returns the text of the batch {@code writes} with the guard's check, or null if it has none.
+   */
+  @Nullable String findCheckedText(List<SqlBuilder> writes) {
+    return codeGuard == null || codeGuard.prefersAssertion(writes.size())
+        ? null
+        : codeGuard.addCheck(writes.get(0).getText());
+  }
+
+  private String applyCodeGuard(String sql, @Nullable String checked) {
     CodeGuard guard = codeGuard;
     if (guard == null) {
       return sql;
-    }
-    // pgJDBC cannot merge inserts with the prefix, and may plan each entry.
-    String checked = isBatch && guard.readsOnlyWrittenTable() ? null : guard.addCheck(sql);
-    if (checked != null) {
+    } else if (checked != null) {
       return checked;
     }
     leadingStatements.add(
@@ -94,9 +104,7 @@ final class StatementSender {
   }
 
   SqlBuilder applyCodeGuard(SqlBuilder sql) {
-    return codeGuard == null
-        ? sql
-        : new SqlBuilder(applyCodeGuard(sql.getText(), /* isBatch= */ false)).addBindings(sql);
+    return codeGuard == null ? sql : new SqlBuilder(applyCodeGuard(sql.getText())).addBindings(sql);
   }
 
   SQLException translateGuardFailure(SQLException failure) {
@@ -276,7 +284,7 @@ final class StatementSender {
 
   BatchResult executeBatch(List<SqlBuilder> writes, @Nullable List<String> keyColumns)
       throws SQLException {
-    String text = applyCodeGuard(writes.get(0).getText(), /* isBatch= */ true);
+    String text = applyCodeGuard(writes.get(0).getText(), findCheckedText(writes));
     sendLeadingStatements();
     try (PreparedStatement statement =
         keyColumns == null

@@ -142,7 +142,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   /** Requests {@code missing} without queueing, and runs {@code work} during the request. */
-  AcquireResult confirmLocksDuring(LockSet missing, List<ReadSet> reads, long declarationsVersion, Runnable work) {
+  AcquireResult confirmLocksDuring(
+      LockSet missing, List<ReadSet> reads, long declarationsVersion, Runnable work) {
     return acquireLocks(
         missing,
         reads,

@@ -155,7 +155,8 @@ final class CommitConditions {
       work.run();
       return false;
     }
-    return recordResult(List.of(), branch.confirmLocksDuring(missing, List.of(), agreement.version(), work));
+    return recordResult(
+        List.of(), branch.confirmLocksDuring(missing, List.of(), agreement.version(), work));
   }
 
   /**
@@ -166,7 +167,9 @@ final class CommitConditions {
       BranchLocks branch, LockSet missing, List<RecordedRead> dueReads, Runnable work)
       throws SQLException {
     return tryConfirmWith(
-        missing, dueReads, sets -> branch.confirmLocksDuring(missing, sets, agreement.version(), work));
+        missing,
+        dueReads,
+        sets -> branch.confirmLocksDuring(missing, sets, agreement.version(), work));
   }
 
   /** Like {@link #tryConfirm}, but waits. The caller must hold no database locks. */

@@ -177,7 +177,8 @@ public final class PoolQueue {
     }
   }
 
-  private void leavePool(@Nullable TransactionContext context, boolean hasBorrowed, int exhaustedCount) {
+  private void leavePool(
+      @Nullable TransactionContext context, boolean hasBorrowed, int exhaustedCount) {
     lock.lock();
     try {
       if (context == null) {

@@ -236,9 +236,8 @@ class RoundTripTest {
           };
 
       assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute)).isEqualTo(2);
-      // A further batch also took two in release 0.3, which did not check publications.
       assertThat(countRoundTrips(wrapped, counter, false, twoBatches))
-          .isEqualTo(countRoundTrips(wrapped, counter, false, batch) + 2);
+          .isEqualTo(countRoundTrips(wrapped, counter, false, batch) + 1);
     }
   }
 

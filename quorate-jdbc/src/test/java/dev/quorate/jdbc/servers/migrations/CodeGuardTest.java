@@ -251,15 +251,21 @@ class CodeGuardTest {
         "SELECT lower(CAST(? AS varchar))"
       })
   void functionThatPrecedesABatchLeavesNoRow(String sql) throws Exception {
+    assertFunctionLeavesNoRow(sql, 3); // Each entry has the check.
+    assertFunctionLeavesNoRow(sql, 65); // An assertion precedes the batch.
+  }
+
+  private static void assertFunctionLeavesNoRow(String sql, int entryCount) throws Exception {
     try (WrappedDatabase wrapped =
         wrapDatabase(
-            "CREATE TABLE audit (flag boolean); INSERT INTO item (sku) VALUES ('b'), ('c')")) {
+            "CREATE TABLE audit (flag boolean); INSERT INTO item (sku) SELECT 'b' FROM generate_series(2, 65)")) {
       ScratchDatabase database = wrapped.getDatabase();
       // The queries around the batch get cached plans, and so do not repeat their checks.
       for (int index = 0; index < WARMUP_COUNT; index++) {
         GlobalTransaction warmup = wrapped.beginTransaction();
         wrapped.runInTransaction(
-            warmup, connection -> executeBatch(connection, sql.replace("varchar", "text")));
+            warmup,
+            connection -> executeBatch(connection, sql.replace("varchar", "text"), entryCount));
         wrapped.rollBack(warmup);
       }
       GlobalTransaction transaction = wrapped.beginTransaction();
@@ -273,7 +279,7 @@ class CodeGuardTest {
             }
           });
       CompletableFuture<Void> work =
-          wrapped.runAsync(transaction, connection -> executeBatch(connection, sql));
+          wrapped.runAsync(transaction, connection -> executeBatch(connection, sql, entryCount));
       assertThat(pausePoint.waitUntilPaused(work)).isTrue();
       database.execute(
           "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS 'INSERT INTO audit VALUES (true); SELECT $1'");
@@ -437,6 +443,30 @@ class CodeGuardTest {
     }
   }
 
+  /** The cached plan of the query for the new rows dates from the empty table. */
+  @Test
+  void batchReadsItsRowsFromTheIndexOfANewTable() throws Exception {
+    String setupSql =
+        "CREATE TABLE line (batch_id int, id int, sent_at timestamp DEFAULT now(), PRIMARY KEY (batch_id, id)) WITH (autovacuum_enabled = off)";
+    try (WrappedDatabase wrapped = wrapDatabase(setupSql);
+        GlobalTransaction transaction = wrapped.beginTransaction()) {
+      String countSql = "SELECT pg_stat_get_xact_tuples_returned('line'::regclass)";
+      wrapped.runInTransaction(
+          transaction,
+          connection -> {
+            connection.setAutoCommit(false);
+            for (int batchId = 0; batchId < WARMUP_COUNT; batchId++) {
+              executeBatch(connection, "INSERT INTO line VALUES (" + batchId + ", ?)", 12);
+            }
+            assertThat(queryString(connection, countSql)).isEqualTo("0");
+            connection.commit();
+          });
+      wrapped.rollBack(transaction);
+
+      assertThat(wrapped.getDatabase().queryRows("SELECT * FROM line")).isEmpty();
+    }
+  }
+
   private static WrappedDatabase wrapDatabase(String setupSql) throws Exception {
     return wrapDatabase(setupSql, 1);
   }
@@ -461,8 +491,13 @@ class CodeGuardTest {
   }
 
   private static void executeBatch(Connection connection, String sql) throws SQLException {
+    executeBatch(connection, sql, 3);
+  }
+
+  private static void executeBatch(Connection connection, String sql, int entryCount)
+      throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int id = 1; id <= 3; id++) {
+      for (int id = 1; id <= entryCount; id++) {
         statement.setInt(1, id);
         statement.addBatch();
       }

@@ -64,7 +64,8 @@ final class EarlyReleaseTest extends UndecidedWriteTest {
         .getInstance()
         .setCoordinatorInterceptor(
             (method, arguments, invocation) -> {
-              if (method.getName().equals("checkAsync") && readerThread.compareAndSet(Thread.currentThread(), null)) {
+              if (method.getName().equals("checkAsync")
+                  && readerThread.compareAndSet(Thread.currentThread(), null)) {
                 wasReleased = getPool().getActiveConnections() == 0;
                 firstCheckAction.run();
               }

@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -137,20 +138,23 @@ final class PostgresqlCodeGuard implements CodeGuard {
 
   private static final int VERB_LENGTH = "SELECT ".length();
 
+  /** It bounds the cost of a batch whose entries the server plans one by one after all. */
+  private static final int MAX_PREFIXED_ENTRY_COUNT = 64;
+
   private final String expressions;
   private final String assertion;
-  private final boolean readsOnlyWrittenTable;
+  private final int maxPrefixedEntryCount;
   private final boolean needsRenewal;
 
   private PostgresqlCodeGuard(
-      String checkSql, String assertion, boolean readsOnlyWrittenTable, boolean needsRenewal) {
+      String checkSql, String assertion, int maxPrefixedEntryCount, boolean needsRenewal) {
     // The planner skips an expression without a reference, but counts one from an unused
     // expression.
     expressions =
         "quorate_check AS MATERIALIZED (SELECT %s), quorate_use AS (TABLE quorate_check)"
             .formatted(checkSql);
     this.assertion = assertion;
-    this.readsOnlyWrittenTable = readsOnlyWrittenTable;
+    this.maxPrefixedEntryCount = maxPrefixedEntryCount;
     this.needsRenewal = needsRenewal;
   }
 
@@ -207,8 +211,39 @@ final class PostgresqlCodeGuard implements CodeGuard {
     return new PostgresqlCodeGuard(
         SchemaEpoch.formatShortcut(epoch, quoteFunction(dialect, CHECK_FUNCTION) + arguments),
         "SELECT " + assertion.template().formatSql(hasNoCodeSql),
-        names.readRelations().isEmpty(),
+        computeMaxPrefixedEntryCount(connection, schemaEpoch, names),
         schemaEpoch.isEnabled());
+  }
+
+  /**
+   * An assertion does not cover the relations that a write reads. Otherwise it is the better check
+   * if the server plans each entry, or if the driver merges inserts, which the prefix prevents.
+   */
+  private static int computeMaxPrefixedEntryCount(
+      Connection connection, SchemaEpoch schemaEpoch, StatementNames names) throws SQLException {
+    if (!names.readRelations().isEmpty()) {
+      return Integer.MAX_VALUE;
+    }
+    boolean inserts =
+        names.writeKinds().contains(WriteKind.INSERT)
+            || names.writeKinds().contains(WriteKind.UPSERT);
+    return schemaEpoch.isEnabled() || (inserts && mayMergeInserts(connection))
+        ? 0
+        : MAX_PREFIXED_ENTRY_COUNT;
+  }
+
+  /** JDBC does not expose the property {@code reWriteBatchedInserts}. */
+  private static boolean mayMergeInserts(Connection connection) throws SQLException {
+    Connection driver = connection.unwrap(Connection.class);
+    try {
+      Object executor = driver.getClass().getMethod("getQueryExecutor").invoke(driver);
+      return executor == null
+          || !Objects.equals(
+              executor.getClass().getMethod("isReWriteBatchedInsertsEnabled").invoke(executor),
+              false);
+    } catch (ReflectiveOperationException otherDriver) {
+      return true;
+    }
   }
 
   /** The random argument keeps a pooler from sharing the plans of another instance. */
@@ -223,7 +258,7 @@ final class PostgresqlCodeGuard implements CodeGuard {
             new PostgresqlCodeGuard(
                 markSql,
                 "SELECT pg_catalog.set_config('quorate.has_planned', 'on', true)",
-                /* readsOnlyWrittenTable= */ false,
+                /* maxPrefixedEntryCount= */ Integer.MAX_VALUE,
                 /* needsRenewal= */ false),
             "pg_catalog.current_setting('quorate.has_planned', true) IS DISTINCT FROM 'on'")
         : null;
@@ -261,8 +296,8 @@ final class PostgresqlCodeGuard implements CodeGuard {
   }
 
   @Override
-  public boolean readsOnlyWrittenTable() {
-    return readsOnlyWrittenTable;
+  public boolean prefersAssertion(int entryCount) {
+    return entryCount > maxPrefixedEntryCount;
   }
 
   @Override
