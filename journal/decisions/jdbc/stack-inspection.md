@@ -42,3 +42,9 @@ The gain in the Spring checkout was not measured by itself. With SQLite the walk
 | Instrumenting `CompletableFuture` | It needs an agent |
 
 `journal/measurements/service-cpu.md` has two later changes: a write walks from its JDBC call, and each call site has its own estimated depth.
+
+## Caching the callers of a participant's method
+
+A walk costs about 35 µs under load, eight times its cost in a warm loop, because each frame's metadata misses the processor's caches. So the cost follows the number of frames, about 890 in a checkout.
+`callWithCachedInspection` puts a frame around a participant's `@GlobalTransactional` method. The first walk that passes it and finds no class that can run stages marks it, and later walks end there.
+That saves the 32 frames of Spring MVC in four of the 14 walks, or 13% of the frames. Its gain in CPU was not measured by itself.

@@ -3,6 +3,7 @@ package dev.quorate.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,15 @@ final class ContextValues<K, V> {
 
   boolean isEmpty() {
     return head == null;
+  }
+
+  boolean hasMatchingValue(Predicate<V> predicate) {
+    for (Node<K, V> node = head; node != null; node = node.next) {
+      if (predicate.test(node.value)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns a snapshot, latest value first. */

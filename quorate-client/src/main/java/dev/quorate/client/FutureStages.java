@@ -99,6 +99,30 @@ final class FutureStages {
     }
   }
 
+  /**
+   * A frame that caches the inspection of its callers, which cannot change while it is on the
+   * stack. The thread's innermost instance belongs to its innermost frame of this class.
+   */
+  static final class CachingFrame {
+    private static final ThreadLocal<@Nullable CachingFrame> INNERMOST = new ThreadLocal<>();
+
+    /** Whether no class between this frame and the next outer {@link Anchor} can run stages. */
+    private boolean hasVerifiedCallers;
+
+    private CachingFrame() {}
+
+    static <T extends @Nullable Object, E extends Throwable> T callAction(
+        TransactionContext.LocalCallable<T, E> action) throws E {
+      CachingFrame outer = INNERMOST.get();
+      INNERMOST.set(new CachingFrame());
+      try {
+        return action.call();
+      } finally {
+        INNERMOST.set(outer);
+      }
+    }
+  }
+
   private FutureStages() {}
 
   /**
@@ -112,10 +136,12 @@ final class FutureStages {
   /** Calls with the same {@code siteHash} are expected at the same depth. */
   static int countEnclosingStages(boolean endsAtAnchor, int siteHash) {
     Class<?> lastClass = endsAtAnchor ? Anchor.class : null;
-    int slot = (2 * siteHash + (endsAtAnchor ? 1 : 0)) & (WALKER_INDEXES.length - 1);
+    CachingFrame cache = endsAtAnchor ? CachingFrame.INNERMOST.get() : null;
+    int variant = !endsAtAnchor ? 0 : cache != null && cache.hasVerifiedCallers ? 2 : 1;
+    int slot = (3 * siteHash + variant) & (WALKER_INDEXES.length - 1);
     int walkerIndex = WALKER_INDEXES[slot];
     int frameCount =
-        CLASS_WALKERS[walkerIndex].walk(frames -> countFrames(frames.iterator(), lastClass));
+        CLASS_WALKERS[walkerIndex].walk(frames -> countFrames(frames.iterator(), lastClass, cache));
     if (frameCount < 0) {
       return WALKER.walk(frames -> countStages(frames.iterator(), lastClass));
     }
@@ -138,18 +164,32 @@ final class FutureStages {
     return StackWalker.getInstance(options, estimatedDepth);
   }
 
-  /** Returns the number of frames up to {@code lastClass}, or -1 if one of them may run stages. */
+  /**
+   * Returns the number of frames that it has inspected, or -1 if one up to {@code lastClass} may
+   * run stages.
+   */
   private static int countFrames(
-      Iterator<StackWalker.StackFrame> frames, @Nullable Class<?> lastClass) {
+      Iterator<StackWalker.StackFrame> frames,
+      @Nullable Class<?> lastClass,
+      @Nullable CachingFrame cache) {
     int frameCount = 0;
+    CachingFrame passedCache = null;
     while (frames.hasNext()) {
       Class<?> type = frames.next().getDeclaringClass();
       frameCount++;
       if (type == lastClass) {
         break;
+      } else if (type == CachingFrame.class && cache != null) {
+        if (cache.hasVerifiedCallers) {
+          break;
+        }
+        passedCache = cache;
       } else if (RUNNER_FLAGS.get(type)) {
         return -1;
       }
+    }
+    if (passedCache != null) {
+      passedCache.hasVerifiedCallers = true;
     }
     return frameCount;
   }

@@ -310,6 +310,15 @@ public final class TransactionContext {
   }
 
   /**
+   * For framework integrations: runs {@code action}, and inspects the stack between this call and
+   * {@link #callBound} only for its first write or call.
+   */
+  public static <T extends @Nullable Object, E extends Throwable> T callWithCachedInspection(
+      LocalCallable<T, E> action) throws E {
+    return FutureStages.CachingFrame.callAction(action);
+  }
+
+  /**
    * For participants: inspects the stack at once, where it is shorter than inside {@code action},
    * which is one write. Only {@link #callAsWriter} uses the result.
    *
@@ -487,9 +496,7 @@ public final class TransactionContext {
 
   /** Returns whether {@link #validateReads} may block. */
   public boolean hasPendingReads() {
-    return !isRollbackOnly
-        && !readValidators.isEmpty()
-        && readValidators.listValues().stream().anyMatch(ReadValidator::hasPendingReads);
+    return !isRollbackOnly && readValidators.hasMatchingValue(ReadValidator::hasPendingReads);
   }
 
   /**

@@ -46,6 +46,51 @@ class TransactionContextTest {
   }
 
   @Test
+  void cachedInspectionHidesNoInnerStage() {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    CompletableFuture<Void> stage = future.thenRun(context::verifyBinding);
+    CompletableFuture<Boolean> nestedStage =
+        future.thenApply(value -> TransactionContext.callWithCachedInspection(this::verifyBinding));
+
+    context.callBound(
+        () ->
+            TransactionContext.callWithCachedInspection(
+                () -> verifyBinding() && verifyBinding() && future.complete(null)));
+
+    assertThatThrownBy(stage::join).hasMessageContaining("A dependent stage");
+    assertThatThrownBy(nestedStage::join).hasMessageContaining("A dependent stage");
+  }
+
+  /** The inspection inside the inner bound call ends before it reaches the caching frame. */
+  @Test
+  void cachedInspectionHidesNoOuterStage() {
+    TransactionContext inner = TransactionContext.forTransaction(43);
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    CompletableFuture<Boolean> stage =
+        future.thenApply(
+            value ->
+                TransactionContext.callWithCachedInspection(
+                    () -> {
+                      TransactionContext.LocalCallable<Boolean, RuntimeException> write =
+                          () -> {
+                            inner.verifyBinding();
+                            return true;
+                          };
+                      return inner.callBound(write) && verifyBinding();
+                    }));
+
+    context.callBound(() -> future.complete(null));
+
+    assertThatThrownBy(stage::join).hasMessageContaining("A dependent stage");
+    assertThat(inner.isRollbackOnly()).isFalse();
+  }
+
+  private boolean verifyBinding() {
+    context.verifyBinding();
+    return true;
+  }
+
+  @Test
   void boundCallInsideStageCanWrite() {
     CompletableFuture<Void> future = new CompletableFuture<>();
     CompletableFuture<Boolean> stage =

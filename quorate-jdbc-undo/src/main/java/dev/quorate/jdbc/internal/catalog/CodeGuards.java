@@ -12,6 +12,7 @@ import dev.quorate.jdbc.internal.sql.NameScanner;
 import dev.quorate.jdbc.internal.sql.SqlCache;
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,31 @@ public final class CodeGuards {
 
   private record Key(String namespace, StatementNames names, boolean isGlobal) {}
 
+  /** The result of a lookup, which is current while {@link #revision} is unchanged. */
+  private record Lookup(
+      String namespace, boolean isGlobal, long revision, @Nullable CodeGuard guard) {}
+
+  /** A statement's last lookup spares the next execution the hashing of all its names. */
+  private static final class Statement {
+    /** Null if it cannot have a guard. */
+    final @Nullable StatementNames names;
+
+    volatile @Nullable Lookup lastLookup;
+
+    Statement(@Nullable StatementNames names) {
+      this.names = names;
+    }
+  }
+
+  private static final Statement UNGUARDED_STATEMENT = new Statement(null);
+
   private final Dialect dialect;
   private final @Nullable StoredCode storedCode;
-  private final SqlCache<Optional<StatementNames>> namesBySql = new SqlCache<>();
+  private final SqlCache<Statement> statementsBySql = new SqlCache<>();
+
+  /** Increases after each removal from {@link #lookups}. */
+  private final AtomicLong revision = new AtomicLong();
+
   private final Cache<Key, Optional<CodeGuard>> lookups =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_LOOKUP_COUNT).build();
   private final Cache<String, Optional<PlanMarker>> markers =
@@ -43,9 +66,18 @@ public final class CodeGuards {
    */
   public @Nullable CodeGuard findGuard(
       Session session, String namespace, String sql, boolean isGlobal) throws SQLException {
-    StatementNames names = findNames(sql);
+    Statement statement = getStatement(sql);
+    StatementNames names = statement.names;
     if (storedCode == null || names == null) {
       return null;
+    }
+    long startRevision = revision.get();
+    Lookup last = statement.lastLookup;
+    if (last != null
+        && last.revision == startRevision
+        && last.isGlobal == isGlobal
+        && last.namespace.equals(namespace)) {
+      return last.guard;
     }
     Key key = new Key(namespace, names, isGlobal);
     Optional<CodeGuard> guard = lookups.getIfPresent(key);
@@ -53,6 +85,7 @@ public final class CodeGuards {
       guard = Optional.ofNullable(storedCode.findGuard(session.getConnection(), names, isGlobal));
       lookups.put(key, guard);
     }
+    statement.lastLookup = new Lookup(namespace, isGlobal, startRevision, guard.orElse(null));
     return guard.orElse(null);
   }
 
@@ -62,7 +95,7 @@ public final class CodeGuards {
    */
   public @Nullable PlanMarker findMarker(Session session, String namespace, String sql)
       throws SQLException {
-    if (storedCode == null || findNames(sql) == null) {
+    if (storedCode == null || getStatement(sql).names == null) {
       return null;
     }
     Optional<PlanMarker> marker = markers.getIfPresent(namespace);
@@ -83,27 +116,31 @@ public final class CodeGuards {
     markers.invalidate(namespace);
   }
 
-  private @Nullable StatementNames findNames(String sql) throws SQLException {
+  private Statement getStatement(String sql) throws SQLException {
     if (storedCode == null) {
-      return null;
+      return UNGUARDED_STATEMENT;
     }
-    Optional<StatementNames> names = namesBySql.findValue(sql);
-    if (names == null) {
-      names =
-          Optional.ofNullable(NameScanner.findNames(sql, dialect.getSyntax()))
-              .filter(found -> storedCode.canGuard(sql, found));
-      namesBySql.putValue(sql, names);
+    Statement statement = statementsBySql.findValue(sql);
+    if (statement == null) {
+      StatementNames names = NameScanner.findNames(sql, dialect.getSyntax());
+      statement =
+          names != null && storedCode.canGuard(sql, names)
+              ? new Statement(names)
+              : UNGUARDED_STATEMENT;
+      statementsBySql.putValue(sql, statement);
     }
-    return names.orElse(null);
+    return statement;
   }
 
   /** Follows DDL that may have happened, which can make a guard possible or faster. */
   void renewGuards() {
     lookups.asMap().values().removeIf(guard -> guard.isEmpty() || guard.get().needsRenewal());
+    revision.incrementAndGet();
   }
 
   void invalidateGuards() {
     lookups.invalidateAll();
+    revision.incrementAndGet();
     markers.invalidateAll();
   }
 }

@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.product.TableName;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,8 @@ public record VersionColumn(
 
   /** Returns the key of the row that holds the version of the row with {@code writtenKey}. */
   public Tuple selectKey(Tuple writtenKey) {
-    return writtenKey.selectValues(keyPositions.stream().mapToInt(Integer::intValue).toArray());
+    int[] positions = new int[keyPositions.size()];
+    Arrays.setAll(positions, keyPositions::get);
+    return writtenKey.selectValues(positions);
   }
 }

@@ -51,8 +51,9 @@ public record SessionEffects(
 
   /** Returns whether it neither reads nor changes the session, apart from generating a key. */
   public boolean isIndependentOfSession() {
-    return readSequences.isEmpty()
-        && kinds.stream().allMatch(kind -> kind == Kind.GENERATES_KEY || kind == Kind.LOCKS_ROWS);
+    int independentKindCount =
+        (hasKind(Kind.GENERATES_KEY) ? 1 : 0) + (hasKind(Kind.LOCKS_ROWS) ? 1 : 0);
+    return readSequences.isEmpty() && kinds.size() == independentKindCount;
   }
 
   /** Returns the effects of the stored code {@code body} on its caller's session. */

@@ -23,12 +23,17 @@ public final class RequestEntities implements LocalSynchronization {
   private static final Map<Object, RequestEntities> INSTANCES =
       Collections.synchronizedMap(new WeakHashMap<>());
 
+  private static volatile boolean hasInstances;
+
   private final IdentityHashMap<Object, BooleanSupplier> dirtyChecks = new IdentityHashMap<>();
 
   private RequestEntities() {}
 
   /** Returns those of the calling thread. */
   public static List<RequestEntities> listBound() {
+    if (!hasInstances) {
+      return List.of(); // Each lookup would lock the map.
+    }
     List<RequestEntities> bound = new ArrayList<>(0);
     for (Object holder : TransactionSynchronizationManager.getResourceMap().values()) {
       RequestEntities entities = holder instanceof ResourceHolder ? INSTANCES.get(holder) : null;
@@ -40,6 +45,7 @@ public final class RequestEntities implements LocalSynchronization {
   }
 
   static RequestEntities forHolder(Object holder) {
+    hasInstances = true;
     return INSTANCES.computeIfAbsent(holder, absent -> new RequestEntities());
   }
 

@@ -31,6 +31,16 @@ final class DeferredSynchronizations implements IntConsumer {
           "org.springframework.batch.",
           "org.mybatis.");
 
+  /** Whether the synchronizations of each class complete with the local transaction. */
+  private static final ClassValue<Boolean> LOCAL_FLAGS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return LocalSynchronization.class.isAssignableFrom(type)
+              || RESOURCE_PACKAGES.stream().anyMatch(type.getName()::startsWith);
+        }
+      };
+
   private final List<TransactionSynchronization> synchronizations;
   private final Map<Object, Object> resources = new HashMap<>();
 
@@ -55,6 +65,9 @@ final class DeferredSynchronizations implements IntConsumer {
   static @Nullable DeferredSynchronizations removeFromThread() {
     List<TransactionSynchronization> registered =
         TransactionSynchronizationManager.getSynchronizations();
+    if (areLocal(registered)) {
+      return null;
+    }
     List<TransactionSynchronization> deferred = new ArrayList<>();
     TransactionSynchronizationManager.clearSynchronization();
     TransactionSynchronizationManager.initSynchronization();
@@ -65,7 +78,7 @@ final class DeferredSynchronizations implements IntConsumer {
         deferred.add(synchronization);
       }
     }
-    return deferred.isEmpty() ? null : new DeferredSynchronizations(deferred);
+    return new DeferredSynchronizations(deferred);
   }
 
   /**
@@ -118,8 +131,16 @@ final class DeferredSynchronizations implements IntConsumer {
     }
   }
 
+  private static boolean areLocal(List<TransactionSynchronization> synchronizations) {
+    for (TransactionSynchronization synchronization : synchronizations) {
+      if (!isLocal(synchronization)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static boolean isLocal(TransactionSynchronization synchronization) {
-    return synchronization instanceof LocalSynchronization
-        || RESOURCE_PACKAGES.stream().anyMatch(synchronization.getClass().getName()::startsWith);
+    return LOCAL_FLAGS.get(synchronization.getClass());
   }
 }

@@ -130,14 +130,14 @@ public record ParticipantHosts(
   private static int findLongestMatch(List<String> patterns, String address) {
     int portIndex = address.lastIndexOf(':');
     String host = portIndex > address.lastIndexOf(']') ? address.substring(0, portIndex) : address;
-    return patterns.stream()
-        .map(pattern -> pattern.toLowerCase(Locale.ROOT))
-        .filter(
-            pattern ->
-                PatternMatchUtils.simpleMatch(pattern, host)
-                    || PatternMatchUtils.simpleMatch(pattern, address))
-        .mapToInt(String::length)
-        .max()
-        .orElse(0);
+    int maxLength = 0;
+    for (String spelling : patterns) {
+      String pattern = spelling.toLowerCase(Locale.ROOT);
+      if (PatternMatchUtils.simpleMatch(pattern, host)
+          || PatternMatchUtils.simpleMatch(pattern, address)) {
+        maxLength = Math.max(maxLength, pattern.length());
+      }
+    }
+    return maxLength;
   }
 }

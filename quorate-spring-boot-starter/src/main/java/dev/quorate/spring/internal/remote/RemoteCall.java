@@ -99,7 +99,8 @@ public final class RemoteCall implements AutoCloseable {
     if (isHttpCall.compareAndSet(false, true)) {
       OPEN_HEADER_VALUES.add(headerValue);
     }
-    String path = URI.create(url.toASCIIString()).getRawPath();
+    String asciiUrl = url.toASCIIString();
+    String path = (asciiUrl.equals(url.toString()) ? url : URI.create(asciiUrl)).getRawPath();
     headerSetter.accept(TransactionContext.TRANSACTION_ID_HEADER, headerValue);
     headerSetter.accept(REQUEST_METHOD_HEADER, method);
     headerSetter.accept(REQUEST_PATH_HEADER, path == null || path.isEmpty() ? "/" : path);

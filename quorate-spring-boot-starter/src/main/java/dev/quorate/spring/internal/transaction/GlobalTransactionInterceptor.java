@@ -116,7 +116,8 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
       throws Throwable {
     boolean isFailed = true;
     try {
-      Object result = call.proceed();
+      Object result =
+          TransactionContext.<@Nullable Object, Throwable>callWithCachedInspection(call::proceed);
       isFailed = MethodResults.isFailedResult(call, result);
       return result;
     } finally {

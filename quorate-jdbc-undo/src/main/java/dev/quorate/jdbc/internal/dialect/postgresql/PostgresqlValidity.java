@@ -156,7 +156,7 @@ record PostgresqlValidity(
   }
 
   private static String formatList(List<String> oids) {
-    return "'" + String.join("', '", oids) + "'";
+    return "'" + (oids.size() == 1 ? oids.get(0) : String.join("', '", oids)) + "'";
   }
 
   @Override
