@@ -3,7 +3,7 @@
 Status: current.
 
 It supersedes the costs that `journal/bugs/migrations/k19-migration-overlaps-branch.md`, `journal/bugs/jdbc/operator2-02-restore-in-place.md` and `journal/bugs/jdbc/operator-02-pooler-changes-server.md` state.
-Their guarantees stay.
+Their guarantees stay. [A later entry](unprepared-commits.md) adds two preconditions and an optional function on PostgreSQL.
 
 ## Problem
 

@@ -83,6 +83,11 @@ public class PostgresqlCoreDialect implements CoreDialect {
 
   @Override
   public String formatDurableValue(String valueSql) {
+    return formatDurableSql(valueSql);
+  }
+
+  /** Like {@link #formatDurableValue}, for the body of a stored function. */
+  public static String formatDurableSql(String valueSql) {
     return "CASE WHEN current_setting('synchronous_commit') NOT IN ('off', 'local')"
         + " OR set_config('synchronous_commit', NULL, true) <> '' THEN "
         + valueSql

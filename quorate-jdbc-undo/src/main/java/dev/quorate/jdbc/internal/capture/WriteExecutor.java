@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.catalog.TriggerEffects;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.core.ResultReader;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.UndoLimits;
 import dev.quorate.jdbc.internal.dialect.ValidityCondition;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.DefinitionLocks.CheckedWrite;
@@ -43,6 +44,9 @@ final class WriteExecutor {
 
   /** Returns the {@code WITH (OLD AS name)} that starts {@code returningList}, or an empty text. */
   static String findAliasClause(String returningList) {
+    if (!returningList.regionMatches(true, 0, "WITH", 0, "WITH".length())) {
+      return "";
+    }
     Matcher clause = ALIAS_CLAUSE.matcher(returningList);
     return clause.lookingAt() ? clause.group() : "";
   }
@@ -55,8 +59,11 @@ final class WriteExecutor {
       return ownList;
     }
     List<String> names = keyRequest.columnNames();
-    String list = names.stream().map(dialect::quoteIdentifier).collect(Collectors.joining(", "));
-    return new SqlFragment(names.isEmpty() || names.contains("*") ? "*" : list, List.of());
+    return new SqlFragment(
+        names.isEmpty() || names.contains("*")
+            ? "*"
+            : names.stream().map(dialect::quoteIdentifier).collect(Collectors.joining(", ")),
+        List.of());
   }
 
   /**
@@ -121,7 +128,7 @@ final class WriteExecutor {
             }
             if (hasSeparator) {
               String separator = condition == null ? "1" : condition.formatRowCondition(qualifier);
-              String deleteCondition = findDeleteCondition(capture, table, sql);
+              String deleteCondition = scheduleDeleteCondition(capture, table, sql);
               selections.add(
                   (check == null ? "" : check + " AND ")
                       + (deleteCondition == null ? "" : deleteCondition + " AND ")
@@ -238,12 +245,33 @@ final class WriteExecutor {
     return !table.hasTriggers() || (triggers.onlyAssignColumns() && !triggers.assignAfterWrite());
   }
 
+  /**
+   * Like {@link #findDeleteCondition}, but leaves the condition that all tables share to the
+   * commit, if that can probably carry it.
+   */
+  private static @Nullable String scheduleDeleteCondition(
+      Capture capture, Table table, SqlBuilder write) throws SQLException {
+    String condition = findDeleteCondition(capture, table, write);
+    Session session = capture.getSession();
+    // A statement with a guard is replayable, and under READ COMMITTED.
+    if (!UndoLimits.NO_PUBLICATION_SQL.equals(condition) || !session.hasCodeGuard()) {
+      return condition;
+    }
+    session.getWrittenTables().addCommitCondition(table.getMetadata(), condition);
+    return null;
+  }
+
+  private static boolean isUpdateOrDelete(String sql) {
+    // Most writes are recognized by their first letter.
+    return !sql.regionMatches(true, 0, "I", 0, 1) && UPDATE_OR_DELETE.matcher(sql).lookingAt();
+  }
+
   /** Returns the condition that {@code write} must verify if its undo may delete rows, or null. */
   static @Nullable String findDeleteCondition(Capture capture, Table table, SqlBuilder write) {
     String condition = table.getMetadata().undoLimits().deleteCondition();
     return condition == null
             || capture.getBranch() == null
-            || (table.hasKey() && UPDATE_OR_DELETE.matcher(write.getText()).lookingAt())
+            || (table.hasKey() && isUpdateOrDelete(write.getText()))
         ? null
         : condition;
   }

@@ -18,17 +18,28 @@ import org.jspecify.annotations.Nullable;
  *     and the server
  * @param server the expected {@link ServerInspector#describeServer description}, or null if the
  *     connection cannot change its server
+ * @param expectsNoPublication on PostgreSQL, whether an insert relies on an empty {@code
+ *     pg_publication}; false without {@code checkpoint}
  */
 public record CommitPreconditions(
     Checks definitionChecks,
     List<Long> migrationKeys,
     @Nullable CheckpointRange checkpoint,
-    @Nullable String server) {
+    @Nullable String server,
+    boolean expectsNoPublication) {
   public static final CommitPreconditions NONE =
       new CommitPreconditions(Checks.NONE, List.of(), null, null);
 
   /** Occurs in the message of the failure of any part besides {@code definitionChecks}. */
   public static final String FAILURE_TEXT = "quorate_precondition_failed";
+
+  public CommitPreconditions(
+      Checks definitionChecks,
+      List<Long> migrationKeys,
+      @Nullable CheckpointRange checkpoint,
+      @Nullable String server) {
+    this(definitionChecks, migrationKeys, checkpoint, server, /* expectsNoPublication= */ false);
+  }
 
   /** A driver may append the statement to any message, so {@code sqlState} must match too. */
   public static boolean isFailure(SQLException failure, String sqlState) {
@@ -37,6 +48,11 @@ public record CommitPreconditions(
   }
 
   public CommitPreconditions addDefinitionChecks(Checks checks) {
-    return new CommitPreconditions(checks, migrationKeys, checkpoint, server);
+    return new CommitPreconditions(checks, migrationKeys, checkpoint, server, expectsNoPublication);
+  }
+
+  public CommitPreconditions addPublicationCheck() {
+    return new CommitPreconditions(
+        definitionChecks, migrationKeys, checkpoint, server, /* expectsNoPublication= */ true);
   }
 }

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.dialect;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Composes the last statement of a transaction: its preconditions, undo record and commit. */
@@ -34,9 +35,31 @@ public interface CommitSql {
       EncodedRecord record,
       UndoCommit commit);
 
+  /**
+   * Like {@link #composeInsert} without a write, for {@code preconditions} with a checkpoint. The
+   * statement first locks the record of {@code coveringBranchId}, if there is one, and fails if
+   * that record is missing. Returns null if the dialect has no such statement.
+   *
+   * @param mayCallFunction if false, the statement is an {@code INSERT} that can get a {@code
+   *     RETURNING} clause
+   */
+  default @Nullable BoundSql composeGuardedInsert(
+      CommitPreconditions preconditions,
+      EncodedRecord record,
+      OptionalLong coveringBranchId,
+      boolean mayCallFunction,
+      UndoCommit commit) {
+    return null;
+  }
+
   /** Returns a commit without a record. Called only if {@link #canVerify} accepts the argument. */
   default BoundSql composeCommit(CommitPreconditions preconditions, UndoCommit commit) {
     throw new UnsupportedOperationException("The commit cannot verify " + preconditions);
+  }
+
+  /** Returns whether the inserts keep their meaning if the wrapper prepares them on the server. */
+  default boolean canPrepareInsert() {
+    return false;
   }
 
   /** Returns whether a statement can carry {@code preconditions}, which have a checkpoint. */

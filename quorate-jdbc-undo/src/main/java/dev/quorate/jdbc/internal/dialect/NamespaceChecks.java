@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.dialect;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,11 @@ import org.jspecify.annotations.Nullable;
  * expected namespace. Thread-safe. See journal/decisions/jdbc/predicted-namespace.md.
  */
 public interface NamespaceChecks {
-  /** Returns a query that fails in another namespace; null if the driver sends no scripts. */
-  default @Nullable String formatLeadingQuery(String namespace) {
+  /**
+   * Returns a query that fails in another namespace; null if the driver sends no scripts. Unless
+   * {@code idleTimeout} is null, it also has the effect of {@link Dialect#getLocalIdleTimeoutSql}.
+   */
+  default @Nullable String formatLeadingQuery(String namespace, @Nullable Duration idleTimeout) {
     return null;
   }
 

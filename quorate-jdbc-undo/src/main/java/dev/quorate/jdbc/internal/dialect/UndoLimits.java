@@ -22,6 +22,10 @@ public record UndoLimits(
     @Nullable String deleteCondition) {
   public static final UndoLimits NONE = new UndoLimits(List.of());
 
+  /** The {@code deleteCondition} of every table in a PostgreSQL database without publications. */
+  public static final String NO_PUBLICATION_SQL =
+      "NOT EXISTS (SELECT FROM pg_catalog.pg_publication)";
+
   public UndoLimits(List<String> uncertainConstraints) {
     this(uncertainConstraints, Map.of(), false, null, null);
   }

@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.NamespaceChecks;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +44,11 @@ final class ExpectedNamespace {
     wasSent = false;
   }
 
-  /** Returns null unless the check can be a leading statement. */
-  LeadingStatements.@Nullable Entry createLeadingEntry() {
-    String sql = checks.formatLeadingQuery(namespace);
+  /**
+   * Returns null unless the check can be a leading statement, which also sets {@code idleTimeout}.
+   */
+  LeadingStatements.@Nullable Entry createLeadingEntry(@Nullable Duration idleTimeout) {
+    String sql = checks.formatLeadingQuery(namespace, idleTimeout);
     if (sql == null) {
       return null;
     }

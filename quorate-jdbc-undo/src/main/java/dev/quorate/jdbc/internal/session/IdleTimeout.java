@@ -52,10 +52,13 @@ final class IdleTimeout {
 
   /** Returns the scheduled setting if it can be sent ahead of any statement. */
   @Nullable SqlBuilder takeLeadingStatement() {
-    if (unsentTimeout == null || localSettingSql == null) {
-      return null;
-    }
-    return new SqlBuilder(localSettingSql + takeTimeout().toMillis());
+    Duration taken = takeLocalTimeout();
+    return taken == null ? null : new SqlBuilder(localSettingSql + taken.toMillis());
+  }
+
+  /** Like {@link #takeLeadingStatement}, for a caller that sets it within another statement. */
+  @Nullable Duration takeLocalTimeout() {
+    return unsentTimeout == null || localSettingSql == null ? null : takeTimeout();
   }
 
   /** Returns {@code checks}, preceded by the scheduled setting if there is one. */

@@ -139,14 +139,13 @@ final class StatementSender {
    */
   LeadingStatements takeLeadingStatements(@Nullable String sql, boolean bindsParameters)
       throws SQLException {
-    addIdleTimeout();
-    if (!bindsParameters
-        && leadingStatements.stream().anyMatch(entry -> entry.sql().getParameterCount() > 0)) {
+    idleTimeout.sendSessionSetting();
+    if (!bindsParameters && hasLeadingParameters()) {
       sendLeadingStatements();
     }
     ExpectedNamespace namespace = expectedNamespace;
     if (namespace != null && !namespace.isVerified()) {
-      LeadingStatements.Entry check = namespace.createLeadingEntry();
+      LeadingStatements.Entry check = namespace.createLeadingEntry(idleTimeout.takeLocalTimeout());
       String checkedSql = check != null || sql == null ? null : namespace.addCheck(sql);
       if (check != null) {
         leadingStatements.add(0, check);
@@ -157,6 +156,7 @@ final class StatementSender {
         namespace.readNamespace(connection);
       }
     }
+    addIdleTimeout();
     if (leadingStatements.isEmpty()) {
       return LeadingStatements.NONE;
     }
@@ -356,6 +356,15 @@ final class StatementSender {
       }
     } while (statement.getMoreResults());
     return hasRow;
+  }
+
+  private boolean hasLeadingParameters() {
+    for (LeadingStatements.Entry entry : leadingStatements) {
+      if (entry.sql().getParameterCount() > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void addIdleTimeout() throws SQLException {

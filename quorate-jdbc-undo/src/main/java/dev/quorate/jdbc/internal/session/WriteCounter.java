@@ -92,6 +92,11 @@ public final class WriteCounter {
     };
   }
 
+  /** Returns whether {@link #executeLastInsert} will add a check to its statement. */
+  public boolean isCounting() {
+    return queries != null && initialCount != null;
+  }
+
   /**
    * Runs the transaction's last write, an {@code insert} of one row that may be followed by a
    * commit, and makes it fail if other rows were written.

@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.DefinitionVersion;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.dialect.UndoLimits;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.PreparedProbes.Probe;
@@ -68,6 +69,21 @@ public final class WrittenTables {
   /** Makes the undo insert fail as for a changed {@code table} unless {@code condition} holds. */
   public void addCommitCondition(TableMetadata table, String condition) {
     getEntry(table).commitCondition = condition;
+  }
+
+  /**
+   * Returns whether a commit condition is {@link UndoLimits#NO_PUBLICATION_SQL}, which the caller
+   * must then verify with the commit.
+   */
+  public boolean takePublicationCheck() {
+    boolean isDue = false;
+    for (Entry entry : entries) {
+      if (UndoLimits.NO_PUBLICATION_SQL.equals(entry.commitCondition)) {
+        entry.commitCondition = null;
+        isDue = true;
+      }
+    }
+    return isDue;
   }
 
   /** Returns whether checks alone can verify {@code table}, without a query of the catalog. */

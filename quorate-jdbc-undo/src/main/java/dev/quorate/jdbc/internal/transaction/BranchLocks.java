@@ -300,10 +300,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   void writeUndoRecord(Session session, CommitPreconditions preconditions) throws SQLException {
     try {
-      if (coveringBranchId.isPresent()) {
-        undoTable.scheduleRecordLock(session, getTransactionId(), coveringBranchId.getAsLong());
-      }
-      undoTable.insertRecord(session, createUndoRow(undoRecord), preconditions);
+      undoTable.insertRecord(session, createUndoRow(undoRecord), preconditions, coveringBranchId);
     } catch (SQLException failure) {
       FailureKind kind = session.getDialect().classifyFailure(failure);
       if (!UndoTable.isMissingRecord(failure)

@@ -179,9 +179,13 @@ final class DatabaseCommit {
     Session session = holder.getSession();
     WrittenTables tables = session.getWrittenTables();
     boolean hasStatement = hasRecord() || remaining.checkpoint() != null;
+    CommitPreconditions due =
+        remaining.checkpoint() != null && tables.takePublicationCheck()
+            ? remaining.addPublicationCheck()
+            : remaining;
     tables.verifyDefinitions(
         tables.isEmpty() ? null : holder.findOutsideReader(),
-        hasStatement ? checks -> sendGuardedStatement(remaining, checks) : null);
+        hasStatement ? checks -> sendGuardedStatement(due, checks) : null);
     if (!hasStatement && kind == Kind.WRITE) {
       session.getConnection(); // Sends the scheduled checks while a replay is still possible.
     }

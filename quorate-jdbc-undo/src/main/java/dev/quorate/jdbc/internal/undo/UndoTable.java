@@ -6,10 +6,12 @@ import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
 import dev.quorate.jdbc.internal.core.BranchPredicate;
 import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
+import dev.quorate.jdbc.internal.dialect.CommitSql;
 import dev.quorate.jdbc.internal.dialect.CommitSql.BoundSql;
 import dev.quorate.jdbc.internal.dialect.CommitSql.EncodedRecord;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
@@ -25,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,13 +57,15 @@ public final class UndoTable {
   private final String selectRecordsSql;
   private final String lockBranchesSql;
 
+  private final TableName tableName;
   private final String sqlName;
   private final List<String> listPredicates;
   private volatile boolean hasSchemaFailure;
 
   public UndoTable(Dialect dialect) {
     this.dialect = dialect;
-    sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
+    tableName = new TableName(dialect.getHomeSchema(), NAME);
+    sqlName = dialect.quoteTable(tableName);
     selectRecordsSql =
         "SELECT payload FROM "
             + sqlName
@@ -81,9 +86,11 @@ public final class UndoTable {
    * Fails with a duplicate key if an undo has written the branch's barrier. It commits as {@link
    * Session#getUndoCommit} says.
    *
+   * @param coveringBranchId on PostgreSQL, a branch whose record it must lock first
    * @throws PreconditionException if it has had no effect because of {@code preconditions}
    */
-  public void insertRecord(Session session, Row row, CommitPreconditions preconditions)
+  public void insertRecord(
+      Session session, Row row, CommitPreconditions preconditions, OptionalLong coveringBranchId)
       throws SQLException {
     byte[] payload = row.encodePayload(dialect);
     if (payload.length > dialect.getMaxUndoPayloadBytes()) {
@@ -99,15 +106,18 @@ public final class UndoTable {
       if (dialect.isSequenceAdvancePending()) {
         dialect.completeSequenceAdvance(session.getConnection());
       }
-      BoundSql insert =
-          dialect
-              .getCommitSql()
-              .composeInsert(
-                  preconditions,
-                  write == null ? null : new BoundSql(write.getText(), List.of(write), false),
-                  new EncodedRecord(row.transactionId, row.branchId, payload),
-                  session.getUndoCommit());
-      session.getWriteCounter().executeLastInsert(bindStatement(insert));
+      EncodedRecord record = new EncodedRecord(row.transactionId, row.branchId, payload);
+      BoundSql insert = composeInsert(session, preconditions, write, record, coveringBranchId);
+      if (insert.returnsRows()) {
+        session.executeQuery(bindStatement(insert), rows -> true);
+      } else if (preconditions.checkpoint() != null
+          && payload.length <= MAX_SMALL_PAYLOAD_BYTES
+          && dialect.getCommitSql().canPrepareInsert()) {
+        // A prepared statement retains its last payload.
+        session.executeOwnUpdate(tableName, bindStatement(insert));
+      } else {
+        session.getWriteCounter().executeLastInsert(bindStatement(insert));
+      }
       session.recordUndoInsert();
     } catch (SQLException failure) {
       if (isRejected(preconditions, failure)) {
@@ -123,6 +133,34 @@ public final class UndoTable {
           ? new DeferredWriteException(failure)
           : failure;
     }
+  }
+
+  private BoundSql composeInsert(
+      Session session,
+      CommitPreconditions preconditions,
+      @Nullable SqlBuilder write,
+      EncodedRecord record,
+      OptionalLong coveringBranchId)
+      throws SQLException {
+    CommitSql sql = dialect.getCommitSql();
+    UndoCommit commit = session.getUndoCommit();
+    if (write == null && preconditions.checkpoint() != null) {
+      boolean mayCallFunction = !session.getWriteCounter().isCounting();
+      BoundSql guarded =
+          sql.composeGuardedInsert(
+              preconditions, record, coveringBranchId, mayCallFunction, commit);
+      if (guarded != null) {
+        return guarded;
+      }
+    }
+    if (coveringBranchId.isPresent()) {
+      scheduleRecordLock(session, record.transactionId(), coveringBranchId.getAsLong());
+    }
+    return sql.composeInsert(
+        preconditions,
+        write == null ? null : new BoundSql(write.getText(), List.of(write), false),
+        record,
+        commit);
   }
 
   /**
@@ -204,7 +242,7 @@ public final class UndoTable {
   }
 
   /** On PostgreSQL, makes the next statement fail unless it can first lock a branch's record. */
-  public void scheduleRecordLock(Session session, long transactionId, long branchId)
+  private void scheduleRecordLock(Session session, long transactionId, long branchId)
       throws SQLException {
     String function =
         dialect.quoteTable(new TableName(dialect.getHomeSchema(), "quorate_lock_record"));
@@ -213,7 +251,7 @@ public final class UndoTable {
         rows -> {});
   }
 
-  /** Returns whether {@code failure} is that of {@link #scheduleRecordLock}. */
+  /** Returns whether {@code failure} shows that the record of a covering branch is missing. */
   public static boolean isMissingRecord(SQLException failure) {
     return String.valueOf(failure.getMessage()).contains("quorate_record_is_missing");
   }

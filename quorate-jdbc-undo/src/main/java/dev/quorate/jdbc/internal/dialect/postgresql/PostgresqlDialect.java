@@ -44,7 +44,7 @@ final class PostgresqlDialect extends PostgresqlCoreDialect implements Dialect {
   private final SqlSyntax syntax;
   private final PostgresqlCatalog catalog;
   private final NamespaceChecks namespaceChecks = new PostgresqlNamespaceChecks();
-  private final CommitSql commitSql = new PostgresqlCommitSql(this);
+  private final CommitSql commitSql;
   private final PostgresqlStoredCode storedCode;
   private final SchemaEpoch epoch;
 
@@ -55,6 +55,7 @@ final class PostgresqlDialect extends PostgresqlCoreDialect implements Dialect {
       boolean mayLockRecords,
       boolean plansEachStatement) {
     super(homeSchema);
+    commitSql = new PostgresqlCommitSql(this, plansEachStatement);
     epoch = new SchemaEpoch(plansEachStatement);
     storedCode = new PostgresqlStoredCode(this, epoch);
     this.mayLockRecords = mayLockRecords;

@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.product.SqlStates;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -49,7 +50,10 @@ public final class PostgresqlDialectProvider implements DialectProvider {
   @Override
   public List<String> getSchemaStatements() {
     return Stream.of(
-            PostgresqlFunctions.DEFINITIONS, PostgresqlCodeGuard.DEFINITIONS, TABLE_DEFINITIONS)
+            PostgresqlFunctions.DEFINITIONS,
+            PostgresqlCodeGuard.DEFINITIONS,
+            List.of(PostgresqlCommitSql.FUNCTION_SQL),
+            TABLE_DEFINITIONS)
         .flatMap(List::stream)
         .toList();
   }
@@ -63,9 +67,15 @@ public final class PostgresqlDialectProvider implements DialectProvider {
   @Override
   public List<String> listOptionalStatements(Connection connection, String schema)
       throws SQLException {
-    return listMissingFunctions(connection, schema, PostgresqlCodeGuard.FUNCTION_NAMES).isEmpty()
-        ? List.of()
-        : PostgresqlCodeGuard.DEFINITIONS;
+    List<String> statements = new ArrayList<>();
+    if (!listMissingFunctions(connection, schema, PostgresqlCodeGuard.FUNCTION_NAMES).isEmpty()) {
+      statements.addAll(PostgresqlCodeGuard.DEFINITIONS);
+    }
+    if (!listMissingFunctions(connection, schema, List.of(PostgresqlCommitSql.FUNCTION_NAME))
+        .isEmpty()) {
+      statements.add(PostgresqlCommitSql.FUNCTION_SQL);
+    }
+    return statements;
   }
 
   private static List<String> listMissingFunctions(

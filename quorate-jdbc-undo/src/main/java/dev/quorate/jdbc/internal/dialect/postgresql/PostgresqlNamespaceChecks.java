@@ -2,6 +2,8 @@ package dev.quorate.jdbc.internal.dialect.postgresql;
 
 import dev.quorate.jdbc.internal.dialect.NamespaceChecks;
 import java.sql.SQLException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Asserts the role and the search path in a leading query. */
 final class PostgresqlNamespaceChecks implements NamespaceChecks {
@@ -15,7 +17,7 @@ final class PostgresqlNamespaceChecks implements NamespaceChecks {
   private volatile Query lastQuery = new Query("", "");
 
   @Override
-  public String formatLeadingQuery(String namespace) {
+  public String formatLeadingQuery(String namespace, @Nullable Duration idleTimeout) {
     Query query = lastQuery;
     if (!query.namespace.equals(namespace)) {
       int separatorIndex = namespace.indexOf(SEPARATOR);
@@ -29,7 +31,12 @@ final class PostgresqlNamespaceChecks implements NamespaceChecks {
                       FAILURE_TEXT));
       lastQuery = query;
     }
-    return query.sql;
+    return idleTimeout == null
+        ? query.sql
+        : query.sql
+            + ", set_config('idle_in_transaction_session_timeout', '"
+            + idleTimeout.toMillis()
+            + "', true)";
   }
 
   @Override
@@ -39,7 +46,7 @@ final class PostgresqlNamespaceChecks implements NamespaceChecks {
   }
 
   /** Its meaning does not depend on {@code standard_conforming_strings}. */
-  private static String quoteString(String text) {
+  static String quoteString(String text) {
     return "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 }

@@ -200,11 +200,14 @@ final class PostgresqlUndoLimits {
         oid);
   }
 
-  /** No lock of a write blocks the DDL of a publication, so each insert evaluates this. */
+  /**
+   * No lock of a write blocks the DDL of a publication, so each insert or its commit evaluates
+   * this.
+   */
   private static String readPublicationCondition(Connection connection, List<String> tableOids)
       throws SQLException {
     if (Queries.queryStrings(connection, "SELECT oid FROM pg_catalog.pg_publication").isEmpty()) {
-      return "NOT EXISTS (SELECT FROM pg_catalog.pg_publication)";
+      return UndoLimits.NO_PUBLICATION_SQL;
     }
     String sql =
         """
