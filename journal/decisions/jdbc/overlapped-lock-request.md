@@ -36,7 +36,7 @@ So the hints' gain at the low rate is within the noise of one interval. Their va
 
 | Option | Verdict |
 |---|---|
-| Overlapping a `SELECT ... FOR UPDATE` by primary key with its request | Not built. The query could block on the holder's database lock, where the coordinator detects no deadlock |
+| Overlapping a `SELECT ... FOR UPDATE` by primary key with its request | The query could block on the holder's database lock, where the coordinator detects no deadlock. [`SKIP LOCKED` avoids that](overlapped-locking-read.md) |
 | An answer of the leader before the fsync | Not built. Without a quorum round, a replaced leader could let a locking read return an undecided value. With one, only the fsync is saved |
 
 **Wrong guess.** I first sent every request of the wrapper through the new form of `acquire`. The fixture of `ReadValidationPropertyTest` takes the last argument for the lock wait, and no longer decided its writers.

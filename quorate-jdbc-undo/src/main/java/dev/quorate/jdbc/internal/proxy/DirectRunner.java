@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.proxy.StatementRouter.Execution;
 import dev.quorate.jdbc.internal.proxy.ValidatedStep.Comparison;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.reads.ValidationLevel;
+import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
@@ -455,7 +456,7 @@ record DirectRunner(
         getHolder(),
         new DirectStep.Request(
             commands.get(0).sql(),
-            router.isPrepared() ? commands.stream().map(Command::parameters).toList() : List.of(),
+            listParameterSets(),
             isBatch && access != Access.LOCK,
             needsTransaction && connection.isAutoCommit(),
             router.options(),
@@ -465,9 +466,19 @@ record DirectRunner(
         new RecordedResultSet(router.statement(), transaction));
   }
 
+  private List<Parameters> listParameterSets() {
+    if (!router.isPrepared()) {
+      return List.of();
+    }
+    return commands.size() == 1
+        ? List.of(commands.get(0).parameters())
+        : commands.stream().map(Command::parameters).toList();
+  }
+
   static Execution createExecution(DirectStep step) {
+    long[] counts = step.getUpdateCounts();
     return new Execution(
-        Arrays.stream(step.getUpdateCounts()).boxed().toList(),
+        counts.length == 1 ? List.of(counts[0]) : Arrays.stream(counts).boxed().toList(),
         step.getReturnedRows(),
         step.getGeneratedKeys(),
         step);

@@ -41,11 +41,13 @@ public final class ReadKeys {
 
   /** Returns whether the reads may have returned rows other than {@link #listRows}. */
   public boolean mayReadUnnamedRows() {
-    return keys.stream()
-        .anyMatch(
-            key ->
-                key instanceof ReadKey.MarkPattern mark
-                    && (mark.equals(ReadKey.EVERY_WRITER) || MarkHashes.isTable(mark.pattern())));
+    for (ReadKey key : keys) {
+      if (key instanceof ReadKey.MarkPattern mark
+          && (mark.equals(ReadKey.EVERY_WRITER) || MarkHashes.isTable(mark.pattern()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns, by table, the keys that match debits under a reservation. */

@@ -136,8 +136,10 @@ final class CommitConditions {
       LockSet missing, List<RecordedRead> dueReads, Function<List<ReadSet>, AcquireResult> sender)
       throws SQLException {
     List<Request> requests = reads.createRequests(dueReads, locks);
-    if (dueReads.stream().anyMatch(RecordedRead::isStale)) {
-      return false;
+    for (RecordedRead read : dueReads) {
+      if (read.isStale()) {
+        return false;
+      }
     }
     boolean isConfirmed =
         (isEmpty(missing) && requests.isEmpty())

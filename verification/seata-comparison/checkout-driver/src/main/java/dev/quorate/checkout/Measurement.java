@@ -91,7 +91,9 @@ final class Measurement {
             ? WARMUP_DECLINED_SHARE
             : 0;
     load.runStep(createStep(0.1, OVERLOAD_PER_S, 1));
-    double durationS = parts.contains(Part.RATE) || parts.contains(Part.OVERLOAD) ? MAX_WARMUP_S : 10;
+    boolean measuresPeak =
+        parts.contains(Part.RATE) || parts.contains(Part.OVERLOAD) || parts.contains(Part.PAGE_READS);
+    double durationS = measuresPeak ? MAX_WARMUP_S : 10;
     for (double elapsedS = 0;
         elapsedS < durationS
             && load.getConfirmedOrderIds().size() < WARMUP_CHECKOUT_COUNT * options.timeScale;
