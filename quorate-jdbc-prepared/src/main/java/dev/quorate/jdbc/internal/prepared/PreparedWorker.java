@@ -35,10 +35,10 @@ import org.slf4j.LoggerFactory;
 public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PreparedWorker.class);
 
-  private static final int MAX_CONNECTION_COUNT = 4;
+  private static final int MAX_CONNECTION_COUNT = 8;
 
-  /** Waking a helper costs about as much as one command. */
-  private static final int MIN_COMMAND_COUNT_PER_CONNECTION = 2;
+  /** A checkpoint costs as much as a commit, so the commits of this time share one (P9). */
+  private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int MAX_DELETION_COUNT = 512;
 
@@ -58,6 +58,8 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
    * only leaves them behind.
    */
   private final Queue<PhaseTwoBatch.EndedBranch> endedBranches = new ConcurrentLinkedQueue<>();
+
+  private volatile long nextCheckpointNanos = System.nanoTime();
 
   PreparedWorker(DataSource pool, PreparedDatabase database, DataSourceOptions options)
       throws SQLException {
@@ -136,20 +138,52 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
 
   /** A failure discards the connection, which frees its fence. */
   private PhaseTwoReport executeBatch(PhaseTwoBatch batch) {
+    AtomicBoolean omitsCheckpoint = new AtomicBoolean();
     PhaseTwoReport report =
         BatchRunner.runBatch(
             mainConnection,
             database.guard,
             omitFirstCheckpoint(batch),
-            database.guard::applyBinding,
+            (session, binding) -> {
+              if (mayOmitCheckpoint(batch, binding)) {
+                omitsCheckpoint.set(true);
+              } else {
+                writeBinding(session, binding);
+              }
+            },
             session -> applyCommands(session, batch));
-    if (report instanceof PhaseTwoReport.Applied) {
-      endedBranches.addAll(batch.endedBranches());
+    if (!(report instanceof PhaseTwoReport.Applied applied)) {
+      return report;
     }
-    return report;
+    endedBranches.addAll(batch.endedBranches());
+    return new PhaseTwoReport.Applied(
+        applied.blockedTransactionIds(),
+        applied.conflicts(),
+        applied.missingRecordTransactionIds(),
+        applied.appliedBranches(),
+        applied.lateSuccessCount(),
+        omitsCheckpoint.get());
   }
 
-  /** The first checkpoint must only precede the deletions, and those follow the final one here. */
+  /** {@code binding} is one of the two steps of {@code batch}. */
+  private boolean mayOmitCheckpoint(PhaseTwoBatch batch, PhaseTwoBatch.Binding binding) {
+    return binding.newCheckpoint() > 0
+        && !batch.confirms().isEmpty()
+        && batch.undos().isEmpty()
+        && System.nanoTime() - nextCheckpointNanos < 0
+        && database.guard.isCurrent(
+            new PhaseTwoBatch.Binding(binding.serverId(), binding.minCheckpoint(), 0, 0, ""));
+  }
+
+  private void writeBinding(CoreSession session, PhaseTwoBatch.Binding binding)
+      throws SQLException {
+    database.guard.applyBinding(session, binding);
+    if (binding.newCheckpoint() > 0) {
+      nextCheckpointNanos = System.nanoTime() + CHECKPOINT_INTERVAL_NANOS;
+    }
+  }
+
+  /** The log has settled a branch before its row is deleted, so one checkpoint is enough. */
   private static PhaseTwoBatch omitFirstCheckpoint(PhaseTwoBatch batch) {
     PhaseTwoBatch.Binding binding = batch.binding();
     if (binding.finalCheckpoint() == 0) {
@@ -178,12 +212,18 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
       return new PhaseTwoReport.Fenced(storedTerm);
     }
     CommandQueue commands = new CommandQueue(batch);
-    int helperCount = commands.getRemainingCount() / MIN_COMMAND_COUNT_PER_CONNECTION - 1;
-    helpers.stream()
-        .limit(Math.max(0, helperCount))
-        .forEach(helper -> helper.offerCommands(commands));
+    int helperCount = computeConnectionCount(commands.getRemainingCount()) - 1;
+    helpers.stream().limit(helperCount).forEach(helper -> helper.offerCommands(commands));
     commands.applyCommands(new CommandApplier(database, session));
     return commands.awaitReport();
+  }
+
+  /**
+   * Waking a helper costs about as much as one command, and its connection is missing from the
+   * pool. The square root balances that against the commands that each connection runs in turn.
+   */
+  private static int computeConnectionCount(int commandCount) {
+    return Math.max(1, Math.min(commandCount / 2, (int) Math.sqrt(2.0 * commandCount)));
   }
 
   private void scheduleUnlock() {
