@@ -35,9 +35,11 @@ final class MetadataProxy extends JdbcProxy {
         holder.releaseSession();
       }
     }
-    return result instanceof ResultSet rows
-        ? new DetachedResultSet(rows).createProxy(ResultSet.class)
-        : result;
+    if (result instanceof ResultSet rows) {
+      holder.recordMetadataResult();
+      return new DetachedResultSet(rows).createProxy(ResultSet.class);
+    }
+    return result;
   }
 
   /** A result set that has no statement, as JDBC permits for metadata. */

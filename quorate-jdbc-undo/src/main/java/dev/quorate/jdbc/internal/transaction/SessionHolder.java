@@ -552,6 +552,11 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     }
   }
 
+  /** Follows a query of {@code DatabaseMetaData}, whose result lives on the session. */
+  public void recordMetadataResult() {
+    hasRunStatement |= session != null;
+  }
+
   public void addCursor(Cursor cursor) {
     cursors.add(cursor);
   }

@@ -219,6 +219,14 @@ final class StepRunner {
       }
       return;
     }
+    // Unless connections are scarce, a first statement may borrow one ahead of its grant too.
+    if (!participant.poolQueue().isExhausted()
+        && participant.queryValidator().expectsCoordinatorAnswer()) {
+      overlappedRead = tryOverlapRead(branchLocks, missing);
+      if (overlappedRead != null) {
+        return;
+      }
+    }
     isReplayPending = true;
     if (wait.awaitConditions(missing)) {
       isReplayPending = false;

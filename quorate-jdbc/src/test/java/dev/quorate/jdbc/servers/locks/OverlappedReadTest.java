@@ -55,8 +55,11 @@ final class OverlappedReadTest extends UndecidedWriteTest {
             });
 
     startReader(Scope.GLOBAL, createReader(LOCKING_READ)).join();
+    wrapped.waitUntilSettled();
+    startReader(Scope.GLOBAL, inTransaction(connection -> queryString(connection, LOCKING_READ)))
+        .join();
 
-    assertThat(unlockedIds).containsExactly(List.of("2"));
+    assertThat(unlockedIds).containsExactly(List.of("2"), List.of("2"));
     assertThat(receivedValues).containsExactly("10");
   }
 
@@ -114,7 +117,7 @@ final class OverlappedReadTest extends UndecidedWriteTest {
     assertThat(receivedValues).containsExactly("10");
   }
 
-  /** A transaction's first statement waits for its lock without a connection instead. */
+  /** The first query makes the overlap independent of the state of the pool. */
   private ConnectionAction createReader(String sql) {
     return inTransaction(
         connection -> {
