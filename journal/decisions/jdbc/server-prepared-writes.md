@@ -50,15 +50,16 @@ Such a typed predicate cannot raise a warning. So the update of one row no longe
 **Tests.** `ServerPreparedWriteTest`. The other server tests put a proxy around the pool, and so send text. Eighteen of their classes ran once with that condition removed and a threshold of 1.
 That found one failure: Connector/J cannot read a `VECTOR` in the binary protocol, so such a table keeps the text.
 
-## Preparing the commit's call after all
+## A second attempt at the procedures
 
-The call of `quorate_commit_write` names only qualified objects, and its parameters get the types that the procedure declares. So it is now prepared too, for a record of up to 4 KiB. The call that begins a branch stays text.
+The call of `quorate_commit_write` was prepared in commit 8e4745f5, and is text again. The server shows a prepared call with its binary payload expanded, and every query of
+`information_schema.processlist` then fails with "Cannot convert string", the wrapper's search for stalled blockers included. `MigrationOverlapTest` found that when it ran once with every statement prepared.
 
 The same kind of JDBC program gave these gains in µs per branch, of 1,646 in MySQL (bare: 1,292) and 761 in the client, which ran without its optimizing compiler. They are from one run, and differences under 50 are noise.
 
 | Variant | MySQL | Client |
 |---|---|---|
-| **The commit's call prepared** | 18 | 77 |
+| The commit's call prepared | 18 | 77 |
 | `SET autocommit = 0` instead of the first procedure, without a probe | 7 | 0 |
 | A commit procedure with five statements fewer | 18 | 0 |
 | The query names its columns instead of `*` | None | 0 |

@@ -57,11 +57,6 @@ public interface CommitSql {
     throw new UnsupportedOperationException("The commit cannot verify " + preconditions);
   }
 
-  /** Returns whether the inserts keep their meaning if the wrapper prepares them on the server. */
-  default boolean canPrepareInsert() {
-    return false;
-  }
-
   /** Returns whether a statement can carry {@code preconditions}, which have a checkpoint. */
   default boolean canVerify(CommitPreconditions preconditions) {
     return false;

@@ -13,7 +13,6 @@ import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.product.Queries;
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.sql.Subqueries;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -486,20 +485,6 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
   public long executeUpdate(SqlBuilder sql) throws SQLException {
     return executeStatement(
         sql, StatementSender.Kind.UPDATE, (statement, updateCount) -> updateCount);
-  }
-
-  /**
-   * Like {@link #executeUpdate}, for SQL in an open transaction that uses only qualified objects of
-   * the wrapper, of which one is {@code table}. The server may keep it prepared.
-   */
-  public void executeOwnUpdate(TableName table, SqlBuilder sql) throws SQLException {
-    if (owner.isPinned() || !isInTransaction()) {
-      executeUpdate(sql);
-      return;
-    }
-    definitionLocks.runScheduledCheck();
-    sender.executeOnServer(
-        table, sql, StatementSender.Kind.UPDATE, (statement, updateCount) -> updateCount);
   }
 
   /** Runs {@code writes} of one text. Empty {@code keyColumns} request the default keys. */

@@ -57,15 +57,13 @@ public final class UndoTable {
   private final String selectRecordsSql;
   private final String lockBranchesSql;
 
-  private final TableName tableName;
   private final String sqlName;
   private final List<String> listPredicates;
   private volatile boolean hasSchemaFailure;
 
   public UndoTable(Dialect dialect) {
     this.dialect = dialect;
-    tableName = new TableName(dialect.getHomeSchema(), NAME);
-    sqlName = dialect.quoteTable(tableName);
+    sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
     selectRecordsSql =
         "SELECT payload FROM "
             + sqlName
@@ -110,11 +108,6 @@ public final class UndoTable {
       BoundSql insert = composeInsert(session, preconditions, write, record, coveringBranchId);
       if (insert.returnsRows()) {
         session.executeQuery(bindStatement(insert), rows -> true);
-      } else if (preconditions.checkpoint() != null
-          && payload.length <= MAX_SMALL_PAYLOAD_BYTES
-          && dialect.getCommitSql().canPrepareInsert()) {
-        // A prepared statement retains its last payload.
-        session.executeOwnUpdate(tableName, bindStatement(insert));
       } else {
         session.getWriteCounter().executeLastInsert(bindStatement(insert));
       }

@@ -72,8 +72,8 @@ final class ServerPreparedWriteTest {
     long executionCount = readExecutionCount();
     runDebits(transaction, 3);
 
-    assertThat(readExecutionCount() - executionCount).isEqualTo(3 * 3);
-    assertThat(countPreparedStatements()).isEqualTo(3); // The query, the update and the commit.
+    assertThat(readExecutionCount() - executionCount).isEqualTo(2 * 3);
+    assertThat(countPreparedStatements()).isEqualTo(2);
     assertThat(readCupQuantity()).isEqualTo(100 - WARMUP_COUNT - 3);
     transaction.rollback();
     TestCluster.waitUntilIdle(database.getName());
@@ -186,7 +186,7 @@ final class ServerPreparedWriteTest {
     commitDebits(2 * WARMUP_COUNT);
 
     assertThat(readCupQuantity()).isEqualTo(100 - 3 * WARMUP_COUNT);
-    assertThat(countPreparedStatements()).isEqualTo(3);
+    assertThat(countPreparedStatements()).isEqualTo(2);
   }
 
   @Test

@@ -119,11 +119,6 @@ final class MysqlCommitSql implements CommitSql {
   }
 
   @Override
-  public boolean canPrepareInsert() {
-    return true; // Each parameter is converted to the type that the procedure declares.
-  }
-
-  @Override
   public boolean canVerify(CommitPreconditions preconditions) {
     return hasCommitProcedure
         && preconditions.server() == null
