@@ -99,6 +99,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     if (keys != null) {
       for (Tuple key : keys) {
         predictRowLocks(capture, table.createKeyImage(key), parameters);
+        predictRecentMarks(capture, key);
       }
     } else if (mayRead) {
       for (Tuple image : selector.previewRows(capture.beginWritePreview(table), parameters)) {
@@ -310,6 +311,14 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     table.getMarkFormat().predictMarks(before, after, capture.getLocks());
   }
 
+  /** Predicts no locks, because a wrong one would block other writers. */
+  private void predictRecentMarks(Capture capture, Tuple key) {
+    Tuple image = table.getMarkFormat().getRecentValues().findImage(key);
+    if (image != null) {
+      table.getMarkFormat().predictMarks(image, image, capture.getLocks());
+    }
+  }
+
   private List<Tuple> lockRows(
       Capture capture,
       @Nullable List<Tuple> keys,
@@ -481,6 +490,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
   private void recordUpdate(Capture capture, Tuple before, Tuple after) throws SQLException {
     RowSets.checkCascadingColumns(table, before, after);
     capture.recordRow(table, before, after);
+    table.getMarkFormat().getRecentValues().recordUpdate(before, after);
   }
 
   /** MariaDB and MySQL report the argument of {@code LAST_INSERT_ID} as a generated key. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class MarkFormat {
 
   private final List<MarkedIndex> indexes;
   private final Map<Integer, KeySlot> keySlots = new HashMap<>();
+  private final RecentIndexValues recentValues;
   private final Mark tableMark;
   private final Mark incompleteTableMark;
   private final Mark debitMark;
@@ -67,6 +69,7 @@ public final class MarkFormat {
         }
       }
     }
+    recentValues = new RecentIndexValues(table, listMarkedSlots());
     LockKey name = LockKey.inNamespace(table.toString()).build();
     long indexListHash = descriptions.toString().hashCode();
     tableMark = Mark.ofTable(name, indexListHash);
@@ -97,6 +100,10 @@ public final class MarkFormat {
   /** Returns the indexes from the most selective one. */
   public List<MarkedIndex> getIndexes() {
     return indexes;
+  }
+
+  public RecentIndexValues getRecentValues() {
+    return recentValues;
   }
 
   /** Returns whether the marks of a change depend on the row's values. */
@@ -254,6 +261,16 @@ public final class MarkFormat {
       values.add(value);
     }
     return List.copyOf(values);
+  }
+
+  private int[] listMarkedSlots() {
+    return hasIndexMarks()
+        ? IntStream.concat(
+                indexes.stream().flatMapToInt(index -> index.getColumns().streamIndexes()),
+                keySlots.values().stream().mapToInt(KeySlot::index))
+            .distinct()
+            .toArray()
+        : new int[0];
   }
 
   private static List<MarkedIndex> createIndexes(Table table) {

@@ -196,6 +196,19 @@ final class StatementWaitTest extends UndecidedWriteTest {
     assertThat(runBranch(update)).containsExactly(true);
   }
 
+  @Test
+  void updateByPrimaryKeyCarriesTheIndexMarksOfThePreviousUpdate() throws Exception {
+    ConnectionAction update =
+        connection ->
+            executeSql(connection, "UPDATE stock SET quantity = quantity - 1 WHERE id = 1");
+
+    assertThat(runBranch(update)).containsExactly(false, true);
+    assertThat(runBranch(update)).containsExactly(true);
+    database.execute("UPDATE stock SET sku = 9 WHERE id = 1");
+    assertThat(runBranch(update)).as("with outdated marks").containsExactly(true, true);
+    assertThat(runBranch(update)).containsExactly(true);
+  }
+
   /** PostgreSQL sends the query for the row's key with the update, so it learns the key later. */
   @Test
   void requestOverlapsAnUpdateByUniqueKeyOnMysql() throws Exception {
