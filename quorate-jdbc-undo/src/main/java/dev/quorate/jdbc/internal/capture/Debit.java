@@ -29,8 +29,8 @@ public final class Debit {
   /** Equal for the executions of one plan that change the same row in the same direction. */
   public record Target(Plan.Write plan, Tuple values, boolean hasCredit) {}
 
-  /** The values by which executions select one row of {@code table}. */
-  public record Row(TableName table, Tuple values) {}
+  /** The values by which executions of one direction select one row of {@code table}. */
+  public record Row(TableName table, Tuple values, boolean hasCredit) {}
 
   private final ReservationPlan plan;
   private final Parameters parameters;

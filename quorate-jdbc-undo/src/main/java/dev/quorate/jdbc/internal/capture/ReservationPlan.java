@@ -95,7 +95,7 @@ final class ReservationPlan implements Plan.Write {
     List<Amount> amounts = capture.getBranch() == null ? null : evaluateBranchAmounts(parameters);
     Reservation reservation = null;
     if (amounts != null) {
-      capture.setDebitedRow(findRow(parameters));
+      capture.setDebitedRow(findRow(parameters, amounts));
       List<Tuple> images = needsRowImage(amounts) ? null : computeKeyImages(parameters);
       if (images == null && mayRead) {
         images = selector.previewRows(capture.beginWritePreview(table), parameters);
@@ -258,14 +258,16 @@ final class ReservationPlan implements Plan.Write {
   /** Returns null unless another branch's transaction could run this execution. */
   @Nullable Debit findDebit(Parameters parameters) throws SQLException {
     List<Amount> amounts = isCombinable ? evaluateBranchAmounts(parameters) : null;
-    Debit.Row row = amounts == null || !changesCounter(amounts) ? null : findRow(parameters);
+    Debit.Row row =
+        amounts == null || !changesCounter(amounts) ? null : findRow(parameters, amounts);
     return amounts == null || row == null
         ? null
         : new Debit(this, parameters, amounts, row.values());
   }
 
   /** Returns null unless {@code parameters} determine at most one row. */
-  private Debit.@Nullable Row findRow(Parameters parameters) throws SQLException {
+  private Debit.@Nullable Row findRow(Parameters parameters, List<Amount> amounts)
+      throws SQLException {
     if (!namesOneRow) {
       return null;
     }
@@ -277,7 +279,7 @@ final class ReservationPlan implements Plan.Write {
     }
     return values.contains(Parameters.UNKNOWN_VALUE)
         ? null
-        : new Debit.Row(table.getName(), new Tuple(values.toArray()));
+        : new Debit.Row(table.getName(), new Tuple(values.toArray()), hasCredit(amounts));
   }
 
   /** Reads the row that the statement would select, without a database lock. */

@@ -3,8 +3,6 @@ package dev.quorate.jdbc.internal.transaction;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.Debit.Row;
 import java.sql.SQLException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One step's use of the {@link FailedDebitQueues}. */
@@ -14,7 +12,8 @@ final class DebitPermit {
 
   private final FailedDebitQueues queues;
   private @Nullable Row row;
-  private @Nullable Semaphore queue;
+  private @Nullable PermitQueue queue;
+  private long sequence;
   private boolean isHeld;
 
   DebitPermit(FailedDebitQueues queues) {
@@ -25,9 +24,10 @@ final class DebitPermit {
   boolean tryAcquire(Capture predicted) {
     if (row == null) {
       row = predicted.getDebitedRow();
+      sequence = row == null ? 0 : queues.createSequence();
     }
     queue = row == null ? null : queues.findQueue(row);
-    isHeld = queue != null && !queue.hasQueuedThreads() && queue.tryAcquire();
+    isHeld = queue != null && queue.tryAcquire(sequence);
     return queue == null || isHeld;
   }
 
@@ -36,11 +36,11 @@ final class DebitPermit {
     while (queue != null && !isHeld && !Thread.currentThread().isInterrupted()) {
       wait.checkDeadline();
       PoolQueue.checkDeadline(branch.getContext());
-      Semaphore awaited = queue;
+      PermitQueue awaited = queue;
       wait.runWait(
           () -> {
             try {
-              isHeld = awaited.tryAcquire(WAIT_INTERVAL_MS, TimeUnit.MILLISECONDS);
+              isHeld = awaited.tryAcquire(sequence, WAIT_INTERVAL_MS);
             } catch (InterruptedException interruption) {
               Thread.currentThread().interrupt();
             }
@@ -66,7 +66,7 @@ final class DebitPermit {
 
   void releasePermit() {
     if (isHeld && queue != null) {
-      queue.release();
+      queue.releasePermit();
     }
     isHeld = false;
   }

@@ -304,6 +304,49 @@ final class FailedDebitTest extends UndecidedWriteTest {
   }
 
   @Test
+  void refundDoesNotQueueBehindTheBuyersOfASoldOutRow() throws SQLException {
+    database.execute(DEBIT);
+    beginWriter(DEBIT).commit();
+    wrapped.waitUntilSettled();
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (method.getName().equals("listMarkHolders")) {
+                resumption.join();
+              }
+              return invocation.call();
+            });
+    List<Thread> buyerThreads = new CopyOnWriteArrayList<>();
+    List<Thread> refundThreads = new CopyOnWriteArrayList<>();
+    List<CompletableFuture<Void>> writers = new ArrayList<>();
+    try {
+      for (int index = 0; index < 3; index++) {
+        writers.add(startWriter(DEBIT, buyerThreads));
+      }
+      createWait().until(() -> buyerThreads.stream().anyMatch(FailedDebitTest::awaitsPermit));
+      writers.add(
+          startWriter("UPDATE stock SET quantity = quantity + 1 WHERE id = 1", refundThreads));
+
+      // It is blocked by a buyer's database lock, or awaits the buyers' amounts.
+      createWait()
+          .until(
+              () ->
+                  refundThreads.stream()
+                      .anyMatch(
+                          thread ->
+                              isInMethod(thread, "attemptStep")
+                                  || isInMethod(thread, "awaitEarlierAmounts")));
+    } finally {
+      resumption.complete(true);
+    }
+    writers.forEach(CompletableFuture::join);
+
+    assertThat(readQuantities().get(0)).isEqualTo("1");
+  }
+
+  @Test
   void successfulDebitSendsOnlyItsAcquire() throws SQLException {
     List<String> requests = new CopyOnWriteArrayList<>();
     wrapped
@@ -343,9 +386,22 @@ final class FailedDebitTest extends UndecidedWriteTest {
     return buyer;
   }
 
+  private CompletableFuture<Void> startWriter(String sql, List<Thread> threads) {
+    return startReader(
+        Scope.GLOBAL,
+        connection -> {
+          threads.add(Thread.currentThread());
+          executeSql(connection, sql);
+        });
+  }
+
   private static boolean awaitsPermit(Thread thread) {
+    return isInMethod(thread, "awaitPermit");
+  }
+
+  private static boolean isInMethod(Thread thread, String methodName) {
     return Arrays.stream(thread.getStackTrace())
-        .anyMatch(frame -> frame.getMethodName().equals("awaitPermit"));
+        .anyMatch(frame -> frame.getMethodName().equals(methodName));
   }
 
   private static void buyItem(Connection connection, int purchaseId) throws SQLException {
