@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import dev.quorate.jdbc.internal.session.Parameters;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +40,11 @@ public final class RecentIndexValues {
     if (markedSlots.length == 0) {
       return;
     }
-    @Nullable Object[] values = table.createUnknownImage();
+    @Nullable Object[] values = new Object[Math.min(before.size(), after.size())];
+    Arrays.fill(values, Parameters.UNKNOWN_VALUE);
     boolean isStable = true;
     for (int slot : markedSlots) {
-      if (slot < Math.min(before.size(), after.size())) {
+      if (slot < values.length) {
         values[slot] = before.getValue(slot);
         isStable &= before.hasSameValue(after, slot);
       }

@@ -30,6 +30,7 @@ class DisjointReadTest extends EngineTest {
         "INSERT INTO purchase VALUES (3, 3, 0)",
         "DELETE FROM purchase WHERE id = 2");
 
+    countRequests(); // Only the first update requests its marks separately.
     int requestCount =
         countRequests(
             SqlCall.of("select * from customer where email=?", "ann"),
