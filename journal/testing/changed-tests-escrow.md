@@ -11,6 +11,7 @@ A credit of a reservable column no longer takes the write lock; see [escrow.md](
 | `RandomCounterTest` | Its first version passed with exclusive credits. It then gained a bound in a column and local increments, and a read may now show the first of two additions of a transaction that commits | A read is still compared with the commits that overlap it. The first oracle counted only net amounts, and rejected 2 of 8 runs of the new table |
 | `FailedDebitTest#buyersOfASoldOutRowQueueWithoutConnections` | It waits until at most three connections are borrowed, instead of asserting that at once | A thread enters the queue just before it returns its connection |
 | `CombinedDebitTest` | Its wait for blocked statements also recognizes a plain `UPDATE` | |
+| `DisjointReadTest#readsAddNoWaitFailureOrCoordinatorRequest` | One update precedes its two counts, because only a row's first update [requests its index marks separately](../decisions/hot-rows/exclusive-hold-time.md) | The same equality, now of one request instead of two |
 | The simulator | Up to half of the branches use a row with margins, so each seed has another history | |
 
 **Second reading.** The changes of `ReservationTest`, `AuditCheckTest`, `FailedDebitTest` and the oracle are as strict as commuting credits allow. The exclusive credit also protected a guard on a

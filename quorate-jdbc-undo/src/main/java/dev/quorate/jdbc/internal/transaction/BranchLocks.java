@@ -183,9 +183,21 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
    */
   void awaitEarlierAmounts(MarginConflictException conflict, Duration timeout) {
     EscrowEntry entry = conflict.getEntry();
-    AcquireResult result =
-        branch.acquire(
-            LockRequest.forEarlierAmounts(entry.getAmount(), conflict.approachesBound()), timeout);
+    AcquireResult result;
+    try {
+      result =
+          branch.acquire(
+              LockRequest.forEarlierAmounts(entry.getAmount(), conflict.approachesBound()),
+              timeout);
+    } catch (QuorateException refusal) {
+      // The request has only a hash of the counter.
+      throw refusal.getCode() == ErrorCode.LOCK_QUEUE_FULL
+          ? new QuorateException(
+              refusal.getCode(),
+              refusal.getMessage() + "; the row is " + entry.getRowKey(),
+              refusal)
+          : refusal;
+    }
     if (result.isGranted()) {
       entry.recordMargin(result.getMargin(0));
     }

@@ -4,8 +4,10 @@ import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.LockRequest;
+import dev.quorate.client.QuorateException;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.servers.Engine;
@@ -150,6 +152,30 @@ final class CommutingCreditTest extends UndecidedWriteTest {
         formatAddition(earlierAmount, earlierPredicate),
         formatAddition(amount, predicate),
         expectedKind);
+  }
+
+  @Test
+  void refusalOfAWaitNearTheBoundNamesTheRow() throws SQLException {
+    GlobalTransaction credit = beginWriter(formatAddition(30));
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (method.getName().equals("acquire")
+                  && arguments[0] instanceof LockRequest request
+                  && request.waitKind() != LockRequest.WaitKind.ORDINARY) {
+                throw new QuorateException(ErrorCode.LOCK_QUEUE_FULL, "the limit is 8");
+              }
+              return invocation.call();
+            });
+    GlobalTransaction debit = wrapped.beginTransaction();
+
+    SQLException refusal = catchSqlFailure(() -> wrapped.execute(debit, formatAddition(-120)));
+
+    assertThat(refusal.getSQLState()).isEqualTo("40001");
+    assertThat(refusal.getMessage()).containsPattern("the limit is 8; the row is .*stock/1");
+    credit.commit();
+    wrapped.rollBack(debit);
   }
 
   private void assertWaitKind(String earlierSql, String sql, LockRequest.WaitKind expectedKind)
