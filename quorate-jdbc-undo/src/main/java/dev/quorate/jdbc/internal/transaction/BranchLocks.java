@@ -70,6 +70,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final LockSet privateLocks = new LockSet();
 
   private boolean mayBeCovered;
+  private @Nullable Runnable waitListener;
 
   /**
    * Present if this branch has sent no request for locks that earlier branches hold (M5). Its
@@ -90,6 +91,17 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   TransactionContext getContext() {
     return context;
+  }
+
+  /** {@code listener} precedes each wait for other global transactions, in the waiting thread. */
+  void setWaitListener(Runnable listener) {
+    waitListener = listener;
+  }
+
+  void reportWait() {
+    if (waitListener != null) {
+      waitListener.run();
+    }
   }
 
   long getTransactionId() {

@@ -174,6 +174,9 @@ final class GlobalWait {
 
   /** Releases the connection, or takes a permit to keep it. Returns whether it took a permit. */
   private boolean prepareWait() throws SQLException {
+    if (conditions.getLocks() instanceof BranchLocks branch) {
+      branch.reportWait();
+    }
     if (!holder.isPinned()) {
       holder.releaseSession();
       return false;

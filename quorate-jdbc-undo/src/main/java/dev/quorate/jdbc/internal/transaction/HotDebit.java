@@ -39,7 +39,7 @@ public final class HotDebit {
 
   /** What the leader's transaction has done with a follower's debit. */
   enum Outcome {
-    /** The leader has ended without the row's lock, so the debit joins another group. */
+    /** The leader has ended or waits without the row's lock, so the debit joins another group. */
     NOT_TAKEN,
     NOT_APPLIED,
     COMMITTED,
@@ -100,6 +100,7 @@ public final class HotDebit {
   private List<HotDebit> followers = List.of();
   private boolean hasReturnedCount;
   private boolean hasSuccessor;
+  private boolean hasPermit;
 
   /** When it stopped waiting for the row's permit, or null while it does. */
   private volatile @Nullable Long startNanos = System.nanoTime();
@@ -168,6 +169,7 @@ public final class HotDebit {
       throws SQLException {
     branch = ownBranch;
     holder = ownHolder;
+    ownBranch.setWaitListener(this::releaseGroupAndPermit);
     Outcome result;
     do {
       outcome = new CompletableFuture<>();
@@ -185,16 +187,36 @@ public final class HotDebit {
 
   /** A debit that holds a connection must not wait for one that needs a connection. */
   private void runWithPermit(LocalTransaction transaction) throws SQLException {
-    HotRow hotRow = requireNonNull(row);
     startNanos = null;
-    boolean hasPermit = !hasConnection() && hotRow.acquirePermit(GROUP_TIMEOUT_MS);
+    hasPermit = !hasConnection() && requireNonNull(row).acquirePermit(GROUP_TIMEOUT_MS);
     startNanos = System.nanoTime();
     try {
       runPostponedStep(transaction, true);
     } finally {
-      if (hasPermit) {
-        hotRow.releasePermit();
-      }
+      releasePermit();
+    }
+  }
+
+  /** A transaction that this one awaits may itself await a follower, or a waiter for the permit. */
+  private void releaseGroupAndPermit() {
+    releaseGroup();
+    releasePermit();
+  }
+
+  private void releaseGroup() {
+    if (group != null) {
+      participant
+          .hotRows()
+          .takeFollowers(debit.getTarget(), group)
+          .forEach(follower -> follower.outcome.complete(Outcome.NOT_TAKEN));
+      group = null;
+    }
+  }
+
+  private void releasePermit() {
+    if (hasPermit) {
+      hasPermit = false;
+      requireNonNull(row).releasePermit();
     }
   }
 
@@ -263,11 +285,7 @@ public final class HotDebit {
 
   void recordTransactionEnd() {
     releaseFollowers(Outcome.NOT_APPLIED);
-    if (group != null) {
-      followers = participant.hotRows().takeFollowers(debit.getTarget(), group);
-      releaseFollowers(Outcome.NOT_TAKEN);
-      followers = List.of();
-    }
+    releaseGroup();
     postponedStep = null;
     debit.recordSuccessor(!hasSuccessor);
     participant.hotRows().removeDebit(debit.getTarget());

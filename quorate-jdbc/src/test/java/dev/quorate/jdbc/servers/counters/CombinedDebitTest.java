@@ -143,6 +143,42 @@ final class CombinedDebitTest {
         .containsExactly((STOCK + 1 + 2 + 8) + ",7");
   }
 
+  /** The awaited debit could itself await one of the leader's followers. */
+  @Test
+  void leaderThatAwaitsAnOppositeAmountDelaysNoOtherCredit() throws Exception {
+    GlobalTransaction debit = wrapped.beginTransaction();
+    wrapped.execute(debit, "UPDATE stock SET quantity = quantity - 16 WHERE id = 1");
+    List<Creditor> creditors = new ArrayList<>();
+    try (Connection holder = DriverManager.getConnection(database.getUrl())) {
+      holder.setAutoCommit(false);
+      Queries.executeSql(holder, "UPDATE stock SET quantity = 0");
+      for (int count = 1; count <= 2; count++) {
+        creditors.add(new Creditor());
+        waitForRowLockWaiters(count);
+      }
+      creditors.add(new Creditor());
+      createWait().until(() -> creditors.get(2).isInMethod("awaitOutcome"));
+      holder.commit();
+    }
+    createWait()
+        .until(() -> creditors.stream().allMatch(each -> each.isInMethod("awaitEarlierAmounts")));
+    database.execute("UPDATE stock SET quantity = 1000");
+
+    Creditor latest = new Creditor();
+    while (!latest.work.isDone()) {
+      assertThat(latest.isInMethod("awaitOutcome")).as("follows the waiting leader").isFalse();
+      Thread.sleep(1);
+    }
+
+    creditors.add(latest);
+    debit.commit();
+    for (Creditor creditor : creditors) {
+      creditor.work.join();
+      creditor.transaction.commit();
+    }
+    assertThat(database.queryRows("SELECT quantity FROM stock")).containsExactly("1004");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void safeTriggerFiresOnAnotherConnectionOnlyIfDeclared(boolean isCombinable) throws Exception {
@@ -481,6 +517,24 @@ final class CombinedDebitTest {
   private void assertSold(int expectedCount) throws SQLException {
     assertThat(database.queryRows("SELECT quantity, sold FROM stock"))
         .containsExactly((STOCK - expectedCount) + "," + expectedCount);
+  }
+
+  /** Starts a credit of 1 in autocommit mode. */
+  private final class Creditor {
+    final GlobalTransaction transaction = wrapped.beginTransaction();
+    final CompletableFuture<Thread> thread = new CompletableFuture<>();
+    final CompletableFuture<Void> work =
+        wrapped.runAsync(
+            transaction,
+            connection -> {
+              thread.complete(Thread.currentThread());
+              Queries.executeSql(
+                  connection, "UPDATE stock SET quantity = quantity + 1 WHERE id = 1");
+            });
+
+    boolean isInMethod(String methodName) {
+      return isInFrame(thread.join(), methodName);
+    }
   }
 
   private final class Buyer {
