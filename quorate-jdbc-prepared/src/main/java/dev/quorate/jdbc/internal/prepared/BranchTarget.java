@@ -313,7 +313,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       expiry =
           Timers.scheduleTask(
               context.getRemainingTime(), () -> abortWithReason("the transaction's timeout"));
-      borrowed.setAutoCommit(true);
+      PooledConnections.changeAutoCommit(borrowed, /* isAutoCommit= */ true);
       for (DriverCall setting : settings.values()) {
         setting.invokeOn(borrowed);
       }
@@ -414,7 +414,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
           database.dialect.rollBackBranch(borrowed, transactionId);
         }
         resetSession();
-        borrowed.setAutoCommit(database.isAutoCommitDefault);
+        PooledConnections.changeAutoCommit(borrowed, database.isAutoCommitDefault);
       } catch (SQLException | RuntimeException failure) {
         PooledConnections.evictConnection(borrowed);
         throw failure;

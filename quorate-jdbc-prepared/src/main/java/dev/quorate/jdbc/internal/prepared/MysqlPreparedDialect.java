@@ -43,10 +43,11 @@ final class MysqlPreparedDialect implements PreparedDialect {
   private static final Set<Integer> ENDED_ERRORS =
       Set.of(XAER_NOTA, XAER_RMFAIL, XA_RBROLLBACK, XA_RBTIMEOUT, XA_RBDEADLOCK);
 
+  /** The driver does not notice if the application turns autocommit off with SQL. */
   private static final String RESET_SQL =
       "SET SESSION innodb_lock_wait_timeout = @quorate_row_timeout,"
           + " SESSION lock_wait_timeout = @quorate_table_timeout,"
-          + " SESSION wait_timeout = @quorate_idle_timeout";
+          + " SESSION wait_timeout = @quorate_idle_timeout, SESSION autocommit = 1";
 
   private final CoreDialect core;
   private final GlobalIds ids;
@@ -143,7 +144,8 @@ final class MysqlPreparedDialect implements PreparedDialect {
   public void prepareBranch(Connection connection, long transactionId, long branchId)
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute(
+      // For execute, Connector/J would first ask the server whether the session is read-only.
+      statement.executeUpdate(
           "INSERT INTO "
               + WitnessTable.quoteName(core)
               + " VALUES ("

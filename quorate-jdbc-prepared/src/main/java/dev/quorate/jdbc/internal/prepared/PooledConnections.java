@@ -17,4 +17,11 @@ final class PooledConnections {
       // The pool has seen it.
     }
   }
+
+  /** Connector/J sends a statement for each {@code setAutoCommit}, also if nothing changes. */
+  static void changeAutoCommit(Connection connection, boolean isAutoCommit) throws SQLException {
+    if (connection.getAutoCommit() != isAutoCommit) {
+      connection.setAutoCommit(isAutoCommit);
+    }
+  }
 }

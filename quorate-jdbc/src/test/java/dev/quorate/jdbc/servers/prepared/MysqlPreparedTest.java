@@ -88,6 +88,34 @@ class MysqlPreparedTest {
     }
   }
 
+  @Test
+  void branchAddsSevenStatementsAndRestoresAutocommit() throws Exception {
+    String countSql = "SHOW SESSION STATUS LIKE 'Questions'";
+    try (PreparedInstance instance =
+        new PreparedInstance(url.replace("jdbc:mariadb:", "jdbc:mysql:"), name)) {
+      // A connection's first branch identifies the server, and an idle one is validated.
+      createWait()
+          .untilAsserted(
+              () -> {
+                GlobalTransaction transaction = instance.beginTransaction();
+                Connection driverConnection;
+                int startCount;
+                try (Connection pooled = instance.pool.getConnection()) {
+                  driverConnection = pooled.unwrap(Connection.class);
+                  startCount = Queries.queryRows(pooled, countSql, row -> row.getInt(2)).get(0);
+                }
+                instance.serveCall(transaction, "SET autocommit = 0");
+                transaction.commit();
+                try (Connection pooled = instance.pool.getConnection()) {
+                  assertThat(pooled.unwrap(Connection.class)).isSameAs(driverConnection);
+                  assertThat(Queries.queryRows(pooled, countSql, row -> row.getInt(2)))
+                      .containsExactly(startCount + 1 + 7 + 1);
+                  assertThat(Queries.queryString(pooled, "SELECT @@autocommit")).isEqualTo("1");
+                }
+              });
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"CREATE TABLE other (id INT)", "CALL commit_work()"})
   void implicitCommitIsRefusedByDatabase(String sql) throws Exception {

@@ -149,7 +149,7 @@ final class PreparedInstance implements AutoCloseable {
 
   private Object observeCall(Method method, Object[] arguments, Callable<Object> invocation)
       throws Exception {
-    if (method.getName().equals("execute") && arguments != null) {
+    if (method.getName().matches("execute(Update)?") && arguments != null) {
       return sqlInterceptor.interceptSql((String) arguments[0], invocation);
     } else if (method.getName().equals("prepareStatement")) {
       preparationListener.accept((String) arguments[0]);
