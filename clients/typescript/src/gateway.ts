@@ -1,9 +1,9 @@
-import http from "node:http";
-import https from "node:https";
-import { urlToHttpOptions } from "node:url";
+import net from "node:net";
+import tls from "node:tls";
+import { Connection, type HttpResponse } from "./connection.js";
 import { DuplicateTransactionError, QuorateError, TryRejectedError } from "./errors.js";
 
-/** The gateway closes an idle connection after 30 s, so the agent closes it earlier. */
+/** The gateway closes an idle connection after 30 s, so a request does not use an older one than this. */
 const IDLE_TIMEOUT_MS = 10_000;
 
 /** The gateway answers a request for the cluster within its own timeout, 5 s by default. */
@@ -12,58 +12,37 @@ export const REQUEST_TIMEOUT_MS = 15_000;
 /** The connections to the gateway. */
 export class Gateway {
   readonly #url: URL;
-  readonly #agent: http.Agent;
-  readonly #requestOptions: http.RequestOptions;
+  readonly #tlsOptions: tls.ConnectionOptions | undefined;
+  readonly #connections = new Set<Connection>();
+  /** The most recently used one is last. */
+  #idleConnections: Connection[] = [];
 
-  constructor(url: string, tls: https.AgentOptions | undefined) {
+  constructor(url: string, tlsOptions: tls.ConnectionOptions | undefined) {
     this.#url = new URL(url);
-    const options = { keepAlive: true, timeout: IDLE_TIMEOUT_MS };
-    this.#agent =
-      this.#url.protocol === "https:"
-        ? new https.Agent({ ...options, ...tls })
-        : new http.Agent(options);
-    const { hostname, port } = urlToHttpOptions(this.#url);
-    this.#requestOptions = { hostname, port, method: "POST", agent: this.#agent };
+    this.#tlsOptions = tlsOptions;
   }
 
   /** Fails with the gateway's code, or with UNAVAILABLE if it gives no response. */
   async postJson<T>(path: string, body: object, timeoutMs = REQUEST_TIMEOUT_MS): Promise<T> {
-    const bytes = Buffer.from(JSON.stringify(body));
-    const request = (this.#url.protocol === "https:" ? https : http).request({
-      ...this.#requestOptions,
-      path: `/v1/${path}`,
-      headers: { "Content-Type": "application/json" },
-    });
-    const timer = setTimeout(
-      () => request.destroy(new Error(`No response within ${String(timeoutMs)} ms`)),
-      timeoutMs,
-    );
-    let status: number | undefined;
+    const text = JSON.stringify(body);
+    const request =
+      `POST /v1/${path} HTTP/1.1\r\nHost: ${this.#url.host}\r\nContent-Type: application/json\r\n` +
+      `Content-Length: ${String(Buffer.byteLength(text))}\r\n\r\n${text}`;
+    let response: HttpResponse;
     let result: unknown;
     try {
-      const chunks: Buffer[] = [];
-      status = await new Promise<number | undefined>((resolve, reject) => {
-        request.on("error", reject).on("response", (response) => {
-          response
-            .on("data", (chunk: Buffer) => chunks.push(chunk))
-            .on("error", reject)
-            .on("end", () => {
-              resolve(response.statusCode);
-            });
-        });
-        request.end(bytes);
-      });
-      result = JSON.parse(Buffer.concat(chunks).toString());
+      const connection = this.#takeConnection();
+      response = await connection.sendRequest(request, timeoutMs);
+      this.#idleConnections.push(connection);
+      result = JSON.parse(response.body);
     } catch (cause) {
       throw new QuorateError(
         "UNAVAILABLE",
         `The gateway at ${this.#url.origin} did not answer: ${String(cause)}`,
         { cause },
       );
-    } finally {
-      clearTimeout(timer);
     }
-    if (status === 200) {
+    if (response.status === 200) {
       return result as T;
     }
     const { code, message, transactionId } = result as {
@@ -78,6 +57,36 @@ export class Gateway {
   }
 
   close(): void {
-    this.#agent.destroy();
+    for (const connection of this.#connections) {
+      connection.close();
+    }
+  }
+
+  #takeConnection(): Connection {
+    for (let idle = this.#idleConnections.pop(); idle; idle = this.#idleConnections.pop()) {
+      if (idle.isOpen() && performance.now() - idle.idleSinceMs < IDLE_TIMEOUT_MS) {
+        return idle;
+      }
+      idle.close();
+    }
+    const connection: Connection = new Connection(this.#openSocket(), () => {
+      this.#connections.delete(connection);
+      this.#idleConnections = this.#idleConnections.filter((idle) => idle !== connection);
+    });
+    this.#connections.add(connection);
+    return connection;
+  }
+
+  #openSocket(): net.Socket {
+    const host = this.#url.hostname.replace(/^\[|\]$/g, "");
+    if (this.#url.protocol !== "https:") {
+      return net.connect({ host, port: Number(this.#url.port || 80) });
+    }
+    return tls.connect({
+      ...(net.isIP(host) === 0 && { servername: host }),
+      ...this.#tlsOptions,
+      host,
+      port: Number(this.#url.port || 443),
+    });
   }
 }

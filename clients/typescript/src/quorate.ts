@@ -1,7 +1,7 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import type { IncomingMessage } from "node:http";
-import type { AgentOptions } from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { ConnectionOptions } from "node:tls";
 import type { Action } from "./actions.js";
 import { createDatabase, type Database } from "./database.js";
 import { OutcomeUnknownError, QuorateError, RolledBackError } from "./errors.js";
@@ -27,7 +27,7 @@ export interface QuorateOptions extends Hosts {
   /** The default is http://127.0.0.1:7460. */
   gatewayUrl?: string;
   /** The `ca`, `cert` and `key` for a gateway with TLS. */
-  gatewayTls?: AgentOptions;
+  gatewayTls?: ConnectionOptions;
   /** How long a commit without an answer is repeated. The default is 10,000. */
   commitRetryMs?: number;
 }
