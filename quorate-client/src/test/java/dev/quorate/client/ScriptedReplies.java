@@ -2,6 +2,7 @@ package dev.quorate.client;
 
 import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.ArrivalIndex;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -68,7 +69,12 @@ public final class ScriptedReplies {
       return batch.addWaitingRequestIds(requests.getOutcomeQueries(0).getRequestId()).build();
     }
     if (arrivalIndex != 0 && requests.getAcquiresCount() > 0) {
-      return batch.putArrivalIndexes(requests.getAcquires(0).getRequestId(), arrivalIndex).build();
+      return batch
+          .addArrivalIndexes(
+              ArrivalIndex.newBuilder()
+                  .setRequestId(requests.getAcquires(0).getRequestId())
+                  .setIndex(arrivalIndex))
+          .build();
     }
     boolean isPing = requests.getSerializedSize() == 0;
     return isPing || batch.getRepliesCount() + batch.getSucceededRequestIdsCount() > 0

@@ -11,9 +11,12 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,6 +105,36 @@ class ImpliedVoteTest {
   }
 
   @Test
+  void manyHeldVotesAreRelayedLate() {
+    List<Call> votes = sendVotesOfOtherTransaction(stock);
+
+    cluster.runFor(1_000);
+    assertThat(votes.stream().filter(Call::isAnswered).count()).isBetween(64L, 4 * 64L);
+    cluster.runFor(520);
+
+    assertThat(votes).allMatch(Call::isAnswered);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "1, true"})
+  void commitThatImpliesNoVoteGetsItAheadOfOtherHeldVotes(int groupId, boolean replacesHomeLeader)
+      throws IOException {
+    TestInstance instance = cluster.connectInstance(groupId);
+    sendVotesOfOtherTransaction(instance);
+    acquireKeys(instance, FIRST_ID);
+    sendVote(instance, FIRST_ID, Vote.PREPARED_IMPLIED);
+
+    assertThat(sendCommit(1, /* impliedIdSum= */ 0).isAnswered()).isFalse();
+    if (replacesHomeLeader) {
+      cluster.replaceLeader(0);
+    }
+    cluster.runFor(270);
+
+    assertThat(cluster.connectToHome().queryOutcome(transactionId).getStatus())
+        .isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
   void equalCountDoesNotImplyTheVoteOfAnotherBranch() {
     acquireKeys(stock, FIRST_ID);
 
@@ -178,14 +211,29 @@ class ImpliedVoteTest {
     }
   }
 
+  /** Returns more held votes than a leader relays early. */
+  private List<Call> sendVotesOfOtherTransaction(TestInstance instance) {
+    long otherId = cluster.begin();
+    List<Call> votes = new ArrayList<>();
+    for (long branchId = 4; branchId <= 4 * 500; branchId += 4) {
+      instance.acquire(instance.createAcquire(otherId).setBranchId(branchId));
+      votes.add(sendVote(instance, otherId, branchId, Vote.PREPARED_IMPLIED));
+    }
+    return votes;
+  }
+
   private Call sendVote(TestInstance instance, long branchId, Vote vote) {
+    return sendVote(instance, transactionId, branchId, vote);
+  }
+
+  private static Call sendVote(TestInstance instance, long votedId, long branchId, Vote vote) {
     return instance.call(
         (batch, id) ->
             batch
                 .addVotesBuilder()
                 .setRequestId(id)
                 .setResourceId(instance.resource.computeId())
-                .setTransactionId(transactionId)
+                .setTransactionId(votedId)
                 .setBranchId(branchId)
                 .setVote(vote));
   }

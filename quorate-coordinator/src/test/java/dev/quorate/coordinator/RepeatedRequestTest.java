@@ -7,6 +7,7 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.ArrivalIndex;
 import dev.quorate.protocol.wire.CheckLocksRequest;
 import dev.quorate.protocol.wire.Read;
 import dev.quorate.protocol.wire.ReadResult;
@@ -271,7 +272,10 @@ class RepeatedRequestTest {
   }
 
   private long getLastArrivalIndex() {
-    return stock.lastFrame.getArrivalIndexesMap().values().stream().findAny().orElse(0L);
+    return stock.lastFrame.getArrivalIndexesList().stream()
+        .map(ArrivalIndex::getIndex)
+        .findAny()
+        .orElse(0L);
   }
 
   private void reconnect(boolean isFailover) {

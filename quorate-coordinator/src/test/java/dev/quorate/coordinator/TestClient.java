@@ -105,7 +105,7 @@ class TestClient implements ClientConnection {
       return;
     }
     lastFrame = batch;
-    batch.getDeclarationSetsMap().values().forEach(set -> declarations = set);
+    batch.getDeclarationSetsList().forEach(entry -> declarations = entry.getDeclarations());
     batch.getRepliesList().forEach(reply -> recordReply(reply.getRequestId(), reply));
     batch.getSucceededRequestIdsList().forEach(id -> recordReply(id, Reply.getDefaultInstance()));
   }

@@ -157,8 +157,9 @@ public final class DiagnosticLog {
         branchSteps.findRecords(ids, MAX_FOUND_RECORD_COUNT).reversed());
   }
 
+  /** Prefers the latest member, because a busy leader may still hold the votes of earlier ones. */
   private static long findUnvotedResourceId(Transaction transaction) {
-    for (int index = 0; index < transaction.getMemberCount(); index++) {
+    for (int index = transaction.getMemberCount() - 1; index >= 0; index--) {
       Member member = transaction.getMember(index);
       if (!member.hasVoted()) {
         return member.resourceId();

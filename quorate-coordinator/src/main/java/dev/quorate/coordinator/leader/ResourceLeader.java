@@ -98,6 +98,9 @@ final class ResourceLeader implements ResourceObserver {
     if (message.getProgressQueriesCount() + message.getProgressReportsCount() > 0) {
       priorityQueries.handleMessage(message);
     }
+    for (int index = 0; index < message.getClosingTransactionIdsCount(); index++) {
+      votes.handleClosingTransaction(message.getClosingTransactionIds(index));
+    }
     for (int index = 0; index < message.getProbesCount(); index++) {
       deadlockDetector.handleProbe(message.getProbes(index));
     }

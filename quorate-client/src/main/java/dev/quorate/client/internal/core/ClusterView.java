@@ -10,7 +10,10 @@ import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.GroupRoute;
+import dev.quorate.protocol.wire.MinCheckpoint;
 import dev.quorate.protocol.wire.NodeAddress;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.ResourceDeclarations;
 import dev.quorate.protocol.wire.ResourceOwner;
 import dev.quorate.protocol.wire.Topology;
 import dev.quorate.protocol.wire.Welcome;
@@ -161,9 +164,16 @@ final class ClusterView {
     return resourcesById.computeIfAbsent(resourceId, absent -> new ResourceView());
   }
 
-  void putMinCheckpoints(Map<Long, Long> checkpointsByResourceId) {
-    checkpointsByResourceId.forEach(
-        (resourceId, checkpoint) -> getResource(resourceId).minCheckpoint = checkpoint);
+  /** Stores the checkpoints and the declarations that {@code replies} announces. */
+  void updateResources(ReplyBatch replies) {
+    for (int index = 0; index < replies.getMinCheckpointsCount(); index++) {
+      MinCheckpoint entry = replies.getMinCheckpoints(index);
+      getResource(entry.getResourceId()).minCheckpoint = entry.getCheckpoint();
+    }
+    for (int index = 0; index < replies.getDeclarationSetsCount(); index++) {
+      ResourceDeclarations entry = replies.getDeclarationSets(index);
+      putDeclarations(entry.getResourceId(), entry.getDeclarations());
+    }
   }
 
   LoggedDeclarations getDeclarations(long resourceId) {

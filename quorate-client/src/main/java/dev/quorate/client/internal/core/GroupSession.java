@@ -8,6 +8,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.Timeouts;
+import dev.quorate.protocol.wire.ArrivalIndex;
 import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -286,8 +287,7 @@ final class GroupSession implements LeaderTracker.Listener {
     if (replies.hasTopology()) {
       view.updateTopology(replies.getTopology());
     }
-    view.putMinCheckpoints(replies.getMinCheckpointsMap());
-    replies.getDeclarationSetsMap().forEach(view::putDeclarations);
+    view.updateResources(replies);
     isAcknowledgementInFlight = false;
     leaderQueueDelayMs = replies.getQueueDelayMs();
     branchWindow.setSlowLogLatencyMs(replies.getSlowLogLatencyMs());
@@ -301,15 +301,15 @@ final class GroupSession implements LeaderTracker.Listener {
       Reply reply = replies.getReplies(index);
       completeCall(reply.getRequestId(), reply, nowNanos);
     }
-    replies.getArrivalIndexesMap().forEach(this::recordArrivalIndex);
+    replies.getArrivalIndexesList().forEach(this::recordArrivalIndex);
     replies.getWaitingRequestIdsList().forEach(pacer::recordWait);
     scheduleFlush();
   }
 
-  private void recordArrivalIndex(long requestId, long index) {
-    Call call = sentCalls.findCall(requestId);
+  private void recordArrivalIndex(ArrivalIndex arrival) {
+    Call call = sentCalls.findCall(arrival.getRequestId());
     if (call != null) {
-      call.setFirstArrivalIndex(index);
+      call.setFirstArrivalIndex(arrival.getIndex());
     }
   }
 

@@ -13,10 +13,10 @@ import dev.quorate.coordinator.format.Acknowledgement;
 import dev.quorate.coordinator.format.CongestionReport;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.coordinator.format.RedirectedResolve;
 import dev.quorate.coordinator.home.EnlistmentResult;
 import dev.quorate.protocol.CongestionMeter;
 import dev.quorate.protocol.Timeouts;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * replicated state.
  */
 public final class GroupChannel {
-  private static final int MAX_IN_FLIGHT_COUNT = RecentDeliveries.CAPACITY;
+  private static final int MAX_IN_FLIGHT_COUNT = 32;
   private static final int MAX_COMMANDS_PER_DELIVERY = 1_024;
 
   /** Keeps a message with all deliveries in flight below the size limit of a frame. */
@@ -47,14 +47,20 @@ public final class GroupChannel {
   private final GroupRuntime runtime;
   private final Consumer<GroupChannel> onActive;
   private final ResolveRepeater repeater;
-  private final WordWriter enlistments = new WordWriter();
-  private final WordWriter votes = new WordWriter();
-  private final WordWriter resolves = new WordWriter();
-  private Batch openBatch = new Batch();
-  private final ArrayDeque<Sealed> queued = new ArrayDeque<>();
-  private final List<Sealed> inFlight = new ArrayList<>();
   private final RecentDeliveries receivedDeliveries = new RecentDeliveries();
   private final CongestionMeter branchMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
+  private @Nullable Batch openBatch;
+
+  /**
+   * The unanswered deliveries, oldest first: those in flight, and then the queued ones. They are
+   * linked, because a channel is rarely in the cache, and each collection would be two more misses.
+   */
+  private @Nullable Sealed oldest;
+
+  private @Nullable Sealed firstQueued;
+  private @Nullable Sealed newest;
+  private int inFlightCount;
+  private int queuedCount;
   private GroupMessage.@Nullable Builder message;
   private long nextSequence;
   private long retransmitMs;
@@ -73,8 +79,11 @@ public final class GroupChannel {
     LATE
   }
 
-  /** The callbacks of one delivery's commands, in their order. */
+  /** One delivery's commands, and their callbacks in the same order. */
   private static final class Batch {
+    final WordWriter enlistments = new WordWriter();
+    final WordWriter votes = new WordWriter();
+    final WordWriter resolves = new WordWriter();
     final List<Consumer<EnlistmentResult>> enlistmentCallbacks = new ArrayList<>();
     final List<Consumer<VoteResult>> voteCallbacks = new ArrayList<>();
     final List<Runnable> resolveCallbacks = new ArrayList<>();
@@ -88,7 +97,18 @@ public final class GroupChannel {
     void repeatResolve(Resolve outcome, Runnable onLogged, int groupId);
   }
 
-  private record Sealed(Delivery delivery, Batch batch) {}
+  private static final class Sealed {
+    final long sequence;
+    final Delivery delivery;
+    final Batch batch;
+    @Nullable Sealed next;
+
+    Sealed(Delivery delivery, Batch batch) {
+      this.sequence = delivery.getSequence();
+      this.delivery = delivery;
+      this.batch = batch;
+    }
+  }
 
   GroupChannel(
       int sourceGroupId,
@@ -107,19 +127,19 @@ public final class GroupChannel {
 
   public void sendEnlistment(Enlistment enlistment, Consumer<EnlistmentResult> onResult) {
     Batch batch = addCommand();
-    enlistment.writeTo(enlistments);
+    enlistment.writeTo(batch.enlistments);
     batch.enlistmentCallbacks.add(onResult);
   }
 
   public void sendVote(BranchVote vote, Consumer<VoteResult> onResult) {
     Batch batch = addCommand();
-    vote.writeTo(votes);
+    vote.writeTo(batch.votes);
     batch.voteCallbacks.add(onResult);
   }
 
   public void sendResolve(Resolve outcome, Runnable onLogged) {
     Batch batch = addCommand();
-    outcome.writeTo(resolves);
+    outcome.writeTo(batch.resolves);
     batch.resolvedBranchCount +=
         outcome.preparedBranchIds().length + outcome.unvotedBranchIds().length;
     batch.resolveCallbacks.add(onLogged);
@@ -155,7 +175,7 @@ public final class GroupChannel {
 
   /** Returns whether so much awaits the target that requests which add more should be refused. */
   public boolean isFull() {
-    return queued.size() >= MAX_QUEUED_DELIVERY_COUNT;
+    return queuedCount >= MAX_QUEUED_DELIVERY_COUNT;
   }
 
   /** Notes the term of a message from the target. Returns whether it has a new leader. */
@@ -175,17 +195,17 @@ public final class GroupChannel {
    * journal/decisions/coordinator/delivery-retransmission.md.
    */
   public boolean receiveDelivery(Delivery delivery) {
-    RecentDeliveries.Receipt receipt = receivedDeliveries.findReceipt(delivery);
-    if (receipt == null) {
-      receivedDeliveries.recordReceipt(delivery, null);
-    } else if (receipt.acknowledgement() != null) {
-      getMessage().addAcknowledgements(receipt.acknowledgement());
+    if (receivedDeliveries.tryAddDelivery(delivery)) {
+      return true;
     }
-    return receipt == null;
+    if (receivedDeliveries.findAnswer(delivery) instanceof Acknowledgement acknowledgement) {
+      getMessage().addAcknowledgements(acknowledgement);
+    }
+    return false;
   }
 
   public void sendAcknowledgement(Delivery delivery, Acknowledgement acknowledgement) {
-    receivedDeliveries.recordReceipt(delivery, acknowledgement);
+    receivedDeliveries.recordAnswer(delivery, acknowledgement);
     // No request waits for the acknowledgement of a vote or an outcome.
     (delivery.getEnlistments().isEmpty() ? getDeferrableMessage() : getMessage())
         .addAcknowledgements(acknowledgement);
@@ -196,34 +216,43 @@ public final class GroupChannel {
     if (acknowledgement.getDeliveryTerm() != term) {
       return;
     }
-    for (int index = 0; index < inFlight.size(); index++) {
-      if (inFlight.get(index).delivery().getSequence() == acknowledgement.getDeliverySequence()) {
-        // Only the oldest delivery restarts the timeout, so a lost one is not overlooked.
-        if (index == 0 && retransmitMs != 0) {
-          retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
-        }
-        Sealed answered = inFlight.remove(index);
-        if (acknowledgement.getRedirectedResolvesCount() > 0) {
-          repeatRedirectedResolves(answered, acknowledgement);
-        }
-        runCallbacks(answered.batch(), acknowledgement);
-        return;
-      }
+    Sealed previous = null;
+    Sealed answered = oldest;
+    while (answered != null && answered.sequence != acknowledgement.getDeliverySequence()) {
+      previous = answered;
+      answered = answered.next;
     }
+    if (answered == null || (firstQueued != null && answered.sequence >= firstQueued.sequence)) {
+      return;
+    }
+    // Only the oldest delivery restarts the timeout, so a lost one is not overlooked.
+    if (previous == null && retransmitMs != 0) {
+      retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
+    }
+    removeInFlight(previous, answered);
+    if (acknowledgement.getRedirectedResolvesCount() > 0) {
+      repeatRedirectedResolves(answered, acknowledgement);
+    }
+    runCallbacks(answered.batch, acknowledgement);
   }
 
   /** Sends what is due. Returns true if the channel is now idle and needs no further flush. */
   boolean flush(long nowMs, int targetDelayMs) {
-    if (inFlight.isEmpty() || nowMs >= retransmitMs) {
+    if (inFlightCount == 0 || nowMs >= retransmitMs) {
       retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
-      inFlight.forEach(sent -> getMessage().addDeliveries(sent.delivery()));
+      Sealed sent = oldest;
+      for (int count = 0; count < inFlightCount && sent != null; count++, sent = sent.next) {
+        getMessage().addDeliveries(sent.delivery);
+      }
     }
-    if (openBatch.commandCount > 0 && inFlight.size() + queued.size() < MAX_IN_FLIGHT_COUNT) {
-      sealBatch();
+    if (openBatch != null && inFlightCount + queuedCount < MAX_IN_FLIGHT_COUNT) {
+      sealBatch(openBatch);
     }
-    while (!queued.isEmpty() && inFlight.size() < MAX_IN_FLIGHT_COUNT) {
-      inFlight.add(queued.remove());
-      getMessage().addDeliveries(inFlight.getLast().delivery());
+    while (inFlightCount < MAX_IN_FLIGHT_COUNT && firstQueued instanceof Sealed queued) {
+      firstQueued = queued.next;
+      queuedCount--;
+      inFlightCount++;
+      getMessage().addDeliveries(queued.delivery);
     }
     if (branchMeter.getSampleCount() > 0 && nowMs >= nextReportMs) {
       getDeferrableMessage(); // Not every lock request causes a message (R1, M3).
@@ -245,32 +274,57 @@ public final class GroupChannel {
       message = null;
       isMessageUrgent = false;
     }
-    isActive = !inFlight.isEmpty() || branchMeter.getSampleCount() > 0;
+    isActive = inFlightCount > 0 || branchMeter.getSampleCount() > 0;
     return !isActive;
   }
 
   private Batch addCommand() {
-    if (openBatch.commandCount == MAX_COMMANDS_PER_DELIVERY
-        || openBatch.resolvedBranchCount >= MAX_BRANCH_IDS_PER_DELIVERY) {
-      sealBatch();
+    if (openBatch != null
+        && (openBatch.commandCount == MAX_COMMANDS_PER_DELIVERY
+            || openBatch.resolvedBranchCount >= MAX_BRANCH_IDS_PER_DELIVERY)) {
+      sealBatch(openBatch);
     }
-    openBatch.commandCount++;
+    Batch batch = openBatch == null ? new Batch() : openBatch;
+    openBatch = batch;
+    batch.commandCount++;
     activate();
-    return openBatch;
+    return batch;
   }
 
-  private void sealBatch() {
+  private void sealBatch(Batch batch) {
     Delivery delivery =
         Delivery.newBuilder()
             .setSourceGroupId(sourceGroupId)
             .setSourceTerm(term)
             .setSequence(nextSequence++)
-            .setEnlistments(enlistments.takeWords())
-            .setVotes(votes.takeWords())
-            .setResolves(resolves.takeWords())
+            .setEnlistments(batch.enlistments.takeWords())
+            .setVotes(batch.votes.takeWords())
+            .setResolves(batch.resolves.takeWords())
             .build();
-    queued.add(new Sealed(delivery, openBatch));
-    openBatch = new Batch();
+    Sealed sealed = new Sealed(delivery, batch);
+    if (newest == null) {
+      oldest = sealed;
+    } else {
+      newest.next = sealed;
+    }
+    newest = sealed;
+    if (queuedCount++ == 0) {
+      firstQueued = sealed;
+    }
+    openBatch = null;
+  }
+
+  private void removeInFlight(@Nullable Sealed previous, Sealed answered) {
+    if (previous == null) {
+      oldest = answered.next;
+    } else {
+      previous.next = answered.next;
+    }
+    if (answered.next == null) {
+      newest = previous;
+    }
+    answered.next = null; // Otherwise a promoted delivery would keep all later ones alive.
+    inFlightCount--;
   }
 
   private void activate() {
@@ -282,13 +336,15 @@ public final class GroupChannel {
 
   /** Takes their callbacks out of the batch. */
   private void repeatRedirectedResolves(Sealed answered, Acknowledgement acknowledgement) {
-    WordReader outcomes = new WordReader(answered.delivery().getResolves());
-    for (int index = 0; outcomes.hasNext(); index++) {
-      Resolve outcome = Resolve.readFrom(outcomes);
-      if (acknowledgement.getRedirectedResolvesMap().get(index) instanceof Integer groupId) {
-        repeater.repeatResolve(
-            outcome, answered.batch().resolveCallbacks.set(index, () -> {}), groupId);
-      }
+    List<Resolve> outcomes = new ArrayList<>();
+    for (WordReader words = new WordReader(answered.delivery.getResolves()); words.hasNext(); ) {
+      outcomes.add(Resolve.readFrom(words));
+    }
+    for (RedirectedResolve redirected : acknowledgement.getRedirectedResolvesList()) {
+      repeater.repeatResolve(
+          outcomes.get(redirected.getIndex()),
+          answered.batch.resolveCallbacks.set(redirected.getIndex(), () -> {}),
+          redirected.getGroupId());
     }
   }
 

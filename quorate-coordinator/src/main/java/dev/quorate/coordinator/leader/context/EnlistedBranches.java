@@ -6,6 +6,7 @@ import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,8 @@ public final class EnlistedBranches {
 
     private long voteRequestId;
 
-    /** When the held vote is relayed. */
-    public long relayMs;
+    /** When the held vote arrived. */
+    public long voteMs;
 
     private @Nullable Entry next;
 
@@ -100,6 +101,16 @@ public final class EnlistedBranches {
 
   public @Nullable Entry findBranch(long resourceId, long transactionId, long branchId) {
     return findBranch(entriesByTransactionId.get(transactionId), resourceId, branchId);
+  }
+
+  public List<Entry> listBranches(long transactionId) {
+    List<Entry> entries = new ArrayList<>();
+    for (Entry entry = entriesByTransactionId.get(transactionId);
+        entry != null;
+        entry = entry.next) {
+      entries.add(entry);
+    }
+    return entries;
   }
 
   /** Returns the branch's entry, which is not accepted if it is new. */

@@ -5,6 +5,7 @@ import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Acknowledgement;
 import dev.quorate.coordinator.format.Delivery;
+import dev.quorate.coordinator.format.RedirectedResolve;
 import dev.quorate.coordinator.home.EnlistmentResult;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.Request;
@@ -76,7 +77,8 @@ public final class DeliveryReceiver implements DeliveryObserver {
 
   @Override
   public void onResolveRedirected(int resolveIndex, int groupId) {
-    acknowledgement.putRedirectedResolves(resolveIndex, groupId);
+    acknowledgement.addRedirectedResolves(
+        RedirectedResolve.newBuilder().setIndex(resolveIndex).setGroupId(groupId));
   }
 
   @Override

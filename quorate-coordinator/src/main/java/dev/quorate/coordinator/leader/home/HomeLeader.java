@@ -43,6 +43,7 @@ public final class HomeLeader implements HomeObserver {
   private final MemberScan scan;
   private final BeginAdmission admission;
   private final KeyedBegins keyedBegins;
+  private final VoteRequests voteRequests;
   private final Long2ObjectMap<List<Request>> commitsAwaitingVotes =
       new Long2ObjectOpenHashMap<>(256);
   private final DeadlineQueue deadlines = new DeadlineQueue();
@@ -64,6 +65,7 @@ public final class HomeLeader implements HomeObserver {
     this.outcomeSender = new OutcomeSender(context);
     this.scan = new MemberScan(context, outcomeSender);
     this.admission = new BeginAdmission(context, this::proposeBegin);
+    this.voteRequests = new VoteRequests(context);
     this.keyedBegins =
         new KeyedBegins(
             context,
@@ -81,6 +83,8 @@ public final class HomeLeader implements HomeObserver {
       }
       if (transaction.getPhase() == Transaction.Phase.COMMITTING) {
         onCommitSaved(transaction);
+      } else if (transaction.getPhase() == Transaction.Phase.CLOSING) {
+        voteRequests.addClosingTransaction(transaction.getId());
       }
     }
   }
@@ -243,6 +247,7 @@ public final class HomeLeader implements HomeObserver {
             .setOutcomeRetentionMs(context.settings.outcomeRetention().toMillis());
       }
     }
+    voteRequests.flush();
     keyedBegins.expireWaiters();
     admission.flush();
     scan.flush();
@@ -357,6 +362,7 @@ public final class HomeLeader implements HomeObserver {
       if (transaction.getPhase() == Transaction.Phase.CLOSING) {
         request.session().stopAwaitingReply(request.id());
         deadlines.add(transactionId, transaction.getDeadlineMs());
+        voteRequests.addClosingTransaction(transactionId);
       }
     } else {
       replyWithOutcome(request, transactionId);

@@ -28,14 +28,27 @@ import org.jspecify.annotations.Nullable;
  * <p>A vote that the commit request implies is held instead, until the outcome arrives (M4).
  */
 public final class VoteRelay {
-  /** A commit whose receipts do not match its members waits this long for the held votes. */
-  private static final long MAX_HOLD_MS = Timeouts.SILENCE_MS;
+  /** A vote that is held this long is relayed, so that its home group can diagnose a delay. */
+  private static final long MIN_HOLD_MS = Timeouts.SILENCE_MS;
+
+  /**
+   * In an overload every transaction is slow, and relaying all votes would add to the load. So only
+   * so many are relayed early per {@link #MIN_HOLD_MS}. See
+   * journal/decisions/runtime/many-groups.md.
+   */
+  private static final int MAX_EARLY_RELAY_COUNT = 64;
+
+  /** It is below the time for which a closing client waits for its votes. */
+  private static final long MAX_HOLD_MS = 1_500;
 
   private final LeaderContext context;
   private final AttachedResources resources;
 
   /** In the order of their votes. */
   private final ArrayDeque<EnlistedBranches.Entry> holdingBranches = new ArrayDeque<>();
+
+  private int earlyRelayCount;
+  private long earlyRelayResetMs;
 
   public VoteRelay(LeaderContext context, AttachedResources resources) {
     this.context = context;
@@ -87,15 +100,36 @@ public final class VoteRelay {
 
   /** Relays the held votes that no outcome has ended in time. */
   public void flush() {
+    if (context.nowMs >= earlyRelayResetMs) {
+      earlyRelayResetMs = context.nowMs + MIN_HOLD_MS;
+      earlyRelayCount = 0;
+    }
     while (holdingBranches.peek() instanceof EnlistedBranches.Entry branch
-        && (!branch.hasHeldVote() || branch.relayMs <= context.nowMs)) {
+        && (!branch.hasHeldVote() || tryStartRelay(context.nowMs - branch.voteMs))) {
       holdingBranches.remove();
-      if (branch.takeHeldVote() instanceof Request request) {
-        relayVote(
-            request,
-            branch.resourceId,
-            new BranchVote(branch.transactionId, branch.branchId, Vote.PREPARED_IMPLIED));
-      }
+      relayHeldVote(branch);
+    }
+  }
+
+  /** Relays the held votes of a transaction whose commit request does not imply them. */
+  public void handleClosingTransaction(long transactionId) {
+    context.enlistedBranches.listBranches(transactionId).forEach(this::relayHeldVote);
+  }
+
+  private boolean tryStartRelay(long heldMs) {
+    if (heldMs >= MIN_HOLD_MS && earlyRelayCount < MAX_EARLY_RELAY_COUNT) {
+      earlyRelayCount++;
+      return true;
+    }
+    return heldMs >= MAX_HOLD_MS;
+  }
+
+  private void relayHeldVote(EnlistedBranches.Entry branch) {
+    if (branch.takeHeldVote() instanceof Request request) {
+      relayVote(
+          request,
+          branch.resourceId,
+          new BranchVote(branch.transactionId, branch.branchId, Vote.PREPARED_IMPLIED));
     }
   }
 
@@ -105,7 +139,7 @@ public final class VoteRelay {
       return false;
     }
     branch.holdVote(request);
-    branch.relayMs = context.nowMs + MAX_HOLD_MS;
+    branch.voteMs = context.nowMs;
     holdingBranches.add(branch);
     return true;
   }

@@ -3,11 +3,14 @@ package dev.quorate.coordinator.leader.session;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.wire.ArrivalIndex;
 import dev.quorate.protocol.wire.DeclarationSet;
 import dev.quorate.protocol.wire.LogPosition;
+import dev.quorate.protocol.wire.MinCheckpoint;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.ResourceDeclarations;
 import dev.quorate.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -111,7 +114,8 @@ public final class ClientSession {
   }
 
   public void reportArrivalIndex(long requestId, long index) {
-    getReplies().putArrivalIndexes(requestId, index);
+    getReplies()
+        .addArrivalIndexes(ArrivalIndex.newBuilder().setRequestId(requestId).setIndex(index));
     countReply();
     sendRepliesIfAny();
   }
@@ -121,13 +125,26 @@ public final class ClientSession {
     if (resourceId != checkpointResourceId || checkpoint != minCheckpoint) {
       checkpointResourceId = resourceId;
       minCheckpoint = checkpoint;
-      getReplies().putMinCheckpoints(resourceId, checkpoint);
+      ReplyBatch.Builder frame = getReplies();
+      MinCheckpoint entry =
+          MinCheckpoint.newBuilder().setResourceId(resourceId).setCheckpoint(checkpoint).build();
+      for (int index = 0; index < frame.getMinCheckpointsCount(); index++) {
+        if (frame.getMinCheckpoints(index).getResourceId() == resourceId) {
+          frame.setMinCheckpoints(index, entry);
+          return;
+        }
+      }
+      frame.addMinCheckpoints(entry);
     }
   }
 
   /** Sends a resource's declarations, no later than any reply that is added afterwards (D2). */
   public void sendDeclarations(long resourceId, DeclarationSet declarations) {
-    getReplies().putDeclarationSets(resourceId, declarations);
+    getReplies()
+        .addDeclarationSets(
+            ResourceDeclarations.newBuilder()
+                .setResourceId(resourceId)
+                .setDeclarations(declarations));
     orderBytes += declarations.getSerializedSize();
     countReply();
     scheduleSend();
@@ -230,6 +247,9 @@ public final class ClientSession {
     if (batchLevel < Batching.FULL_LEVEL) {
       frame.setBatchLevel(batchLevel);
     }
+    for (long transactionId : sessions.getUrgentTransactionIds()) {
+      frame.addUrgentTransactionIds(transactionId);
+    }
     ReplyBatch batch =
         frame
             .setPosition(position)
@@ -237,7 +257,6 @@ public final class ClientSession {
             .setClusterFormatVersion(
                 FormatVersions.encodeVersion(sessions.getClusterFormatVersion()))
             .setSlowLogLatencyMs(sessions.getSlowLogLatencyMs())
-            .addAllUrgentTransactionIds(sessions.getUrgentTransactionIds())
             .build();
     replies = null;
     succeededCount = 0;
