@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
 import dev.quorate.jdbc.internal.dialect.postgresql.CallGraph.Routine;
 import dev.quorate.jdbc.internal.product.Queries;
@@ -78,17 +80,17 @@ record PostgresqlImplicitCalls(
           .formatted(SCHEMA_NAME_SQL, NAME_SQL);
 
   /**
-   * The objects that use a function, at any depth. The recursion leads from an object to its users,
-   * and from a constraint, default, policy, rule or partition to its owner. A volatile function in
-   * a default is left to {@link PostgresqlValidity}. {@code pg_depend} omits built-in functions, so
-   * views, policies and domains are searched for those.
+   * The objects that use each function of an array, at any depth. The recursion leads from an
+   * object to its users, and from a constraint, default, policy, rule or partition to its owner. A
+   * volatile function in a default is left to {@link PostgresqlValidity}. {@code pg_depend} omits
+   * built-in functions, so views, policies and domains are searched for those.
    */
   private static final String USERS_SQL =
       """
-      WITH RECURSIVE node (class_id, id, needs_write) AS (
-        SELECT CAST('pg_proc'::regclass AS oid), CAST(? AS oid), false
+      WITH RECURSIVE node (root_id, class_id, id, needs_write) AS (
+        SELECT root_id, CAST('pg_proc'::regclass AS oid), root_id, false FROM unnest(CAST(? AS oid[])) AS root_id
         UNION
-        SELECT next.* FROM node, LATERAL (
+        SELECT root_id, next.* FROM node, LATERAL (
           SELECT classid, objid, classid = 'pg_class'::regclass FROM pg_depend
           WHERE refclassid = class_id AND refobjid = id AND NOT needs_write
             AND CASE
@@ -111,7 +113,7 @@ record PostgresqlImplicitCalls(
           FROM pg_depend WHERE classid = class_id AND objid = id AND deptype IN ('a', 'i')
             AND class_id = ANY ('{pg_constraint, pg_attrdef, pg_policy, pg_rewrite, pg_class}'::regclass[])
         ) AS next)
-      SELECT format('(%%s::oid, %%s::oid)', class_id, id) AS address, needs_write, id < 16384 AS is_built_in,
+      SELECT root_id, format('(%%s::oid, %%s::oid)', class_id, id) AS address, needs_write, id < 16384 AS is_built_in,
         CAST(CAST(class_id AS regclass) AS text) AS catalog_name,
         pg_describe_object(class_id, id, 0) AS description,
         %s AS schema_name, %s AS name, %s AS hash
@@ -124,6 +126,7 @@ record PostgresqlImplicitCalls(
 
   /** {@code pg_depend} has no rows for a built-in object, so its {@code hash} is constant. */
   private record User(
+      Routine routine,
       String address,
       boolean isBuiltIn,
       long hash,
@@ -175,12 +178,17 @@ record PostgresqlImplicitCalls(
   private static Map<Routine, Node> findNodes(Connection connection, CallGraph graph)
       throws SQLException {
     Map<Routine, Node> nodes = new LinkedHashMap<>();
-    for (Routine writer : graph.listWriters()) {
+    List<Routine> writers = graph.listWriters();
+    // Every database has over a dozen built-in writers, and planning the query takes milliseconds.
+    Map<Routine, List<User>> usersByWriter = loadUsers(connection, writers);
+    for (Routine writer : writers) {
       for (Deque<Routine> pending = new ArrayDeque<>(List.of(writer)); !pending.isEmpty(); ) {
         Routine routine = pending.remove();
         Node node = nodes.get(routine);
         if (node == null) {
-          node = loadNode(connection, graph, routine);
+          Map<Routine, List<User>> users =
+              routine.mayWrite() ? usersByWriter : loadUsers(connection, List.of(routine));
+          node = createNode(graph, routine, users.getOrDefault(routine, List.of()));
           nodes.put(routine, node);
         }
         if (node.writerNames.add(writer.name())) {
@@ -191,13 +199,26 @@ record PostgresqlImplicitCalls(
     return nodes;
   }
 
-  private static Node loadNode(Connection connection, CallGraph graph, Routine routine)
+  /** Omits the routines that need no lookup. */
+  private static Map<Routine, List<User>> loadUsers(Connection connection, List<Routine> routines)
       throws SQLException {
-    List<User> users =
-        routine.needsUserLookup()
-            ? CatalogQueries.queryRows(
-                connection, USERS_SQL, row -> mapUser(row, routine), routine.oid())
-            : List.of();
+    Map<String, Routine> routinesByOid =
+        routines.stream()
+            .filter(Routine::needsUserLookup)
+            .collect(Collectors.toMap(Routine::oid, routine -> routine));
+    if (routinesByOid.isEmpty()) {
+      return Map.of();
+    }
+    return CatalogQueries.queryRows(
+            connection,
+            USERS_SQL,
+            row -> mapUser(row, requireNonNull(routinesByOid.get(row.getString("root_id")))),
+            "{" + String.join(",", routinesByOid.keySet()) + "}")
+        .stream()
+        .collect(Collectors.groupingBy(User::routine));
+  }
+
+  private static Node createNode(CallGraph graph, Routine routine, List<User> users) {
     Set<Routine> callers = new HashSet<>(graph.findCallers(routine));
     for (User user : users) {
       if (user.cause instanceof ImplicitCall.Read read) {
@@ -215,6 +236,7 @@ record PostgresqlImplicitCalls(
   private static User mapUser(ResultSet row, Routine routine) throws SQLException {
     String name = row.getString("name");
     return new User(
+        routine,
         row.getString("address"),
         row.getBoolean("is_built_in"),
         row.getLong("hash"),
