@@ -4,6 +4,7 @@ package dev.quorate.checkout;
 enum Figure {
   POSTGRESQL_CPU("PostgreSQL CPU (ms)"),
   LARGE_CATALOG_CPU("  with a large catalog"),
+  SETTLED_CATALOG_CPU("    10 s after its DDL"),
   PGBOUNCER_CPU("  through PgBouncer"),
   MYSQL_CPU("MySQL CPU (ms)"),
   ROUND_TRIP("Round trips, phase one"),

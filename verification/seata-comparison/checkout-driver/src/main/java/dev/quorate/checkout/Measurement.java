@@ -167,6 +167,11 @@ final class Measurement {
   private void measureLargeCatalog() {
     deployment.databases().enlargeCatalogs();
     figures.put(Figure.LARGE_CATALOG_CPU, sampleFixedRate().cpuPerCheckout().postgresqlMs());
+    // That sample includes one-time work after DDL: each session plans its statements again, and
+    // the wrapper reloads its definitions within 10 s.
+    load.runStep(createFixedStep(4));
+    figures.put(
+        Figure.SETTLED_CATALOG_CPU, sampleStep(createFixedStep(4)).cpuPerCheckout().postgresqlMs());
     CompletableFuture<Void> migration =
         Tasks.startTask(
             () -> {

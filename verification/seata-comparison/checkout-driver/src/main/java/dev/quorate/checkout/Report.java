@@ -71,6 +71,7 @@ final class Report {
         List.of(
             Figure.POSTGRESQL_CPU,
             Figure.LARGE_CATALOG_CPU,
+            Figure.SETTLED_CATALOG_CPU,
             Figure.PGBOUNCER_CPU,
             Figure.MYSQL_CPU,
             Figure.ROUND_TRIP,
