@@ -390,7 +390,11 @@ public final class DatabaseGuard {
   }
 
   private @Nullable Route findRoute(Connection connection) throws SQLException {
-    return serversByDriverConnection.getIfPresent(connection.unwrap(Connection.class));
+    // A recorded read would make a statement run the cache's maintenance, which each write does
+    // too.
+    return serversByDriverConnection
+        .policy()
+        .getIfPresentQuietly(connection.unwrap(Connection.class));
   }
 
   private Route readRoute(Connection connection) throws SQLException {

@@ -53,7 +53,10 @@ final class PreparedProbes {
   private PreparedProbes() {}
 
   static PreparedProbes forConnection(Connection driverConnection) {
-    return BY_CONNECTION.get(driverConnection, connection -> new PreparedProbes());
+    PreparedProbes probes = BY_CONNECTION.policy().getIfPresentQuietly(driverConnection);
+    return probes != null
+        ? probes
+        : BY_CONNECTION.get(driverConnection, connection -> new PreparedProbes());
   }
 
   Probe getProbe(TableName table) {
