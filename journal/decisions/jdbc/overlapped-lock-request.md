@@ -42,3 +42,23 @@ So the hints' gain at the low rate is within the noise of one interval. Their va
 **Wrong guess.** I first sent every request of the wrapper through the new form of `acquire`. The fixture of `ReadValidationPropertyTest` takes the last argument for the lock wait, and no longer decided its writers.
 
 **Tests.** `StatementWaitTest`, from `requestOverlapsAnUpdateByUniqueKeyOnMysql` on, `HintedUpdateTest` and `KeyHintsTest`.
+
+## While the pool is exhausted, the first request precedes the borrow
+
+**Problem.** At the peak on 20 cores, 4.5 cores were idle. In a thread dump of the stock service, 26 threads waited for the pool and 52 for a grant.
+
+**Decision.** While `PoolQueue.isExhausted`, a branch that starts with a hinted update waits for that lock without a connection, as one that names a primary key always does. The branch then holds its connection during two waits instead of three.
+The update still verifies the hint and confirms what it has written. A wrong hint can now also make the branch wait for the holder of its surplus lock.
+
+Variants alternated in steps of 1.6 s within one deployment, in random order, with the pool scaled to the cores. Both ran over loopback with fsync beside other work, and no audit found a violation. The figures are means, with the lowest step in parentheses.
+
+| Cores; pool; open checkouts; steps | Overlapped (/s) | Before the borrow (/s) |
+|---|---|---|
+| 10; 20; 60; 6 | 626 (513) | 640 (540) |
+| 10; 20; 120; 6 | 599 (446) | 633 (497) |
+| 20; 40; 80; 8 | 1,217 (1,094) | 1,240 (1,134) |
+| 20; 40; 160; 8 | 1,338 (1,163) | 1,391 (1,243) |
+
+The gain of 2 to 6% has the same sign in all four rows, and is smaller than the spread of the steps. The runs on 20 cores sent every hinted first request early, whatever the state of the pool.
+
+**Test.** `ExhaustedPoolHintTest`.

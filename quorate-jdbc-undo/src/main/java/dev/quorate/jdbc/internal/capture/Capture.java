@@ -71,6 +71,8 @@ public final class Capture implements SessionSupplier {
   private @Nullable List<Change> statementChanges;
   private @Nullable Action previewCheck;
   private @Nullable LockRequester lockRequester;
+  private @Nullable KeyHints predictionHints;
+  private boolean hasHintedLocks;
   private final List<FailedDebit> failedDebits = new ArrayList<>(0);
   private final List<InsertedRows> insertedRows = new ArrayList<>(0);
   private Debit.@Nullable Row debitedRow;
@@ -241,6 +243,25 @@ public final class Capture implements SessionSupplier {
   /** Declares that the attempt is one write, after which the caller would request its locks. */
   public void setLockRequester(LockRequester requester) {
     lockRequester = requester;
+  }
+
+  /** Lets a prediction without a query add the locks of a row that {@code hints} identify. */
+  public void setPredictionHints(KeyHints hints) {
+    predictionHints = hints;
+  }
+
+  @Nullable KeyHints findPredictionHints() {
+    return predictionHints;
+  }
+
+  void addHintedLocks(LockSet hinted) {
+    getLocks().addAll(hinted);
+    hasHintedLocks = true;
+  }
+
+  /** Returns whether a predicted lock may be that of another row than the statement writes. */
+  public boolean hasHintedLocks() {
+    return hasHintedLocks;
   }
 
   @Nullable LockRequester findLockRequester() {

@@ -105,6 +105,22 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
       for (Tuple image : selector.previewRows(capture.beginWritePreview(table), parameters)) {
         predictRowLocks(capture, image, parameters);
       }
+    } else {
+      predictHintedLocks(capture, parameters);
+    }
+  }
+
+  private void predictHintedLocks(Capture capture, Parameters parameters) throws SQLException {
+    KeyHints hints = capture.findPredictionHints();
+    if (hints == null || uniqueKeyLocks == null || typedOperands == null) {
+      return;
+    }
+    Parameters typed = typedOperands.bindValues(parameters);
+    if (typed != null) {
+      long hintedKey = hints.findKey(uniqueKeyLocks.computeHash(typed));
+      if (uniqueKeyLocks.isValidKey(hintedKey)) {
+        capture.addHintedLocks(uniqueKeyLocks.predictLocks(hintedKey, typed));
+      }
     }
   }
 

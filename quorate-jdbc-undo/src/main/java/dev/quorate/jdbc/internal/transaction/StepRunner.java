@@ -192,13 +192,17 @@ final class StepRunner {
     }
     isOptimistic = !isSingleWriter && log.isRecording() && !step.expectsContention(capture);
     if (isOptimistic && (precedesCommit || !step.onlyInserts(capture))) {
+      if (session == null && mayUseHints()) {
+        capture.setPredictionHints(participant.catalog().getKeyHints());
+      }
       // An existing row that the parameters name is never written before its lock is held.
       step.predictLocks(capture, false);
-      isOptimistic = branchLocks.areExclusive(capture.getLocks().getWriteKeys());
+      isOptimistic =
+          capture.hasHintedLocks() || branchLocks.areExclusive(capture.getLocks().getWriteKeys());
     } else {
       predictLocks(session);
     }
-    if (isOptimistic) {
+    if (isOptimistic && !capture.hasHintedLocks()) {
       return;
     }
     LockSet predicted = capture.getLocks();
@@ -233,6 +237,19 @@ final class StepRunner {
     } else {
       rollBackForReplay(null);
     }
+  }
+
+  /**
+   * A request that overlaps its update holds a connection. If the pool limits the rate, it precedes
+   * the borrow instead. See journal/decisions/jdbc/overlapped-lock-request.md.
+   */
+  private boolean mayUseHints() {
+    WriteStep write = step.findWrite();
+    return write != null
+        && write.hasOneCommand()
+        && mayWait()
+        && !mayReturnProvisionally()
+        && participant.poolQueue().isExhausted();
   }
 
   private boolean mayReadProvisionally() throws SQLException {
