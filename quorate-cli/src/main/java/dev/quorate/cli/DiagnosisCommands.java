@@ -44,10 +44,20 @@ final class DiagnosisCommands {
       if (transactionId.isEmpty() == key.isEmpty()) {
         throw new IllegalArgumentException("Give either a transaction id or --key");
       } else if (!key.isEmpty()) {
-        transactionId = TransactionIds.format(admin.findTransactionId(new BusinessKey(key)));
+        transactionId = TransactionIds.format(findTransactionId(admin, new BusinessKey(key)));
       }
       TransactionReport report = admin.inspectTransaction(TransactionIds.parse(transactionId));
       printResult(report, () -> printReport(report));
+    }
+
+    /** An unknown {@code key} is a failure of the lookup, and not a usage error. */
+    private static long findTransactionId(TransactionAdmin admin, BusinessKey key)
+        throws IOException {
+      try {
+        return admin.findTransactionId(key);
+      } catch (IllegalArgumentException unknownKey) {
+        throw new IOException(unknownKey.getMessage());
+      }
     }
 
     private void printReport(TransactionReport report) {

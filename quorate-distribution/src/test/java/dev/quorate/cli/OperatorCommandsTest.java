@@ -143,6 +143,7 @@ class OperatorCommandsTest {
         assertThat(runOnCluster(0, "transactions", "show", "--key", "checkout/7"))
             .contains("Transaction " + keyed + " is UNDECIDED");
       }
+      runOnCluster(1, "transactions", "show", "--key", "checkout/unknown");
       assertThat(runOnCluster(0, "transactions", "show", "0000000000000001"))
           .contains("NOT_ISSUED");
     }

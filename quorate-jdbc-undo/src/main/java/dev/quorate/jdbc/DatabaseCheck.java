@@ -9,6 +9,7 @@ import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.core.DurabilityCheck;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.TableName;
@@ -137,10 +138,9 @@ final class DatabaseCheck implements CatalogReader {
 
   /** In a database without any of them, the wrapper creates Quorate's tables and routines. */
   private void checkOwnObjects(Set<String> routines) throws SQLException {
+    DialectProvider provider = Dialects.findProvider(connection.getMetaData());
     List<String> statements =
-        Dialects.findProvider(connection.getMetaData()).getSchemaStatements().stream()
-            .filter(sql -> sql.contains("CREATE "))
-            .toList();
+        provider.getSchemaStatements().stream().filter(sql -> sql.contains("CREATE ")).toList();
     List<String> missing = new ArrayList<>();
     for (String sql : statements) {
       String name = OWN_OBJECT.matcher(sql).results().findFirst().orElseThrow().group();
@@ -152,6 +152,12 @@ final class DatabaseCheck implements CatalogReader {
     if (missing.size() < statements.size() || !options.createsTables()) {
       missing.forEach(
           name -> addProblem(name, "it does not exist, or the account has no privilege on it"));
+    } else if (!provider.canCreateTables(connection, dialect.getHomeSchema())) {
+      addProblem(
+          dialect.getHomeSchema(),
+          "the account sees none of Quorate's tables, and cannot create them without CREATE on this"
+              + " schema; grant that, or run the output of `quorate schema %s` and grant access to its objects"
+                  .formatted(provider.getNames().get(0)));
     }
   }
 

@@ -117,7 +117,7 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
   /** Without it, this table fails, whereas the process list silently omits other accounts. */
   private static boolean hasProcessPrivilege(Connection connection) throws SQLException {
     try {
-      hasRow(connection, "SELECT 1 FROM information_schema.innodb_buffer_pool_stats");
+      hasRow(bypassPool(connection), "SELECT 1 FROM information_schema.innodb_buffer_pool_stats");
       return true;
     } catch (SQLException failure) {
       if (failure.getErrorCode() == SPECIFIC_ACCESS_DENIED) {
@@ -133,7 +133,9 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
     }
     try {
       return Queries.queryRows(
-              connection, "SHOW REPLICA STATUS", row -> row.getString("Replica_SQL_Running"))
+              bypassPool(connection),
+              "SHOW REPLICA STATUS",
+              row -> row.getString("Replica_SQL_Running"))
           .contains("Yes");
     } catch (SQLException failure) {
       if (failure.getErrorCode() == SPECIFIC_ACCESS_DENIED) {
@@ -141,6 +143,11 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
       }
       throw failure;
     }
+  }
+
+  /** For a statement that may be denied, after which Druid would close {@code connection}. */
+  private static Connection bypassPool(Connection connection) throws SQLException {
+    return connection.unwrap(Connection.class);
   }
 
   private boolean hasStatus(Connection connection, String namePredicate) throws SQLException {

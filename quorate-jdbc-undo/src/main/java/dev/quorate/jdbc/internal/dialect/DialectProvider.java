@@ -46,6 +46,11 @@ public interface DialectProvider {
     return List.of();
   }
 
+  /** Returns whether the account may create that DDL's tables in {@code schema}. Creates none. */
+  default boolean canCreateTables(Connection connection, String schema) throws SQLException {
+    return true;
+  }
+
   /** Runs that DDL for {@code homeSchema}. {@code connection} is in autocommit mode. */
   default void createObjects(Connection connection, String homeSchema, List<String> statements)
       throws SQLException {

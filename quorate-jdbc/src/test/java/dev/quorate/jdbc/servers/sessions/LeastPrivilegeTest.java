@@ -486,6 +486,44 @@ final class LeastPrivilegeTest {
     }
   }
 
+  @Test
+  void checkReportsThatTheAccountCannotCreateMissingTables() throws Exception {
+    String schema = database.getName() + "_empty";
+    database.execute("CREATE SCHEMA " + schema);
+    try (Connection connection = wrapped.getInstance().getPool().getConnection()) {
+      String object = engine.isMysqlFamily() ? schema + ".*" : "SCHEMA " + schema;
+      grantPrivileges(engine.isMysqlFamily() ? ALL_PRIVILEGES : "USAGE", object);
+      selectSchema(connection, schema);
+      assertThat(QuorateSchema.findProblems(connection, DataSourceOptions.builder().build()))
+          .singleElement()
+          .satisfies(problem -> assertThat(problem.reason()).contains("CREATE", "quorate schema"));
+
+      grantPrivileges("ALL", object);
+      // MariaDB and MySQL load the privileges of a schema when a session switches to it.
+      selectSchema(connection, database.getName());
+      selectSchema(connection, schema);
+      assertThat(QuorateSchema.findProblems(connection, DataSourceOptions.builder().build()))
+          .isEmpty();
+      assertThat(
+              Queries.queryStrings(
+                  connection,
+                  "SELECT table_name FROM information_schema.tables WHERE table_schema = ?",
+                  schema))
+          .isEmpty();
+      selectSchema(connection, database.getName());
+    } finally {
+      database.execute("DROP SCHEMA " + schema);
+    }
+  }
+
+  private void selectSchema(Connection connection, String schema) throws SQLException {
+    if (engine.isMysqlFamily()) {
+      connection.setCatalog(schema);
+    } else {
+      connection.setSchema(schema);
+    }
+  }
+
   /** Repeats {@code sql} until the wrapper has noticed a new grant. */
   private void waitUntilUndone(String table, String sql) {
     WrappedDatabase.createWait()

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.dialect.mysql;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
+import dev.quorate.jdbc.internal.product.MysqlErrors;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.ServerProduct;
 import java.sql.Connection;
@@ -36,6 +37,25 @@ abstract class MysqlFamilyProvider implements DialectProvider {
   @Override
   public DatabaseProduct getProduct() {
     return product == ServerProduct.MYSQL ? DatabaseProduct.MYSQL : DatabaseProduct.MARIADB;
+  }
+
+  /** Preparing a statement checks its privileges, including those of roles. */
+  @Override
+  public boolean canCreateTables(Connection connection, String schema) throws SQLException {
+    String sql = "CREATE TABLE " + MysqlDialect.quoteName(schema) + ".quorate_undo (id INT)";
+    try {
+      Queries.executeSql(
+          connection,
+          "PREPARE quorate_creation FROM "
+              + ServerSettings.readSettings(product, connection).quoteString(sql));
+    } catch (SQLException failure) {
+      if (MysqlErrors.isDenial(failure)) {
+        return false;
+      }
+      throw failure;
+    }
+    Queries.executeSql(connection, "DEALLOCATE PREPARE quorate_creation");
+    return true;
   }
 
   /**

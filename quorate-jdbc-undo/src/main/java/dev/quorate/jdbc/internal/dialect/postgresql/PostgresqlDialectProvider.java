@@ -91,6 +91,13 @@ public final class PostgresqlDialectProvider implements DialectProvider {
         schema);
   }
 
+  @Override
+  public boolean canCreateTables(Connection connection, String schema) throws SQLException {
+    return !Queries.queryStrings(
+            connection, "SELECT 1 WHERE has_schema_privilege(?::text, 'CREATE')", schema)
+        .isEmpty();
+  }
+
   /** Unqualified DDL goes to the first schema of the search path, which may not be the home. */
   @Override
   public void createObjects(Connection connection, String homeSchema, List<String> statements)
