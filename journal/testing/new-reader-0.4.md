@@ -38,8 +38,8 @@ The audit first reported two extra Kafka records. They were the two committed or
 
 | Finding | Cause | State |
 |---|---|---|
-| With Druid and the documented MySQL grants, the startup fails with `connection disabled` | The wrapper tolerates the denial of `SHOW REPLICA STATUS`, but Druid treats the errors 1227 and 1142 as fatal. The tests used Druid only on MariaDB, as an administrator | Fixed: that probe, and the one for `PROCESS`, use the driver's connection. `DruidPrivilegeTest` |
-| Other probes tolerate error 1142 on the pool's connection | The same. Found by reading, and not reproduced | Open, in the known issues. It needs grants on single tables |
+| With Druid and the documented MySQL grants, the startup fails with `connection disabled` | The wrapper tolerates the denial of `SHOW REPLICA STATUS`, but Druid treats the errors 1227 and 1142 as fatal. The tests used Druid only on MariaDB, as an administrator | Fixed: that probe, and the one for `PROCESS`, use the driver's connection. `DruidPrivilegeTest` covers the first, and the shop then ran with the documented grants |
+| Other probes tolerate error 1142 on the pool's connection | The same. Found by reading. Checkouts on MySQL with grants on single tables and a read-only child table did not reproduce it | Open, in the known issues. It needs grants on single tables |
 | `quorate check` approves an account that can neither see nor create Quorate's tables | It assumed that the wrapper would create them | Fixed for tables, in `LeastPrivilegeTest`. `CREATE ROUTINE` is not checked, because MySQL cannot prepare that statement |
 | `transactions show --key` exits with 2, a usage error, for an unknown key | The lookup threw `IllegalArgumentException` | Fixed, in `OperatorCommandsTest` |
 | The narrow MySQL account had to be assembled from three places, and `quorate check` fails without two grants that the manual calls optional | | The manual has one block of grants, and says so |
