@@ -55,7 +55,10 @@ class TransactionContextTest {
     context.callBound(
         () ->
             TransactionContext.callWithCachedInspection(
-                () -> verifyBinding() && verifyBinding() && future.complete(null)));
+                () -> {
+                  assertThat(verifyBinding()).isTrue();
+                  return verifyBinding() && future.complete(null);
+                }));
 
     assertThatThrownBy(stage::join).hasMessageContaining("A dependent stage");
     assertThatThrownBy(nestedStage::join).hasMessageContaining("A dependent stage");
