@@ -29,4 +29,19 @@ So the response is held until its end. Express reports an exception as a status,
 ## Latency
 
 `/v1/receipt` does not reach the cluster, so its time is what the gateway adds. From Node.js over loopback, one request every 4 ms after 9,600 for warm-up, its p50 was 0.95, 0.74 and 0.82 ms in three series of 500, on a busy machine.
-On an idle one it was 0.59, 0.56 and 0.45 ms, and a begin through the gateway took 1.3 to 1.5 ms. That includes Node's own HTTP client, and the median misses the target of 0.5 ms. The JDK's server hands each request to another thread and back; serving from the client's event loop was not tried.
+On an idle one it was 0.59, 0.56 and 0.45 ms, and a begin through the gateway took 1.3 to 1.5 ms. That includes Node's own HTTP client, and the median misses the target of 0.5 ms.
+
+The suspect was the JDK's server, which hands each request to another thread and back. Replacing it with Netty showed no gain in whole runs, which vary by more than that.
+One process then sent requests to each combination in turn, on a busy machine:
+
+| Client | Server | p50 (ms) |
+|---|---|---|
+| `node:http` | The JDK's | 0.93 |
+| `node:http` | Netty, without a thread per request | 0.79 |
+| The client's own HTTP on `node:net` | Netty | 0.42 |
+| A bare socket | The JDK's | 0.42 |
+| A bare socket | Netty | 0.33 |
+| A bare socket | An echo server, as the floor | 0.21 |
+
+So Node's client was the larger part. Reading its response without an async iterator had saved only 0.03 ms. The client now writes the request itself, and accepts only responses with a `Content-Length`, as the gateway sends them.
+Begin, join, commit, rollback and outcome need no thread of their own; tries and prepared branches use a virtual one. `scripts/bench-gateway` repeats the measurement.

@@ -72,13 +72,7 @@ One run on 14 cores of a busy host, with fsync on, over loopback, at `--time-sca
 | One hot row (/s) | | 47 | | |
 
 An earlier run of prepared mode alone reached 565/s, with a best step of 760. A prototype without checkpoints, timeouts or a coordinator had needed 1.27 times the bare CPU on PostgreSQL, and 1.09 on MySQL.
-Profiles of both servers are flat, and their top entry is the context switch, so the cost follows the round trips and syncs. A checkout has 32.6 round trips in phase one instead of 21.1, and each branch has two syncs and a share of its batch's checkpoint.
-These remain to be tried:
-
-- MySQL takes seven commands per branch. With `allowMultiQueries` they would be two round trips.
-- The checkpoint's query could share the begin on PostgreSQL, and be repeated only if the registration reports a later one.
-- MySQL stores a batch's position and checkpoint with two syncs, because it refuses to update a primary key in a self-join.
-- Each statement inspects the stack for a future's stage, because nothing tells a write from a query.
+Profiles of both servers are flat, and their top entry is the context switch, so the cost follows the round trips and syncs. [The cost of prepared mode](prepared-cost.md) has the later work.
 
 ## Faults
 

@@ -18,7 +18,10 @@ final class PooledConnections {
     }
   }
 
-  /** Connector/J sends a statement for each {@code setAutoCommit}, also if nothing changes. */
+  /**
+   * Connector/J sends a statement for each {@link Connection#setAutoCommit}, also if nothing
+   * changes.
+   */
   static void changeAutoCommit(Connection connection, boolean isAutoCommit) throws SQLException {
     if (connection.getAutoCommit() != isAutoCommit) {
       connection.setAutoCommit(isAutoCommit);
