@@ -6,7 +6,6 @@ import dev.quorate.coordinator.diagnosis.DiagnosticRecord.Failure;
 import dev.quorate.coordinator.diagnosis.DiagnosticRecord.LockWait;
 import dev.quorate.coordinator.home.Member;
 import dev.quorate.coordinator.home.Transaction;
-import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
@@ -97,22 +96,22 @@ public final class DiagnosticLog {
   }
 
   /** Records a vote that the home group gets later or never (M4), if it is late. */
-  public void recordImpliedVote(long resourceId, Participation holder, long groupTimeMs) {
-    if (groupTimeMs - holder.firstGrantMs() >= LATE_STEP_MS) {
+  public void recordImpliedVote(
+      long resourceId, long transactionId, long firstGrantMs, long groupTimeMs) {
+    if (firstGrantMs != 0 && groupTimeMs - firstGrantMs >= LATE_STEP_MS) {
       branchSteps.addRecord(
-          new BranchStep(
-              holder.transactionId(), clock.millis(), resourceId, BranchStep.Kind.VOTED, 0));
+          new BranchStep(transactionId, clock.millis(), resourceId, BranchStep.Kind.VOTED, 0));
     }
   }
 
   /** Records the release of a transaction's locks, if it follows an undo or is late. */
   public void recordRelease(
-      long resourceId, Participation holder, boolean isUndone, long groupTimeMs) {
-    long heldMs = groupTimeMs - holder.firstGrantMs();
-    if ((isUndone || heldMs >= LATE_STEP_MS) && holder.firstGrantMs() != 0) {
+      long resourceId, long transactionId, long firstGrantMs, boolean isUndone, long groupTimeMs) {
+    long heldMs = groupTimeMs - firstGrantMs;
+    if ((isUndone || heldMs >= LATE_STEP_MS) && firstGrantMs != 0) {
       BranchStep.Kind kind = isUndone ? BranchStep.Kind.UNDONE : BranchStep.Kind.RELEASED;
       branchSteps.addRecord(
-          new BranchStep(holder.transactionId(), clock.millis(), resourceId, kind, heldMs));
+          new BranchStep(transactionId, clock.millis(), resourceId, kind, heldMs));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.quorate.coordinator.leader;
 
-import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.PhaseTwoDone;
@@ -149,11 +148,16 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   @Override
-  public boolean observesCommit(Resource state, long transactionId, long firstGrantMs) {
-    return context.nowMs - firstGrantMs >= DiagnosticLog.LATE_STEP_MS
-        || (resources.find(state.getId()) instanceof AttachedResource resource
-            && (resource.dependencies.getWaitCount() > 0
-                || !resource.listWaits(transactionId).isEmpty()));
+  public boolean observesCommit(Resource state, long transactionId) {
+    return resources.find(state.getId()) instanceof AttachedResource resource
+        && (resource.dependencies.getWaitCount() > 0
+            || !resource.listWaits(transactionId).isEmpty());
+  }
+
+  @Override
+  public void onCommitOmitted(Resource state, long transactionId, long firstGrantMs) {
+    context.diagnostics.recordRelease(
+        state.getId(), transactionId, firstGrantMs, /* isUndone= */ false, context.nowMs);
   }
 
   @Override
@@ -173,7 +177,8 @@ final class ResourceLeader implements ResourceObserver {
 
   @Override
   public void onKeysReleased(Resource state, Participation holder, boolean isUndone) {
-    context.diagnostics.recordRelease(state.getId(), holder, isUndone, context.nowMs);
+    context.diagnostics.recordRelease(
+        state.getId(), holder.transactionId(), holder.firstGrantMs(), isUndone, context.nowMs);
     phaseTwoWaits.onReleased(state.getId(), holder.transactionId());
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       resource.dependencies.onKeysReleased(holder, isUndone);

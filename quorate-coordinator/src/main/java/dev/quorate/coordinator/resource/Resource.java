@@ -406,6 +406,15 @@ public final class Resource {
     return holder != null || pending.isEmpty() ? holder : pending.get(transactionId);
   }
 
+  /** Returns the group time of an open participation's first grant, or 0. */
+  public long findFirstGrantMs(long transactionId) {
+    int slot = compact.findSlot(transactionId);
+    if (slot != NO_SLOT) {
+      return compact.getFirstGrantMs(slot);
+    }
+    return open.get(transactionId) instanceof Open holder ? holder.firstGrantMs() : 0;
+  }
+
   /** Returns whether the transaction may get no more marks or amounts. A compact one always may. */
   public boolean hasMaxMarkCount(long transactionId) {
     return compact.findSlot(transactionId) == NO_SLOT
@@ -588,9 +597,10 @@ public final class Resource {
         || preparedIds.length == 0
         || !compact.hasBranch(slot, preparedIds[0])
         || compact.isAnyKeyAwaited(slot, queues)
-        || observer.observesCommit(this, transactionId, compact.getFirstGrantMs(slot))) {
+        || observer.observesCommit(this, transactionId)) {
       return false;
     }
+    observer.onCommitOmitted(this, transactionId, compact.getFirstGrantMs(slot));
     verificationQueue.add(transactionId);
     verificationQueue.add(preparedIds.length);
     locks.releaseCompactSlot(transactionId, slot);

@@ -12,9 +12,12 @@ public interface ResourceObserver {
    * Returns whether the commit of a participation must be reported. Otherwise {@link
    * #onParticipationClosed} and {@link #onKeysReleased} may be omitted, which saves its object.
    */
-  default boolean observesCommit(Resource resource, long transactionId, long firstGrantMs) {
+  default boolean observesCommit(Resource resource, long transactionId) {
     return false;
   }
+
+  /** Replaces the events that {@link #observesCommit} has declined. */
+  default void onCommitOmitted(Resource resource, long transactionId, long firstGrantMs) {}
 
   /** The transaction can be granted nothing more here. */
   default void onParticipationClosed(Resource resource, long transactionId) {}

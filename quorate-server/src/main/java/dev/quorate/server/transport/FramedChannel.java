@@ -161,7 +161,7 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
   void sendFrame(int sizeBytes, Consumer<ByteBuffer> encoder) {
     if (!isClosing) {
       ByteBuf buffer = startFrame(sizeBytes);
-      encoder.accept(buffer.nioBuffer(buffer.writerIndex(), sizeBytes));
+      encoder.accept(buffer.internalNioBuffer(buffer.writerIndex(), sizeBytes));
       buffer.writerIndex(buffer.writerIndex() + sizeBytes);
     }
   }
@@ -264,7 +264,8 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
           partialFrameBytes = sizeBytes;
           break;
         }
-        ByteBuffer frame = input.nioBuffer(input.readerIndex() + LENGTH_PREFIX_BYTES, sizeBytes);
+        ByteBuffer frame =
+            input.internalNioBuffer(input.readerIndex() + LENGTH_PREFIX_BYTES, sizeBytes);
         input.skipBytes(LENGTH_PREFIX_BYTES + sizeBytes);
         listener.handleFrame(frame);
       }

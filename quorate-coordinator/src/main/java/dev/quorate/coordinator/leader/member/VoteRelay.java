@@ -10,7 +10,6 @@ import dev.quorate.coordinator.leader.lock.AttachedResource;
 import dev.quorate.coordinator.leader.lock.AttachedResources;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
-import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -78,9 +77,12 @@ public final class VoteRelay {
           vote.getResourceId(),
           /* reason= */ "");
     } else if (vote.getVote() == Vote.PREPARED_IMPLIED
-        && (branch == null || context.nowMs - branch.firstSeenMs >= DiagnosticLog.LATE_STEP_MS)
-        && resource.state.find(vote.getTransactionId()) instanceof Participation.Open holder) {
-      context.diagnostics.recordImpliedVote(vote.getResourceId(), holder, context.nowMs);
+        && (branch == null || context.nowMs - branch.firstSeenMs >= DiagnosticLog.LATE_STEP_MS)) {
+      context.diagnostics.recordImpliedVote(
+          vote.getResourceId(),
+          vote.getTransactionId(),
+          resource.state.findFirstGrantMs(vote.getTransactionId()),
+          context.nowMs);
     }
     BranchVote relayed =
         new BranchVote(vote.getTransactionId(), vote.getBranchId(), convertVote(vote.getVote()));
