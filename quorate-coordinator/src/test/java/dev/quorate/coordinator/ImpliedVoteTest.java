@@ -3,6 +3,7 @@ package dev.quorate.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.OrderBatch;
@@ -11,8 +12,6 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +27,7 @@ class ImpliedVoteTest {
   private final TestCluster cluster = new TestCluster();
   private final TestInstance stock = cluster.connectInstance(1);
   private final long transactionId = cluster.begin();
+  private int refusalCount;
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
@@ -105,22 +105,24 @@ class ImpliedVoteTest {
   }
 
   @Test
-  void manyHeldVotesAreRelayedLate() {
-    List<Call> votes = sendVotesOfOtherTransaction(stock);
+  void overloadedLeaderRelaysAVoteLate() {
+    acquireKeys(stock, FIRST_ID);
+    runInOverload(stock, 1_100);
+    Call vote = sendVote(stock, FIRST_ID, Vote.PREPARED_IMPLIED);
 
-    cluster.runFor(1_000);
-    assertThat(votes.stream().filter(Call::isAnswered).count()).isBetween(64L, 4 * 64L);
-    cluster.runFor(520);
+    runInOverload(stock, 1_490);
+    assertThat(vote.isAnswered()).isFalse();
+    runInOverload(stock, 30);
 
-    assertThat(votes).allMatch(Call::isAnswered);
+    assertThat(vote.getStatus()).isEqualTo(Status.OK);
   }
 
   @ParameterizedTest
   @CsvSource({"0, false", "1, false", "1, true"})
-  void commitThatImpliesNoVoteGetsItAheadOfOtherHeldVotes(int groupId, boolean replacesHomeLeader)
+  void commitThatImpliesNoVoteGetsItFromOverloadedLeader(int groupId, boolean replacesHomeLeader)
       throws IOException {
     TestInstance instance = cluster.connectInstance(groupId);
-    sendVotesOfOtherTransaction(instance);
+    runInOverload(instance, 1_100);
     acquireKeys(instance, FIRST_ID);
     sendVote(instance, FIRST_ID, Vote.PREPARED_IMPLIED);
 
@@ -128,7 +130,7 @@ class ImpliedVoteTest {
     if (replacesHomeLeader) {
       cluster.replaceLeader(0);
     }
-    cluster.runFor(270);
+    runInOverload(instance, 270);
 
     assertThat(cluster.connectToHome().queryOutcome(transactionId).getStatus())
         .isEqualTo(Status.COMMITTED);
@@ -211,29 +213,39 @@ class ImpliedVoteTest {
     }
   }
 
-  /** Returns more held votes than a leader relays early. */
-  private List<Call> sendVotesOfOtherTransaction(TestInstance instance) {
-    long otherId = cluster.begin();
-    List<Call> votes = new ArrayList<>();
-    for (long branchId = 4; branchId <= 4 * 500; branchId += 4) {
-      instance.acquire(instance.createAcquire(otherId).setBranchId(branchId));
-      votes.add(sendVote(instance, otherId, branchId, Vote.PREPARED_IMPLIED));
+  /** Offers the group of {@code instance} far more begins than it admits. */
+  private void runInOverload(TestInstance instance, long durationMs) {
+    LoopAdmission admission = instance.group.getLoopAdmission();
+    LoopAdmission.PendingBegin begin =
+        new LoopAdmission.PendingBegin() {
+          @Override
+          public boolean tryStart(long waitMs) {
+            return true;
+          }
+
+          @Override
+          public void refuse(int windowLimit) {
+            refusalCount++;
+          }
+        };
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+      for (int count = 0; count < 50; count++) {
+        admission.recordFrame(1, 0, 10 * LoopAdmission.MAX_TARGET_DELAY_MS);
+        admission.addBegin(begin, 60_000, admission.getTimeMs());
+      }
+      cluster.runFor(10);
     }
-    return votes;
+    assertThat(refusalCount).isPositive();
   }
 
   private Call sendVote(TestInstance instance, long branchId, Vote vote) {
-    return sendVote(instance, transactionId, branchId, vote);
-  }
-
-  private static Call sendVote(TestInstance instance, long votedId, long branchId, Vote vote) {
     return instance.call(
         (batch, id) ->
             batch
                 .addVotesBuilder()
                 .setRequestId(id)
                 .setResourceId(instance.resource.computeId())
-                .setTransactionId(votedId)
+                .setTransactionId(transactionId)
                 .setBranchId(branchId)
                 .setVote(vote));
   }

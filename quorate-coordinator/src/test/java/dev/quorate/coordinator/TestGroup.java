@@ -24,6 +24,7 @@ final class TestGroup implements GroupRuntime {
   boolean isPaused;
 
   private final TestCluster cluster;
+  private LoopAdmission admission = new LoopAdmission(() -> 0, /* loopCount= */ 1);
   private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
   private final List<Runnable> barriers = new ArrayList<>();
   private long term;
@@ -46,6 +47,7 @@ final class TestGroup implements GroupRuntime {
     barriers.clear();
     isQuorumLost = false;
     coordinator.apply(++appliedIndex, ++term, getTimeMs(), new byte[0]);
+    admission = new LoopAdmission(this::getTimeMs, /* loopCount= */ 1);
     coordinator.startLeading(term);
   }
 
@@ -123,7 +125,7 @@ final class TestGroup implements GroupRuntime {
 
   @Override
   public LoopAdmission getLoopAdmission() {
-    return new LoopAdmission(this::getTimeMs, /* loopCount= */ 1);
+    return admission;
   }
 
   @Override

@@ -131,6 +131,11 @@ public final class AdmissionWindow<T> {
     return requests;
   }
 
+  /** Returns whether a request was refused within {@link #HISTORY_MS} before {@code nowMs}. */
+  public boolean isOverloaded(long nowMs) {
+    return nowMs < overloadEndMs;
+  }
+
   public int getLimit() {
     return limit;
   }
@@ -143,7 +148,7 @@ public final class AdmissionWindow<T> {
     if (backlogCount >= limit) {
       return HISTORY_MS; // By then the backlog has left the window.
     }
-    if (nowMs < overloadEndMs) {
+    if (isOverloaded(nowMs)) {
       return OVERLOAD_WAIT_MS;
     }
     return congestedMs == 0 ? HISTORY_MS : Timeouts.FAILOVER_MS;
@@ -151,7 +156,7 @@ public final class AdmissionWindow<T> {
 
   /** Scales what is in flight and not the limit, which therefore never runs far ahead of it. */
   private void adjustLimit(long nowMs) {
-    boolean isOverloaded = nowMs < overloadEndMs;
+    boolean isOverloaded = isOverloaded(nowMs);
     double gain = isOverloaded ? OVERLOAD_GAIN : 1;
     double level = listener.takeCongestionLevel();
     double factor = Math.pow(computeGrowthFactor(level), gain);

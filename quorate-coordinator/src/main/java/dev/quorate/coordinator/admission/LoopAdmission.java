@@ -74,6 +74,11 @@ public final class LoopAdmission implements AdmissionWindow.Listener<LoopAdmissi
     backlogs.recordReport(client, beginCount, nowMs);
   }
 
+  /** Returns whether a begin was refused within a second before the last {@link #serveBegins}. */
+  public boolean isOverloaded() {
+    return window.isOverloaded(serveTimeMs);
+  }
+
   /** Starts or refuses the waiting begins of all groups, in the order of their arrival. */
   public void serveBegins(long nowMs) {
     serveTimeMs = nowMs;

@@ -156,7 +156,7 @@ public final class DiagnosticLog {
         branchSteps.findRecords(ids, MAX_FOUND_RECORD_COUNT).reversed());
   }
 
-  /** Prefers the latest member, because a busy leader may still hold the votes of earlier ones. */
+  /** Prefers the latest member, because an overloaded leader holds the votes of earlier ones. */
   private static long findUnvotedResourceId(Transaction transaction) {
     for (int index = transaction.getMemberCount() - 1; index >= 0; index--) {
       Member member = transaction.getMember(index);

@@ -27,27 +27,21 @@ import org.jspecify.annotations.Nullable;
  * <p>A vote that the commit request implies is held instead, until the outcome arrives (M4).
  */
 public final class VoteRelay {
-  /** A vote that is held this long is relayed, so that its home group can diagnose a delay. */
-  private static final long MIN_HOLD_MS = Timeouts.SILENCE_MS;
+  /** A vote that is held this long is relayed, so that a failover has few to repeat. */
+  private static final long HOLD_MS = Timeouts.SILENCE_MS;
 
   /**
-   * In an overload every transaction is slow, and relaying all votes would add to the load. So only
-   * so many are relayed early per {@link #MIN_HOLD_MS}. See
+   * In an overload every transaction is slow, and relaying all votes would add to the load. This is
+   * below the time for which a closing client waits for its votes. See
    * journal/decisions/runtime/many-groups.md.
    */
-  private static final int MAX_EARLY_RELAY_COUNT = 64;
-
-  /** It is below the time for which a closing client waits for its votes. */
-  private static final long MAX_HOLD_MS = 1_500;
+  private static final long OVERLOAD_HOLD_MS = 1_500;
 
   private final LeaderContext context;
   private final AttachedResources resources;
 
   /** In the order of their votes. */
   private final ArrayDeque<EnlistedBranches.Entry> holdingBranches = new ArrayDeque<>();
-
-  private int earlyRelayCount;
-  private long earlyRelayResetMs;
 
   public VoteRelay(LeaderContext context, AttachedResources resources) {
     this.context = context;
@@ -102,12 +96,9 @@ public final class VoteRelay {
 
   /** Relays the held votes that no outcome has ended in time. */
   public void flush() {
-    if (context.nowMs >= earlyRelayResetMs) {
-      earlyRelayResetMs = context.nowMs + MIN_HOLD_MS;
-      earlyRelayCount = 0;
-    }
+    long holdMs = context.runtime.getLoopAdmission().isOverloaded() ? OVERLOAD_HOLD_MS : HOLD_MS;
     while (holdingBranches.peek() instanceof EnlistedBranches.Entry branch
-        && (!branch.hasHeldVote() || tryStartRelay(context.nowMs - branch.voteMs))) {
+        && (!branch.hasHeldVote() || context.nowMs - branch.voteMs >= holdMs)) {
       holdingBranches.remove();
       relayHeldVote(branch);
     }
@@ -116,14 +107,6 @@ public final class VoteRelay {
   /** Relays the held votes of a transaction whose commit request does not imply them. */
   public void handleClosingTransaction(long transactionId) {
     context.enlistedBranches.listBranches(transactionId).forEach(this::relayHeldVote);
-  }
-
-  private boolean tryStartRelay(long heldMs) {
-    if (heldMs >= MIN_HOLD_MS && earlyRelayCount < MAX_EARLY_RELAY_COUNT) {
-      earlyRelayCount++;
-      return true;
-    }
-    return heldMs >= MAX_HOLD_MS;
   }
 
   private void relayHeldVote(EnlistedBranches.Entry branch) {
