@@ -257,7 +257,9 @@ final class WriteExecutor {
     if (!UndoLimits.NO_PUBLICATION_SQL.equals(condition) || !session.hasCodeGuard()) {
       return condition;
     }
-    session.getWrittenTables().addCommitCondition(table.getMetadata(), condition);
+    session
+        .getWrittenTables()
+        .addCommitCondition(table.getMetadata(), UndoLimits.NO_PUBLICATION_SQL);
     return null;
   }
 

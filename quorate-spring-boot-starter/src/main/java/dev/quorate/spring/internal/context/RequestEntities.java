@@ -31,10 +31,10 @@ public final class RequestEntities implements LocalSynchronization {
 
   /** Returns those of the calling thread. */
   public static List<RequestEntities> listBound() {
-    if (!hasInstances) {
-      return List.of(); // Each lookup would lock the map.
-    }
     List<RequestEntities> bound = new ArrayList<>(0);
+    if (!hasInstances) {
+      return bound; // Each lookup would lock the map.
+    }
     for (Object holder : TransactionSynchronizationManager.getResourceMap().values()) {
       RequestEntities entities = holder instanceof ResourceHolder ? INSTANCES.get(holder) : null;
       if (entities != null) {
