@@ -45,3 +45,4 @@ One process then sent requests to each combination in turn, on a busy machine:
 
 So Node's client was the larger part. Reading its response without an async iterator had saved only 0.03 ms. The client now writes the request itself, and accepts only responses with a `Content-Length`, as the gateway sends them.
 Begin, join, commit, rollback and outcome need no thread of their own; tries and prepared branches use a virtual one. `scripts/bench-gateway` repeats the measurement.
+Its three series on 10 cores of a busy host then had 0.65, 0.55 and 0.44 ms, so the target is not shown there. The former code had 0.66 to 0.96 ms in six such series.

@@ -61,3 +61,4 @@ One run on 20 cores of a busy host, with fsync on, over loopback, at `--time-sca
 
 The processors were 75% busy at that rate, and the databases took half of that: 8.0 ms per checkout, as much as at 200/s, whereas the bare ones drop from 4.9 to 3.2. Why they gain nothing from the load was not profiled.
 On 10 cores, the JIT compilers were still busy after the warm-up, and both coordinators reached only 310 to 370/s.
+One hot row had 34/s in a single run on those 10 cores, against 47/s for the first version on 14; the two were not run alternately.
