@@ -72,7 +72,12 @@ final class LeaderBalancer {
               : nowMs;
       // In an overload, a transfer changes the loads that it was based on.
       boolean isTargetStable = preferredNodeId == leadersByCount.get(group.getGroupId());
-      if (nowMs - healthySinceMs < getRequiredHealthMs(status, isTargetStable, nowMs)) {
+      long requiredHealthMs = getRequiredHealthMs(status, isTargetStable, nowMs);
+      if (requiredHealthMs == REQUIRED_HEALTH_MS && isTargetStable && avoidedIds.isEmpty()) {
+        requiredHealthMs +=
+            PreferredLeaders.computeTransferDelayMs(routes, preferredLeaders, group.getGroupId());
+      }
+      if (nowMs - healthySinceMs < requiredHealthMs) {
         observations.put(
             group.getGroupId(), new Observation(targetNodeId, status.lastIndex(), healthySinceMs));
       } else {

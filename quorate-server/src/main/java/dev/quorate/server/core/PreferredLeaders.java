@@ -16,7 +16,28 @@ final class PreferredLeaders {
   /** A move for load must leave both nodes with less than this share of the busier one's load. */
   private static final double MAX_REMAINING_LOAD_SHARE = 0.8;
 
+  /** The time over which a busy node receives its groups. */
+  private static final long TRANSFER_SPREAD_MS = 12_000;
+
+  /** Cold code keeps up with this load, which is that of about 250 checkouts/s. */
+  private static final long MAX_COLD_BYTES_PER_SECOND = 100_000;
+
   private PreferredLeaders() {}
+
+  /**
+   * Returns how much later than its leader's first group {@code groupId} is transferred. A node
+   * that has just restarted compiles a leader's code while it serves its first group, and would
+   * stall under all of them. See journal/decisions/operations/staggered-transfers.md.
+   */
+  static long computeTransferDelayMs(List<RouteRecord> routes, List<Integer> leaders, int groupId) {
+    int leaderId = leaders.get(groupId);
+    List<RouteRecord> ledRoutes =
+        routes.stream().filter(route -> leaders.get(route.getGroupId()) == leaderId).toList();
+    long bytesPerSecond = ledRoutes.stream().mapToLong(RouteRecord::getCommandBytesPerSecond).sum();
+    return bytesPerSecond <= MAX_COLD_BYTES_PER_SECOND
+        ? 0
+        : TRANSFER_SPREAD_MS * ledRoutes.indexOf(routes.get(groupId)) / ledRoutes.size();
+  }
 
   /**
    * Returns the preferred leader of each group: in order of group id, the member with the fewest

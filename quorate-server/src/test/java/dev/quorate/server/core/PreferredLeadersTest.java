@@ -43,16 +43,37 @@ class PreferredLeadersTest {
     assertThat(load.selectBytesPerSecond(route)).isEqualTo(500_000);
   }
 
+  @Example
+  void busyNodeReceivesItsGroupsOneByOne() {
+    assertThat(listTransferDelaysMs(1_000_000)).containsExactly(0L, 3_000L, 6_000L, 9_000L);
+  }
+
+  @Example
+  void lightlyLoadedNodeReceivesItsGroupsAtOnce() {
+    assertThat(listTransferDelaysMs(20_000)).containsExactly(0L, 0L, 0L, 0L);
+  }
+
+  private static List<Long> listTransferDelaysMs(long groupBytesPerSecond) {
+    List<RouteRecord> routes = createRoutes(_ -> groupBytesPerSecond);
+    return IntStream.range(0, routes.size())
+        .filter(groupId -> IDLE_LEADERS.get(groupId) == 2)
+        .mapToObj(groupId -> PreferredLeaders.computeTransferDelayMs(routes, IDLE_LEADERS, groupId))
+        .toList();
+  }
+
   private static List<Integer> computeLeaders(IntToLongFunction ratesByGroupId) {
-    return PreferredLeaders.balanceLoads(
-        IntStream.range(0, 12)
-            .mapToObj(
-                groupId ->
-                    RouteRecord.newBuilder()
-                        .setGroupId(groupId)
-                        .addAllMemberNodeIds(List.of(1, 2, 3))
-                        .setCommandBytesPerSecond(ratesByGroupId.applyAsLong(groupId))
-                        .build())
-            .toList());
+    return PreferredLeaders.balanceLoads(createRoutes(ratesByGroupId));
+  }
+
+  private static List<RouteRecord> createRoutes(IntToLongFunction ratesByGroupId) {
+    return IntStream.range(0, 12)
+        .mapToObj(
+            groupId ->
+                RouteRecord.newBuilder()
+                    .setGroupId(groupId)
+                    .addAllMemberNodeIds(List.of(1, 2, 3))
+                    .setCommandBytesPerSecond(ratesByGroupId.applyAsLong(groupId))
+                    .build())
+        .toList();
   }
 }
