@@ -18,6 +18,7 @@ final class CleanupCursor {
   private long endPosition;
 
   private long countedPosition;
+private long excludedArrivalCount;
 
   /** The elements before this position were queued by {@link #sampleMs}. */
   private long samplePosition;
@@ -47,9 +48,14 @@ final class CleanupCursor {
       sampleMs = nowMs;
     }
     long count = (queue.getEndPosition() - countedPosition) / stride;
-    countedPosition = queue.getEndPosition();
-    return count;
-  }
+countedPosition = queue.getEndPosition();
+long excludedCount = Math.min(count, excludedArrivalCount);
+excludedArrivalCount -= excludedCount;
+return count - excludedCount;
+}
+
+/** Keeps the next {@code count} deletions out of {@link #takeArrivalCount}. */
+void excludeArrivals(int count) { excludedArrivalCount += count; }
 
   /** Puts up to {@code maxCount} deletions in flight, and returns how many. */
   int claim(int maxCount) {
