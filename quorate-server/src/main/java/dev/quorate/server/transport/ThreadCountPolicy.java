@@ -27,6 +27,10 @@ final class ThreadCountPolicy {
    */
   private static final double MAX_TURN_S = 700e-6;
 
+  // One further thread costs about half a processor, so such a step has stricter limits.
+  private static final double SMALL_STEP_MAX_TURN_S = 350e-6;
+  private static final double SMALL_STEP_TARGET_UTILIZATION = 0.75;
+
   private static final double SMOOTHING_GAIN = 0.25;
 
   /** The time that loops take on a shared thread, over their time on separate ones. */
@@ -66,6 +70,7 @@ final class ThreadCountPolicy {
     for (int index = 0; index < loopCount; index++) {
       loopCounts[computeThreadIndex(index, loopCount, threadCount)]++;
     }
+    double maxTurnS = isNextStepSmall(threadCount) ? SMALL_STEP_MAX_TURN_S : MAX_TURN_S;
     double longestTurnS = 0;
     for (int index = 0; index < loopCount; index++) {
       int threadIndex = computeThreadIndex(index, loopCount, threadCount);
@@ -74,21 +79,21 @@ final class ThreadCountPolicy {
       double turnS = threadUtilizations[threadIndex] / Math.max(1, threadTurnsPerS[threadIndex]);
       // The bound keeps one long turn from adding a thread.
       loopTurnTimesS[index] +=
-          SMOOTHING_GAIN * (Math.min(turnS, 2 * MAX_TURN_S) - loopTurnTimesS[index]);
-      if (loopTurnTimesS[index] > MAX_TURN_S
+          SMOOTHING_GAIN * (Math.min(turnS, 2 * maxTurnS) - loopTurnTimesS[index]);
+      if (loopTurnTimesS[index] > maxTurnS
           && threadUtilizations[threadIndex] > MIN_SLOW_UTILIZATION) {
         longestTurnS = Math.max(longestTurnS, turnS);
       }
     }
     boolean isUnderused =
         threadCount > 1
-            && longestTurnS <= MAX_TURN_S
+            && longestTurnS <= maxTurnS
             && SHARED_COST_RATIO * predictMaxUtilization(threadCount - 1)
-                < (areFramesHeld ? HELD_TARGET_UTILIZATION : TARGET_UTILIZATION);
+                < getTargetUtilization(threadCount - 1, areFramesHeld);
     underusedIntervalCount = isUnderused ? underusedIntervalCount + 1 : 0;
     if (areFramesHeld && predictMaxUtilization(threadCount) > HELD_MAX_UTILIZATION) {
       addThreads(loopCount);
-    } else if (longestTurnS > MAX_TURN_S && threadCount < loopCount) {
+    } else if (longestTurnS > maxTurnS && threadCount < loopCount) {
       addThreads(longestTurnS > 2 * MAX_TURN_S ? loopCount : Math.min(2 * threadCount, loopCount));
     } else if (underusedIntervalCount == SHRINK_INTERVAL_COUNT) {
       threadCount--;
@@ -101,6 +106,18 @@ final class ThreadCountPolicy {
   void useAllThreads() {
     threadCount = loopUtilizations.length;
     underusedIntervalCount = 0;
+  }
+
+  /** Returns whether doubling {@code count} threads adds exactly one. */
+  private boolean isNextStepSmall(int count) {
+    return Math.min(2 * count, loopUtilizations.length) == count + 1;
+  }
+
+  private double getTargetUtilization(int candidateCount, boolean areFramesHeld) {
+    if (isNextStepSmall(candidateCount)) {
+      return SMALL_STEP_TARGET_UTILIZATION;
+    }
+    return areFramesHeld ? HELD_TARGET_UTILIZATION : TARGET_UTILIZATION;
   }
 
   private void addThreads(int newThreadCount) {

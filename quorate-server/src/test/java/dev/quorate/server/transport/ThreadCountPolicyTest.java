@@ -42,8 +42,27 @@ class ThreadCountPolicyTest {
     for (int count = 0; count < 20; count++) {
       assertThat(
               policy.updateThreadCount(
-                  new double[] {0.6, 0, 0, 0}, new double[] {1_000, 0, 0, 0}, areFramesHeld))
+                  new double[] {0.6, 0, 0, 0}, new double[] {2_000, 0, 0, 0}, areFramesHeld))
           .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void singleThreadIsSplitAtHalfOfTheTurnTimeAndStaysSplit() {
+    runFor(10_000, 0.1, 0.1, 0.1, 0.1);
+
+    for (int count = 0; count < 10 && threadCount == 1; count++) {
+      threadCount =
+          policy.updateThreadCount(
+              new double[] {0.95, 0, 0, 0}, new double[] {2_000, 0, 0, 0}, areFramesHeld);
+    }
+
+    assertThat(threadCount).isEqualTo(2);
+    for (int count = 0; count < 100; count++) {
+      assertThat(
+              policy.updateThreadCount(
+                  new double[] {0.6, 0.6, 0, 0}, new double[] {1_200, 1_200, 0, 0}, areFramesHeld))
+          .isEqualTo(2);
     }
   }
 
