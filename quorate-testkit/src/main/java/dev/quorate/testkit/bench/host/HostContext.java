@@ -1,6 +1,7 @@
 package dev.quorate.testkit.bench.host;
 
 import dev.quorate.cli.ClusterFiles;
+import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.bench.worker.RunSpec;
 import dev.quorate.testkit.bench.worker.WorkerSpec;
 import dev.quorate.testkit.cluster.ManagedProcess;
@@ -82,7 +83,10 @@ public record HostContext(
     List<String> options = new ArrayList<>();
     options.add(
         "-XX:ActiveProcessorCount="
-            + HostTuning.computeCoordinatorProcessorCount(plan.nodeIds().size()));
+            + HostTuning.computeCoordinatorProcessorCount(
+                plan.nodeIds().size(),
+                spec.participants() == ParticipantKind.SQLITE
+                    && !plan.databaseIndexes().isEmpty()));
     options.addAll(listExtraJvmOptions(FaultTarget.CoordinatorTarget.class));
     return options;
   }

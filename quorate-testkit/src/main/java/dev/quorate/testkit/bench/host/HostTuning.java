@@ -22,6 +22,9 @@ public record HostTuning(
 
   static final String PARALLEL_COLLECTOR_OPTION = "-XX:+UseParallelGC";
 
+  /** A node with this many processors has three event loops. */
+  private static final int THREE_LOOP_PROCESSOR_COUNT = 6;
+
   /** Keeps the initial heap within the 32 GB that compressed references address. */
   private static final int MAX_HEAP_THREAD_COUNT = 48;
 
@@ -50,9 +53,15 @@ public record HostTuning(
     return Math.max(4, countProcessors() * 3 / 4 / computeServiceProcessCount());
   }
 
-  /** The coordinators of a machine share its processors. */
-  static int computeCoordinatorProcessorCount(int nodeCount) {
-    return Math.max(2, countProcessors() / Math.max(1, nodeCount));
+  /**
+   * The coordinators of a machine share its processors, unless SQLite services need most of them.
+   * See journal/measurements/sqlite-threads.md.
+   */
+  static int computeCoordinatorProcessorCount(int nodeCount, boolean runsSqliteServices) {
+    int processorCount = Math.max(2, countProcessors() / Math.max(1, nodeCount));
+    return runsSqliteServices
+        ? Math.min(processorCount, Math.max(THREE_LOOP_PROCESSOR_COUNT, countProcessors() / 5))
+        : processorCount;
   }
 
   /**

@@ -18,15 +18,16 @@ record WorkerLoops(HostContext context) {
   private static final int MIN_HIGH_RATE_PER_S = 4_000;
 
   /**
-   * Returns the loops of a service process that also run its SQLite branches. They take about two
-   * thirds of a checkout's processor time; see journal/measurements/peak-rate.md.
+   * Returns the loops of a service process that also run its SQLite branches. They take over half
+   * of a checkout's processor time, and further loops would queue for processors; see
+   * journal/measurements/sqlite-threads.md.
    */
   int computeDatabaseLoopCount(int databaseCount) {
-    int maxLoopCount = HostTuning.countProcessors() * 3 / 4;
+    int processorCount = HostTuning.countProcessors();
     int loopCount =
         context.plan().nodeIds().isEmpty() && !context.plan().hasLoadWorker()
-            ? maxLoopCount
-            : limitByRate(maxLoopCount, SQLITE_RATE_PER_LOOP);
+            ? processorCount * 3 / 4
+            : limitByRate(processorCount * 9 / 16, SQLITE_RATE_PER_LOOP);
     return Math.clamp(loopCount / context.tuning().computeServiceProcessCount(), 1, databaseCount);
   }
 

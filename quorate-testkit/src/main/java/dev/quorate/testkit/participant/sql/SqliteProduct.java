@@ -24,10 +24,7 @@ final class SqliteProduct implements SqlProduct {
   /** The size at which a commit checkpoints because {@link SqliteCheckpointer} fell behind. */
   private static final int MAX_WAL_PAGE_COUNT = 3 * SqliteCheckpointer.THRESHOLD_PAGE_COUNT;
 
-  /** Holds a wallet database of checkout.toml. The default of 2 MiB costs most updates a read. */
-private static final int CACHE_KIB = 16 << 10;
-
-private static final int BUSY_TIMEOUT_MS = 5_000;
+  private static final int BUSY_TIMEOUT_MS = 5_000;
 
   private final Map<SQLiteConnection, AtomicReference<AuditContext>> auditContexts =
       new WeakHashMap<>();
@@ -54,9 +51,9 @@ private static final int BUSY_TIMEOUT_MS = 5_000;
       statement.execute("PRAGMA journal_mode = WAL");
       statement.execute("PRAGMA synchronous = " + sync);
       statement.execute("PRAGMA wal_autocheckpoint = " + MAX_WAL_PAGE_COUNT);
-statement.execute("PRAGMA cache_size = -" + CACHE_KIB);
-// A large statement with triggers would otherwise write its rollback journal to a new file.
-statement.execute("PRAGMA temp_store = MEMORY");
+
+      // A large statement with triggers would otherwise write its rollback journal to a new file.
+      statement.execute("PRAGMA temp_store = MEMORY");
       return connection;
     } catch (SQLException failure) {
       connection.close();
