@@ -211,20 +211,25 @@ class PhaseTwoTest {
   }
 
   @Test
-void batchesOfABacklogOfCommitsStayShort() {
-IntStream.range(0, 15_000).mapToObj(stock::prepare).forEach(cluster::commit);
-stock.group.electLeader();
-TestInstance instance = cluster.connectInstance(1);
+  void batchesOfABacklogOfCommitsStayShort() {
+    IntStream.range(0, 15_000).mapToObj(stock::prepare).forEach(cluster::commit);
+    stock.group.electLeader();
+    TestInstance instance = cluster.connectInstance(1);
 
-while (instance.getStatistics().backlogCount() > 0) {
-OrderBatch batch = instance.receiveOrders();
-int applyTimeUs = 500 + 5 * (batch.getVerificationTransactionIdsCount() + batch.getCleanupTransactionIdsCount());
-assertThat(applyTimeUs).isLessThan(10_000);
-instance.report(batch, OrderReport.newBuilder().setApplyTimeUs(applyTimeUs));
-}
-}
+    while (instance.getStatistics().backlogCount() > 0) {
+      OrderBatch batch = instance.receiveOrders();
+      int applyTimeUs =
+          500
+              + 5
+                  * (batch.getVerificationTransactionIdsCount()
+                      + batch.getCleanupTransactionIdsCount());
+      assertThat(applyTimeUs).isLessThan(10_000);
+      instance.report(batch, OrderReport.newBuilder().setApplyTimeUs(applyTimeUs));
+    }
+  }
 
-@Test void lateReportOfTheOnlyInstanceCompletesItsBatch() {
+  @Test
+  void lateReportOfTheOnlyInstanceCompletesItsBatch() {
     cluster.rollBack(stock.prepare(1));
     OrderBatch batch = stock.receiveOrders();
     cluster.runFor(5_000);

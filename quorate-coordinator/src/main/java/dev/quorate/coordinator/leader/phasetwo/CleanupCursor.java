@@ -18,7 +18,7 @@ final class CleanupCursor {
   private long endPosition;
 
   private long countedPosition;
-private long excludedArrivalCount;
+  private long excludedArrivalCount;
 
   /** The elements before this position were queued by {@link #sampleMs}. */
   private long samplePosition;
@@ -48,14 +48,16 @@ private long excludedArrivalCount;
       sampleMs = nowMs;
     }
     long count = (queue.getEndPosition() - countedPosition) / stride;
-countedPosition = queue.getEndPosition();
-long excludedCount = Math.min(count, excludedArrivalCount);
-excludedArrivalCount -= excludedCount;
-return count - excludedCount;
-}
+    countedPosition = queue.getEndPosition();
+    long excludedCount = Math.min(count, excludedArrivalCount);
+    excludedArrivalCount -= excludedCount;
+    return count - excludedCount;
+  }
 
-/** Keeps the next {@code count} deletions out of {@link #takeArrivalCount}. */
-void excludeArrivals(int count) { excludedArrivalCount += count; }
+  /** Keeps the next {@code count} deletions out of {@link #takeArrivalCount}. */
+  void excludeArrivals(int count) {
+    excludedArrivalCount += count;
+  }
 
   /** Puts up to {@code maxCount} deletions in flight, and returns how many. */
   int claim(int maxCount) {
