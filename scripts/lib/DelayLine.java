@@ -8,11 +8,16 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Returns the packets of one queue of a TUN device to the kernel after half a round trip. The
  * arguments are DEVICE, ROUND_TRIP_US and QUEUE_COUNT. The process ends with its standard input.
+ *
+ * <p>Each queue has a thread. The kernel assigns connections to queues by a hash, which is uneven,
+ * so a thread without work also delivers the overdue packets of other queues.
  */
 final class DelayLine {
   private static final MethodHandle OPEN = linkFunction("open", Linker.Option.firstVariadicArg(2));
@@ -40,14 +45,23 @@ final class DelayLine {
   /** While packets are in transit, arrivals are read this often, so that no sender wakes a thread. */
   private static final long READ_INTERVAL_NANOS = 50_000;
 
+  /** A queue whose packets are delivered later than this gets help from the other threads. */
+  private static final long MAX_LATENESS_NANOS = 100_000;
+
   private final MemorySegment ring =
       Arena.global().allocate(RING_BYTES + HEADER_BYTES + MAX_PACKET_BYTES, Long.BYTES);
   private final MemorySegment pollRequest = Arena.global().allocate(JAVA_LONG);
   private final long delayNanos;
   private final int descriptor;
+  private final AtomicInteger usedBytes = new AtomicInteger();
+
+  /** The lock of {@link #headOffset}. It also keeps the packets of a connection in order. */
+  private final AtomicBoolean isDelivering = new AtomicBoolean();
+
+  private volatile boolean isOverdue;
+  private volatile long nextDueNanos;
   private int headOffset;
   private int tailOffset;
-  private int usedBytes;
 
   private DelayLine(String deviceName, long delayNanos) throws IOException {
     this.delayNanos = delayNanos;
@@ -70,30 +84,44 @@ final class DelayLine {
     if (queueCount < 1) {
       throw new IllegalArgumentException("LINK_THREAD_COUNT must be positive, but is " + queueCount);
     }
+    DelayLine[] lines = new DelayLine[queueCount];
     for (int index = 0; index < queueCount; index++) {
-      Thread.ofPlatform().daemon().start(new DelayLine(arguments[0], delayNanos)::forwardPackets);
+      lines[index] = new DelayLine(arguments[0], delayNanos);
+    }
+    for (DelayLine line : lines) {
+      Thread.ofPlatform().daemon().start(() -> line.forwardPackets(lines));
     }
     System.out.println("started");
     System.in.readAllBytes();
   }
 
-  private void forwardPackets() {
+  private void forwardPackets(DelayLine[] allLines) {
     while (true) {
       boolean hasReceived = tryReceivePacket();
-      if (tryDeliverPacket() || hasReceived) {
+      if (tryDeliverPacket() || hasReceived || tryDeliverOverduePacket(allLines)) {
         continue;
       }
-      if (usedBytes == 0) {
+      if (usedBytes.get() == 0) {
         callFunction(POLL, pollRequest.address(), 1, -1);
       } else {
-        LockSupport.parkNanos(Math.min(READ_INTERVAL_NANOS, computeRemainingNanos()));
+        long remainingNanos = isDelivering.get() ? Long.MAX_VALUE : nextDueNanos - System.nanoTime();
+        LockSupport.parkNanos(Math.min(READ_INTERVAL_NANOS, remainingNanos));
       }
     }
   }
 
+  private static boolean tryDeliverOverduePacket(DelayLine[] lines) {
+    for (DelayLine line : lines) {
+      if (line.isOverdue && line.tryDeliverPacket()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** A full ring leaves packets in the device's queue, which drops them as a router would. */
   private boolean tryReceivePacket() {
-    if (usedBytes > RING_BYTES - 2 * (HEADER_BYTES + MAX_PACKET_BYTES)) {
+    if (usedBytes.get() > RING_BYTES - 2 * (HEADER_BYTES + MAX_PACKET_BYTES)) {
       return false;
     }
     int sizeBytes = callFunction(READ, descriptor, getPacketAddress(tailOffset), MAX_PACKET_BYTES);
@@ -102,24 +130,30 @@ final class DelayLine {
     }
     ring.set(JAVA_LONG, tailOffset, System.nanoTime() + delayNanos);
     ring.set(JAVA_INT, tailOffset + Long.BYTES, sizeBytes);
-    usedBytes += computeRecordBytes(sizeBytes);
+    usedBytes.addAndGet(computeRecordBytes(sizeBytes));
     tailOffset = computeNextOffset(tailOffset, sizeBytes);
     return true;
   }
 
+  /** Any thread may call it. */
   private boolean tryDeliverPacket() {
-    if (usedBytes == 0 || computeRemainingNanos() > 0) {
+    if (!isDelivering.compareAndSet(false, true)) {
       return false;
     }
-    int sizeBytes = ring.get(JAVA_INT, headOffset + Long.BYTES);
-    callFunction(WRITE, descriptor, getPacketAddress(headOffset), sizeBytes);
-    usedBytes -= computeRecordBytes(sizeBytes);
-    headOffset = computeNextOffset(headOffset, sizeBytes);
-    return true;
-  }
-
-  private long computeRemainingNanos() {
-    return ring.get(JAVA_LONG, headOffset) - System.nanoTime();
+    long latenessNanos = -1;
+    if (usedBytes.get() > 0) {
+      nextDueNanos = ring.get(JAVA_LONG, headOffset);
+      latenessNanos = System.nanoTime() - nextDueNanos;
+    }
+    isOverdue = latenessNanos > MAX_LATENESS_NANOS;
+    if (latenessNanos >= 0) {
+      int sizeBytes = ring.get(JAVA_INT, headOffset + Long.BYTES);
+      callFunction(WRITE, descriptor, getPacketAddress(headOffset), sizeBytes);
+      headOffset = computeNextOffset(headOffset, sizeBytes);
+      usedBytes.addAndGet(-computeRecordBytes(sizeBytes));
+    }
+    isDelivering.set(false);
+    return latenessNanos >= 0;
   }
 
   private long getPacketAddress(int recordOffset) {
