@@ -20,6 +20,14 @@ public final class ArrivalGenerator {
 
   private static final long BATCHING_SLEEP_US = 250;
 
+  /**
+   * A sleep ends about 0.1 ms late, which is a tenth of a begin at a light load. Below this total
+   * rate, the thread therefore spins for the last {@link #SPIN_US} before an arrival.
+   */
+  private static final double SPINNING_RATE_PER_S = 500;
+
+  private static final long SPIN_US = 200;
+
   private final Workload workload;
   private final TransactionPlanner planner;
 
@@ -49,12 +57,16 @@ public final class ArrivalGenerator {
       TrafficMix mix = new TrafficMix(workload, phase, phaseIndex);
       double ratePerS = phase.getRatePerS();
       long minSleepUs = ratePerS >= BATCHING_RATE_PER_S ? BATCHING_SLEEP_US : 0;
+      long spinUs = ratePerS < SPINNING_RATE_PER_S ? SPIN_US : 0;
       double offsetUs = phase.startMs() * 1e3 + planner.drawGapUs(ratePerS);
       for (;
           offsetUs < phase.getEndMs() * 1e3 && !isStopped.getAsBoolean();
           offsetUs += planner.drawGapUs(ratePerS)) {
         long arrivalTimeUs = startTimeUs + (long) offsetUs;
-        sleepUntil(arrivalTimeUs, minSleepUs);
+        sleepUntil(arrivalTimeUs - spinUs, minSleepUs);
+        while (spinUs > 0 && HistoryClock.getTimeUs() < arrivalTimeUs) {
+          Thread.onSpinWait();
+        }
         handler.accept(planner.planTransaction(mix, (long) offsetUs / 1_000), arrivalTimeUs);
       }
     }
