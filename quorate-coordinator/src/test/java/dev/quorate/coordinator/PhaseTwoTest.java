@@ -215,9 +215,15 @@ class PhaseTwoTest {
     IntStream.range(0, 15_000).mapToObj(stock::prepare).forEach(cluster::commit);
     stock.group.electLeader();
     TestInstance instance = cluster.connectInstance(1);
+    Call poll = instance.poll();
 
     while (instance.getStatistics().backlogCount() > 0) {
-      OrderBatch batch = instance.receiveOrders();
+      for (int step = 0; step < 100 && !poll.isAnswered(); step++) {
+        cluster.runFor(10);
+      }
+      OrderBatch batch = poll.getReply().getOrders();
+      // Arrivals count only while an instance polls.
+      poll = instance.poll();
       int applyTimeUs =
           500
               + 5
