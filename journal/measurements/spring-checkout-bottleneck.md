@@ -180,3 +180,36 @@ Steal / wall: 2,140 / 419, 143 / 383 and 70 / 280 s. Cells list runs 1; 2; 3, wi
 | `violation_count`, `seata_violation_count`, unknown outcomes | 0 in every run |
 
 Seata was slower than in the previous series, which raises the ratio: 2,040 over 707 is 2.9. These runs did not alternate with an earlier commit.
+
+## Three runs after the changes to PostgreSQL's commit
+
+`scripts/bench-checkout --repeats 1 --modes none,quorate --parts rate,cpu,catalog,pgbouncer` ran three times on 32 cores, over loopback with fsync, without Seata and without an earlier commit in between. No audit found a violation.
+The commit had [fewer statements](../decisions/jdbc/unprepared-commits.md), [cached stack inspections](../decisions/jdbc/stack-inspection.md) and [the earlier hinted request](../decisions/jdbc/overlapped-lock-request.md).
+
+| No coordinator; Quorate; ratio | Run 1 | Run 2 | Run 3 | Goal |
+|---|---|---|---|---|
+| Steal / wall (s) | 721 / 284 | 125 / 254 | 45 / 257 | |
+| Highest rate (/s) | 4,120; 2,040; 0.495 | 4,810; 2,220; **0.462** | 4,980; 2,200; 0.442 | 0.55 |
+| The services' CPU there (ms) | 2.44; 4.82; 1.97 | 2.09; 4.57; **2.19** | 2.06; 4.96; 2.40 | 2.3 |
+| Quorate's JIT time in that | 0.13 | 0.08 | 0.44 | |
+| PostgreSQL's CPU (ms) | 1.80; 3.49; **1.94** | 1.42; 3.06; 2.16 | 1.63; 2.56; 1.57 | 1.7 |
+| With the large catalog | 1.66; 3.41; **2.05** | 1.32; 2.81; 2.12 | 1.64; 2.67; 1.63 | 1.8 |
+| 10 s after its DDL | 2.05; 3.49; **1.70** | 1.35; 2.94; 2.17 | 1.68; 2.65; 1.57 | |
+| Behind PgBouncer | 2.63; 7.37; 2.80 | 2.17; 5.46; **2.52** | 2.28; 5.41; 2.38 | 2.2 |
+| MySQL's CPU (ms) | 1.99; 3.31; **1.67** | 1.60; 2.97; 1.85 | 1.75; 2.71; 1.55 | 1.7 |
+| p50 at 320/s (ms) | 8.47; 31.0 | 6.00; **23.8** | 7.09; 20.8 | |
+
+**The medians miss the rate and all three goals for PostgreSQL, and these runs show no gain over the previous series.** The two modes of a run are measured two minutes apart, and the bare cost alone ranged from 1.32 to 2.05 ms.
+That is more than the changes gained, at most 6%, in shuffled variants with prepared statements. Within one deployment, the large catalog now changes Quorate's cost by -8 to +4%, where it added 0.45 ms.
+
+Behind PgBouncer, the ratio is above the 2.09 of the shuffled variants. That deployment warms up with only 2,600 to 4,100 checkouts, and at a connection's first use the wrapper makes pgJDBC query the metadata of each returned table, for about 3 ms each. How much that explains was not measured.
+
+| Finding | Consequence |
+|---|---|
+| Of the services' CPU without the compilers, the wrapper's own code takes 28%, frameworks 27%, drivers 20%, stack walks 11% and the clients' I/O threads 8%. No part of the own code exceeds 1% | Streams, reflection and cache lookups worth about 3% were removed. Their gain was not measured |
+| After `VACUUM ANALYZE` or DDL, a session's next two checkouts take 11 ms more than the bare ones, because each plan repeats its checks | Left alone |
+| A reload after DDL planned one query for each of over a dozen built-in writers | One query now serves all. The first table's load fell from 133 to 107 ms, in one run each |
+| Wrong guess: that a scheduler slice of 0.1 ms (`sched_setattr`) for the nodes' and clients' threads would shorten a wait | In alternating steps on 10 cores: 640/s without, 631 for the nodes, 616 for both. Not adopted |
+| At a limit of 256 open checkouts the rate is lower than at 128, while the bare rate still rises | The stock pool or the hottest row is the limit there. Which of them was not determined |
+
+The largest saving that remains is one update for the stock branch's three rows, about 0.3 ms or 3% of a checkout's CPU. It would not reach the goal either.

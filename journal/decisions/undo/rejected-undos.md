@@ -23,6 +23,7 @@ It was omitted beside code that is declared safe, or without the privileges of t
 Its DDL conflicts with no lock of a write. Adding it to `quorate_verify_table` would cost nothing per statement, but instances of release 0.3 compute that function's fingerprint themselves, and would fail.
 So each insert of a branch evaluates a condition in its `RETURNING` list: that `pg_publication` is empty, or else a hash of the publications and the replica identity. A driver batch sends it
 with the leading statements, which is one more round trip if it has no others. The CPU cost was not measured. Move it into that function when its definition may change.
+In a database without publications, [the commit now evaluates it](../jdbc/unprepared-commits.md).
 A publication that is created after the insert is an outside migration; the undo is repeated until the table has a replica identity.
 
 ## An invalid virtual value
