@@ -1,0 +1,40 @@
+# The cost of many groups
+
+Status: current.
+
+Figures are for `memory` participants on virtual AMD EPYC cores, over loopback with fsync. Each is a single run.
+
+## Problem
+
+With fifty branches on 14 cores, an overload committed 3,221/s with 12 groups, 1,924 with 96 and 1,264 with 192 ([the runs](../../measurements/fault-workloads-0.4.md)). I had attributed that to the fixed cost of an entry and of a message.
+
+**Roofline.** A branch needs four messages between leaders: its enlistment, its outcome and their acknowledgements. Those share a message only if a turn has several for one pair of groups. A saturated turn has about 2,000 branches in the
+whole cluster, so 144 pairs share well and 6,000 do not. One log and one channel per thread would remove the dependence, and would be a new storage format and protocol.
+
+## Causes and changes
+
+| Cause | Change |
+|---|---|
+| A loop owned a range of consecutive groups, and numbered resources get consecutive groups. So 60 resources in 192 groups used two or three of five loops | Loops take as many groups as there are nodes, in rotation. A cluster whose groups fill at most one such round keeps its layout |
+| Clients without a resource spread over all groups, so 100 homes talked to 60 resource groups | The topology announces whole rounds of that rotation as the homes, and at least 12 groups. That leaves 900 of 6,000 pairs |
+| A vote was relayed after 250 ms. In an overload every transaction is slower, so each branch cost two more messages and a log record just when capacity was short | While its loop refuses begins, a leader holds votes for 1.5 s. A commit that has waited 250 ms asks for them |
+| A channel was 15 objects, which are not in the cache when a turn visits it | Its batch is allocated at the first command, unanswered deliveries are linked, and received ones are two bit masks |
+| The generated code of a `map` field allocates at every access, even if it is empty | Replies and acknowledgements have repeated fields with the same encoding |
+| A commit whose locks were 500 ms old left the compact path, only to be recorded for diagnosis | It is recorded from its slot |
+
+RESULTS
+
+## Rejected
+
+| Option | Verdict |
+|---|---|
+| A longer hold for all but 256 votes per second, without a signal of overload | Built and replaced. Transactions with think time gain nothing, and a failover would have six times as many votes to repeat. That cost was not measured |
+| A rotation of three groups on any number of nodes | With 12 nodes and four loops, all groups that a node leads would share one loop |
+| Delaying outcomes at the sender, so that they share an acknowledgement's message | An estimated 1.5% of a node, for longer lock times |
+
+## Costs
+
+In an overload, a participant that closes can wait 1.5 s for its votes. The diagnosis of a rollback names the last branch without a vote, where it named the first, and in an overload that branch may have voted.
+If an instance and its leader both fail, up to 1.5 s of its votes are lost, and the rollbacks among them leave barriers (R3).
+
+Nodes whose configurations list different numbers of nodes can have different layouts. That costs a hand-over between threads for each Raft message.
