@@ -17,8 +17,6 @@ b5020423 ran 22 s at the first rate and 6 s at each other. Cells are commits per
 **The load process alone rules the target out on this host.** It took 75 to 100 µs per commit in the overloaded steps, which would be 19 to 25 cores at 250,000/s. The nodes' loops were 80 to 97% busy.
 Young collections averaged 16 to 25 ms in the nodes and 34 to 51 ms in the load process once it was overloaded. The dip at 150,000/s with 12 groups is the first overload: the compilers took 4.2 cores, and pauses reached 128 ms.
 
-SATURATE
-
 ## Profiles
 
 Three nodes with one loop each, on 10 cores, 40 to 55 s after the start. Cells are shares of the nodes' CPU.

@@ -22,7 +22,22 @@ whole cluster, so 144 pairs share well and 6,000 do not. One log and one channel
 | The generated code of a `map` field allocates at every access, even if it is empty | Replies and acknowledgements have repeated fields with the same encoding |
 | A commit whose locks were 500 ms old left the compact path, only to be recorded for diagnosis | It is recorded from its slot |
 
-RESULTS
+## Results
+
+`overload_fifty_branches.toml`, or the same transactions in a shorter step. No run had a safety violation.
+
+| Run | Build | Commits/s in the step | Nodes' CPU per commit |
+|---|---|---|---|
+| 96 groups, 10 cores, one loop per node, 15,000/s offered | The first two changes | 1,368 | 3.1 ms |
+| | Also the next three, with the hold of the first rejected option | 1,784 | 2.4 ms |
+| 192 groups, 20 cores, three loops per node, scale 0.6; 1.1 cores of steal | None | 2,193 | 3.6 ms |
+| The same with 0.25 cores of steal | All | 3,516, for the required 4,800 | 2.4 ms |
+
+The changes were not timed one by one. Before them the loops were 68% busy on average and 84% at most, and afterwards 70% and 71%. So the load is even, and the window or the latency of a branch is the next limit.
+
+`overload.toml --scale 0.3` with 192 groups on 10 cores and all changes committed 35,100/s in its step, at 122 µs each. A shorter step with 12 groups had 39,000/s and 130 µs. It missed only the p99 after the step, with 161 ms for 100.
+**Below saturation, latency still grows with the groups:** that phase had a p50 of 69 ms at 12,000/s, where 12 groups have 20 ms at 10,000/s. Each turn visits every group with input, and their flushes were 18% of a node.
+
 
 ## Rejected
 
