@@ -94,3 +94,21 @@ The refunds then raise the value until it exceeds the margin, and nobody waits. 
 |---|---|---|---|
 | Before | 0.47 | 92 | 2,051 ms |
 | With the refusal | 1.00 | 197 | 34 ms |
+
+### With PostgreSQL
+
+That workload still lost refunds to their timeout of 2 s. Its history showed two causes, and both were waits in the wrapper that no deadlock probe sees.
+
+- **The queue of failed debits had no direction.** A refund queued behind hundreds of failing buyers, while every later debit waited for it. An addition that returned from a wait also went to the end of that queue.
+  The queue is now per direction, and serves each step by its first arrival.
+- **The leader of a combined commit kept its followers while it awaited an opposite addition,** which could await one of those followers. Only two timeouts of 1 s ended that cycle.
+  A leader now releases its followers and the row's permit before any wait for another transaction.
+
+I first blamed the polling interval of a failed debit. The slow refunds took almost exactly 1 or 2 s, which no sum of those intervals explains.
+
+One run each, on ten cores, with fsync and on loopback:
+
+| | Refunds that commit | Their p50 and p99 (ms) | Sales per second | p99 of all outcomes of sales (ms) |
+|---|---|---|---|---|
+| Before | 0.983 | 203, 1,941 | 185 | 847 |
+| With the first change | 0.999 | 58, 921 | 190 | 165 |
