@@ -96,6 +96,11 @@ final class Reservation {
         .allMatch(part -> part.entry.hasMargin() && part.fitsMargin(row, part.entry.getMargin()));
   }
 
+  /** Returns whether each value in {@code row} is known, and has room for its amount alone. */
+  boolean fitsBounds(Tuple row) {
+    return parts.stream().allMatch(part -> part.bounds.hasRoom(row, part.amount.value()));
+  }
+
   long getMargin(Amount amount) {
     return parts.stream()
         .filter(part -> part.amount.equals(amount))
@@ -116,7 +121,7 @@ final class Reservation {
     }
   }
 
-  /** Throws unless the locked {@code row}, which precedes the execution, fits the known margins. */
+  /** Throws unless {@code row}, which precedes the execution, fits the known margins. */
   void checkMargins(Tuple row) throws SQLException {
     for (Part part : parts) {
       if (!part.fitsMargin(row, part.entry.getMargin())) {

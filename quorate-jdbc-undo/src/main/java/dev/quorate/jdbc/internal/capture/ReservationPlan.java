@@ -587,6 +587,9 @@ final class ReservationPlan implements Plan.Write {
             : WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters)
                 .result();
     if (result.updateCount() == 0) {
+      if (namesKey && reservation.hasMarginGuards()) {
+        checkMarginsWithoutLock(capture, reservation, parameters);
+      }
       boolean hasGuard =
           reservation.hasMarginGuards()
               || reservation.getAmounts().stream().anyMatch(this::hasGuard);
@@ -610,6 +613,24 @@ final class ReservationPlan implements Plan.Write {
     }
     recordAmounts(capture, reservation);
     return result;
+  }
+
+  /**
+   * Most additions near a bound only wait or are refused, and their row locks would delay those
+   * that can apply. An outdated image costs only a wait. Where a write that matches nothing keeps
+   * its lock, this would gain nothing.
+   */
+  private void checkMarginsWithoutLock(
+      Capture capture, Reservation reservation, Parameters parameters) throws SQLException {
+    Dialect dialect = capture.getSession().getDialect();
+    if (dialect.locksBeyondSnapshot() || dialect.getSingleWriter().isPresent()) {
+      return;
+    }
+    for (Tuple image : selector.previewRows(capture.getSession(), parameters)) {
+      if (reservation.fitsBounds(image)) {
+        reservation.checkMargins(image);
+      }
+    }
   }
 
   private boolean hasGuard(Amount amount) {

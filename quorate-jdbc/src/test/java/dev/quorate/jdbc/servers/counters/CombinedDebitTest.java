@@ -574,9 +574,14 @@ final class CombinedDebitTest {
     boolean isWaitingOrDone() {
       return work.isDone()
           || (endingThread != null
-              && (endingThread.getState() == Thread.State.TIMED_WAITING
-                  || wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections()
-                      > 3));
+              && (isInFrame(endingThread, "awaitOutcome")
+                  || (isInFrame(endingThread, "runPostponedStep")
+                      && wrapped
+                              .getInstance()
+                              .getPool()
+                              .getHikariPoolMXBean()
+                              .getActiveConnections()
+                          > 3)));
     }
   }
 }

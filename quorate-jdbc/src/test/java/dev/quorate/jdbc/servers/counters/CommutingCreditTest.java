@@ -14,6 +14,7 @@ import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import dev.quorate.jdbc.servers.reads.UndecidedWriteTest;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -176,6 +177,27 @@ final class CommutingCreditTest extends UndecidedWriteTest {
     assertThat(refusal.getMessage()).containsPattern("the limit is 8; the row is .*stock/1");
     credit.commit();
     wrapped.rollBack(debit);
+  }
+
+  /** Elsewhere, the write itself locks a row that it does not match. */
+  @Test
+  void additionNearTheBoundStartsItsWaitWithoutARowLockOnPostgresql() throws SQLException {
+    GlobalTransaction credit = beginWriter(formatAddition(30));
+    CompletableFuture<Void> debit;
+    try (Connection holder = DriverManager.getConnection(database.getUrl())) {
+      if (engine == Engine.POSTGRESQL) {
+        holder.setAutoCommit(false);
+        executeSql(holder, "SELECT * FROM stock FOR UPDATE");
+      }
+      debit =
+          startWaiter(
+              Scope.GLOBAL,
+              inTransaction(connection -> executeSql(connection, formatAddition(-120))));
+    }
+    credit.commit();
+    debit.join();
+
+    assertThat(database.queryRows("SELECT quantity FROM stock")).containsExactly("10");
   }
 
   private void assertWaitKind(String earlierSql, String sql, LockRequest.WaitKind expectedKind)
