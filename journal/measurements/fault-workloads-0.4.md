@@ -79,3 +79,25 @@ The p50 of the step was 255 ms, and its p99 4.9 s.
 
 `database_outage.toml --scale 0.25` ran once at c19e317d, with SQLite on 32 idle cores, and had no safety violation. Its 3.6 million branches drained in 192 s, for 180. The p99 was 157 ms during the recovery, for 100, and 56 ms for unrelated checkouts, for 50.
 The drain was uneven: about 6,000 branches/s for 145 s, and then about 50,000/s. I did not check why; the undos, which go first, are the likely slow part.
+
+## Hot rows, with the shorter hold time
+
+Single runs, with three replicas, fsync and loopback. None had a safety violation. The builds contain [the shorter hold time](../decisions/hot-rows/exclusive-hold-time.md), except those marked b5020423.
+
+| Workload | Cores; cores that the host took | p50, p99 (ms) | Required expectations that it misses |
+|---|---|---|---|
+| `deadlock_and_timeout_storm`, `memory` | 32; 0.7 | Unrelated: 16, 49 | None. Both shares are 0.95, and each order commits 577/s in the storm |
+| `marketplace --reservable`, `memory` | 32; 0 | 19, 31 | None |
+| The same with PostgreSQL, `--audit`, scale 0.025 | 32; 0 | 28, 52 | None |
+| The same for 64 s, at b5020423 | 20 of a busy machine | 74, 163 | The p99 of 100 |
+| That with MariaDB | 20 of a busy machine | 37, 69 | None |
+| `flash_sale --reservable`, SQLite, scale 0.25 | 32; 1.4 | Unrelated: 25, 83 before the sale, and 25, 64 in it | Both p99s of 50; the sale's own was 66 |
+| `hot_row`, `hot_row_credits`, `hot_row_mixed`, PostgreSQL | 10 | 20, 55; 22, 58; 34, 127 | None |
+| `hot_row_slow_holder`, PostgreSQL, two runs | 10 | 8, 33; 10, 208 | None |
+| The same without slow buyers and refunds | 10 | 9, 55 | None |
+
+The flash sale's lighter phase was the slower one, which points to nodes that ran all their loops on one thread.
+The tail of the second run with slow holders came from seconds in which begins took 90 to 120 ms too, so the shared machine had stalled.
+
+On PostgreSQL, every checkout of the marketplace credits one fee row. The leader of a combined commit holds that row for three round trips and a sync, which is probably why a busy machine triples the latency.
+Sending the followers' undo records together with their updates would save one of those round trips, and was not built.

@@ -12,7 +12,7 @@ A credit of a reservable column no longer takes the write lock; see [escrow.md](
 | `FailedDebitTest#buyersOfASoldOutRowQueueWithoutConnections` | It waits until at most three connections are borrowed, instead of asserting that at once | A thread enters the queue just before it returns its connection |
 | `CombinedDebitTest` | Its wait for blocked statements also recognizes a plain `UPDATE` | |
 | `DisjointReadTest#readsAddNoWaitFailureOrCoordinatorRequest` | One update precedes its two counts, because only a row's first update [requests its index marks separately](../decisions/hot-rows/exclusive-hold-time.md) | The same equality, now of one request instead of two |
-| `CombinedDebitTest` | A follower counts as waiting only once it is in its group, or runs its debit on a fourth connection. Any timed wait had counted too, so the row was sometimes unlocked too early | The same assertions |
+| `CombinedDebitTest` | A follower that commits counts as waiting only once it is in its group. Any timed wait had counted too, so the row was sometimes unlocked too early | The same assertions |
 | The simulator | Up to half of the branches use a row with margins, so each seed has another history | |
 
 **Second reading.** The changes of `ReservationTest`, `AuditCheckTest`, `FailedDebitTest` and the oracle are as strict as commuting credits allow. The exclusive credit also protected a guard on a

@@ -112,3 +112,8 @@ One run each, on ten cores, with fsync and on loopback:
 |---|---|---|---|---|
 | Before | 0.983 | 203, 1,941 | 185 | 847 |
 | With the first change | 0.999 | 58, 921 | 190 | 165 |
+| With both, in a run with slower syncs | 0.961 | 110, 762 | 186 | 583 |
+| And margin conflicts without a row lock, two runs | 1.000; 1.000 | 40, 243; 55, 292 | 191; 189 | 147; 190 |
+
+The third run had no timeout, but its pool refused refunds. Each of the 370 buyers per second that the coordinator refuses had first locked the row, to learn why its update matched nothing.
+PostgreSQL now reads the row without a lock for that. The result can only cause a wait, so it need not be current. MariaDB and MySQL were not measured with this workload.

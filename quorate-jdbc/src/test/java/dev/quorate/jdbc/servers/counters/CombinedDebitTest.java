@@ -43,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @MethodSource("listEngines")
 final class CombinedDebitTest {
   private static final int STOCK = 100_000;
+  private static final WrappedDatabase.ConnectionAction COMMIT = Connection::commit;
 
   @Parameter Engine engine;
   private ScratchDatabase database;
@@ -541,7 +542,7 @@ final class CombinedDebitTest {
     final GlobalTransaction transaction = wrapped.beginTransaction();
     final int amount;
     final int minQuantity;
-    WrappedDatabase.ConnectionAction ending = Connection::commit;
+    WrappedDatabase.ConnectionAction ending = COMMIT;
     CompletableFuture<Void> work;
     volatile Thread endingThread;
 
@@ -571,17 +572,15 @@ final class CombinedDebitTest {
       return work.isDone() && !work.isCompletedExceptionally();
     }
 
+    /** Another ending than the commit blocks in the test's own code, or at the row. */
     boolean isWaitingOrDone() {
-      return work.isDone()
-          || (endingThread != null
-              && (isInFrame(endingThread, "awaitOutcome")
-                  || (isInFrame(endingThread, "runPostponedStep")
-                      && wrapped
-                              .getInstance()
-                              .getPool()
-                              .getHikariPoolMXBean()
-                              .getActiveConnections()
-                          > 3)));
+      if (work.isDone() || endingThread == null) {
+        return work.isDone();
+      }
+      return ending.equals(COMMIT)
+          ? isInFrame(endingThread, "awaitOutcome")
+          : endingThread.getState() == Thread.State.TIMED_WAITING
+              || wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections() > 3;
     }
   }
 }
