@@ -10,11 +10,9 @@ A second reading compared all three with their diffs. Each keeps its cases and e
 
 ## The frame interval
 
-Frames are now [one queueing delay apart](../decisions/runtime/frame-interval.md), and no longer wait for a reply. These cases of `FramePacingTest` follow that. Their round trip is 10 ms, of which 9.6 are the queueing delay.
+Frames now keep [an interval](../decisions/runtime/frame-interval.md) that follows the queueing delay. These cases of `FramePacingTest` follow that.
 
 | Case | Change |
 |---|---|
-| `congestedConnectionHasOneFrameInFlightUntilTheQueueEnds` | Expects frames of 9 or 10 begins instead of 10 |
-| `slowRepliesOfALightlyLoadedLeaderHoldNoRequestUntilItsLevelRises` | Expects frames of 4 or 5 begins at level 50 instead of 10. That level used to act like level 100, which was the defect |
-| `onlyAnUrgentTransactionIsSentAheadOfTheReply` | An ordinary commit takes 18 ms instead of 19 |
+| `slowRepliesOfALightlyLoadedLeaderHoldNoRequestUntilItsLevelRises` | Expects frames of 9 or 10 begins at level 50 instead of 10, because the interval is 9.2 ms of a round trip of 10 |
 | `unansweredFrameHoldsTheNextForAtMostMaxBatchDelay` | The limit counts from the previous frame, so the request follows that frame by 1 ms instead of 10. The round trip is 80 ms, so that each limit binds |

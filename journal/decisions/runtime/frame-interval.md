@@ -1,4 +1,4 @@
-# Frames one queueing delay apart
+# A frame interval that follows the queueing delay
 
 Status: current.
 
@@ -56,12 +56,19 @@ R is the smoothed response time of a connection, and q is R minus its shortest o
 |---|---|---|---|---|
 | One frame in flight | 68, 100 and 54, 84; 7 | 58, 80 and 56, 80; 7.5 | 104, 143 and 113, 217; 4.3 | 117, 160 and 109, 143; 4.3 |
 | 0.7 q times the level | 56, 96; 12 | 54, 92; 12.5 | 80, 109; 10.5 | |
-| **q times the level** | 56, 117 and 46, 72; 12 | 52, 76 and 50, 76; 11.9 | 84, 113 and 96, 217; 7.8 | 109, 160 and 96, 135; 6.5 |
-| 2 q² / R times the level | 44, 76; 13.8 | 54, 88; 11.3 | 80, 109; 9.7 | 100, 152; 6.8 |
+| q times the level | 56, 117 and 46, 72; 12 | 52, 76 and 50, 76; 11.9 | 84, 113 and 96, 217; 7.8 | 109, 160 and 96, 135; 6.5 |
+| **2 q² / R times the level** | 44, 76; 13.8 | 54, 88; 11.3 | 80, 109; 9.7 | 100, 152; 6.8 |
 
-The second values of a cell are later phases, and the host's load changed in between. The last two rows do not differ beyond that noise, so the simpler one was chosen.
-It lowers the p50 by 10 to 20%, and was no worse on a link near its capacity. **It costs packets and CPU:** 60 to 80% more segments, and about 35 µs each in the nodes and in the clients.
-Where the batch level is 0, as on loopback below 50,000/s, it changes nothing.
+The second values of a cell are later phases, and the host's load changed in between. The last two rows do not differ beyond that noise. Both lower the p50 by up to a quarter, and were no worse on a link near its capacity.
+**They cost packets and CPU:** 1.5 to 2.3 times the segments, and about 35 µs each in the nodes and in the clients. Where the batch level is 0, as with SQLite at 5,000/s on loopback, they change nothing.
+
+I first committed the simpler one. But at a saturated loop, packets are the cost, and one frame in flight is right. Only the last row reaches that.
+
+| Loopback without TLS, 20,000/s on one loop per node; three alternating phases | p50 (ms) | Segments | Cores of the nodes and the load |
+|---|---|---|---|
+| One frame in flight | 38, 34, 32 | 4.9, 5.5, 5.9 | 6.3, 6.2, 6.0 |
+| q times the level | 30, 30, 34 | 7.2, 7.1, 6.6 | 6.4, 6.2, 6.1 |
+| **2 q² / R times the level** | 32, 32, 34 | 6.3, 6.2, 6.0 | 6.3, 6.0, 6.1 |
 
 An implied vote now waits for 2 ms plus q, instead of 2 ms. With nothing held, a limit of 10 ms cut the frames that carry only votes from 1.0 to 0.25 per checkout, and made 0.04 votes follow their outcome.
 A request that joined such a vote used to wait for the vote's timer, which is now moved forward.

@@ -10,11 +10,12 @@ import java.util.Queue;
  * Decides when a connection sends its open request frame: at once if no reply is due, and otherwise
  * one <em>frame interval</em> after the previous frame.
  *
- * <p>The interval is the queueing delay, which is the part of the response time above the shortest
- * one. So distance alone holds nothing back, and the frames in flight fall towards one as a path
- * gets congested. The leader's {@link Batching batch level} scales the interval, because under a
- * light load that delay is only the leader's syncs. The size of a frame has no influence, because
- * it grows with the interval. See journal/decisions/runtime/frame-interval.md.
+ * <p>The <em>queueing delay</em> is the part of the response time above the shortest one. The
+ * interval is twice that delay, times its share of the response time. So distance alone holds
+ * nothing back, and a connection has one frame in flight once that share exceeds 70%. The leader's
+ * {@link Batching batch level} scales the interval, because under a light load that delay is only
+ * the leader's syncs. The size of a frame has no influence, because it grows with the interval. See
+ * journal/decisions/runtime/frame-interval.md.
  */
 final class FramePacer {
   /** The gain of TCP's smoothed round-trip time. */
@@ -61,7 +62,9 @@ final class FramePacer {
     if (unansweredFrames.isEmpty()) {
       return nowNanos;
     }
-    return requiredFrameNanos + Batching.scaleLimit((long) queueDelayNanos, batchLevel);
+    double queueShare = queueDelayNanos / Math.max(1, (double) minResponseNanos + queueDelayNanos);
+    long intervalNanos = Batching.scaleLimit((long) (2 * queueShare * queueDelayNanos), batchLevel);
+    return requiredFrameNanos + Math.min(maxHoldNanos, intervalNanos);
   }
 
   /** Returns the age of the oldest frame whose reply is due, or 0 if there is none. */

@@ -39,7 +39,7 @@ class FramePacingTest {
   @Test
   void congestedConnectionHasOneFrameInFlightUntilTheQueueEnds() {
     addQueueDelay(10);
-    assertThat(measureFrameSizes()).hasSizeBetween(10, 11).containsOnly(9, 10);
+    assertThat(measureFrameSizes()).hasSize(10).containsOnly(10);
 
     cluster.oneWayDelayNanos = 200_000;
     assertThat(measureFrameSizes()).containsOnly(1);
@@ -52,7 +52,7 @@ class FramePacingTest {
     assertThat(measureFrameSizes()).hasSize(100).containsOnly(1);
 
     cluster.scripts[0].batchLevel = 50;
-    assertThat(measureFrameSizes()).hasSizeBetween(20, 21).containsOnly(4, 5);
+    assertThat(measureFrameSizes()).hasSizeBetween(10, 11).containsOnly(9, 10);
   }
 
   @ParameterizedTest
@@ -61,7 +61,15 @@ class FramePacingTest {
     cluster.scripts[0].batchLevel = 25;
     addQueueDelay(10);
 
-    assertThat(measureFrameSizes(beginsPerMs)).hasSizeBetween(41, 42);
+    assertThat(measureFrameSizes(beginsPerMs)).hasSizeBetween(21, 22);
+  }
+
+  @Test
+  void queueThatIsHalfOfTheResponseTimeLeavesTwoFramesInFlight() {
+    cluster.oneWayDelayNanos = MILLISECONDS.toNanos(5);
+    addQueueDelay(20);
+
+    assertThat(measureFrameSizes()).hasSizeBetween(10, 11).allMatch(size -> size >= 9);
   }
 
   @Test
@@ -124,7 +132,7 @@ class FramePacingTest {
     addQueueDelay(10);
     measureFrameSizes();
 
-    assertThat(measureCommitBehindAFrameMs(ordinary)).isEqualTo(18);
+    assertThat(measureCommitBehindAFrameMs(ordinary)).isEqualTo(19);
     assertThat(measureCommitBehindAFrameMs(urgent)).isEqualTo(10);
   }
 
@@ -199,9 +207,9 @@ class FramePacingTest {
     assertThat(cluster.measureMs(() -> client.beginAsync(TIMEOUT))).isEqualTo(10);
   }
 
-  /** The round trip is 10 ms, and frames are 2.9 ms apart. */
+  /** The round trip is 10 ms, and frames are 2.8 ms apart. */
   private Branch openBranchOnACongestedPath() {
-    Arrays.stream(cluster.scripts).forEach(script -> script.batchLevel = 30);
+    Arrays.stream(cluster.scripts).forEach(script -> script.batchLevel = 15);
     Branch branch = openGrantedBranch(/* frameGapMs= */ 1);
     addQueueDelay(10);
     measureFrameSizes();
