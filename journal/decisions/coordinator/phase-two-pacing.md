@@ -106,3 +106,34 @@ and with a twentieth of the rows. `database_outage.toml` itself was not run with
 
 The p99 misses its limit. On a saturated loop, a branch waits for two or three turns that each contain a batch. So a smaller target should shorten the tail at the same drain rate.
 Its only run is the last row, which cannot show that, so the target stays at 15 ms.
+
+## Short batches
+
+**Problem.** The full `database_outage.toml` [missed its drain and its p99](../../measurements/fault-workloads-0.4.md#the-full-backlog). Its uneven drain is as designed: for 145 s, about 12,000 undos/s went first, while 6,000 new branches/s arrived.
+In a shortened run, the database's loop was 90% busy, two thirds of it with new branches, so processor time limits the rate. The batches came only 11 to 15 times a second, and new branches queued behind them until admission delayed the begins.
+
+| Cause | Change |
+|---|---|
+| The base of the 15 ms was a batch of the slow start, which includes 100 ms of arrivals | Every 17th batch has the minimum size, and measures the fixed cost. The window's share of the remaining time is limited to twice that cost with the messages, between 4 and 15 ms |
+| The pause and the messages' time added up | The messages count as part of the pause |
+| A batch's verifications returned as arrivals of deletions, so each batch grew by one window, up to 8,192 more deletions or about 80 ms | The deletions that follow a full batch are not arrivals |
+
+The runs have one SQLite database with audit triggers, and 5,000 branches/s of which a third roll back. Phase two is blocked for 28 s, which leaves 140,000 branches. They ran on 10 cores, over loopback with fsync.
+The new version also has `temp_store = MEMORY` in the benchmark, and the three changes were not separated.
+
+| Version | Other load on the machine's disk | Drain (s) | p99 in the drain (ms) | p50 while commits are deleted (ms) |
+|---|---|---|---|---|
+| Before | Heavy | 10.2 | 358 | 145 to 178 |
+| After, directly before that run | Heavy | 11.0 | 326 | 17 to 23 |
+| After | Lighter | 8.8 | 41 | 13 to 18 |
+| After, with more passes of the benchmark's checkpointer | Lighter | 8.4 | 53 | 10 to 23 |
+
+The first two runs had stalls of 100 to 370 ms at the database, also before the drain. I suspect the checkpointer's last pass, which holds the writer. More passes before it showed no gain on the quieter disk, and were dropped.
+
+**The drain is no faster, and the full workload was not run with this version.** The last two runs applied about 12,700 undos/s and then 30,000 to 44,000 deletions/s, which extrapolates to 180 to 220 s.
+One run on 32 cores, with an outage of 80 s, did not drain under load and had a p99 of 504 ms. It had a [page cache that slowed the commits](../../measurements/sqlite-threads.md#a-larger-page-cache-is-slower), and was not repeated without it.
+
+What remains in an undo, as shares of phase two: the separate plan that a table with triggers needs, 34%; the barrier's update and deletion with their audit triggers, 30%; decoding each record twice, 4%.
+
+`failover_backlog.toml --scale 0.25`, cut to 100 s, ran once on 32 cores with that cache. It drained in 3.0 s without a safety violation. It missed the p99 of the recovery with 177 ms, which is the first second after the kill,
+and the unrelated p99 with 61 ms, which is the node's restart and its first group. Those events are a smaller share of the full 240 s.
