@@ -93,10 +93,10 @@ Single runs, with three replicas, fsync and loopback. None had a safety violatio
 | That with MariaDB | 20 of a busy machine | 37, 69 | None |
 | `flash_sale --reservable`, SQLite, scale 0.25 | 32; 1.4 | Unrelated: 25, 83 before the sale, and 25, 64 in it | Both p99s of 50; the sale's own was 66 |
 | `hot_row`, `hot_row_credits`, `hot_row_mixed`, PostgreSQL | 10 | 20, 55; 22, 58; 34, 127 | None |
-| `hot_row_slow_holder`, PostgreSQL, two runs | 10 | 8, 33; 10, 208 | None |
-| The same without slow buyers and refunds | 10 | 9, 55 | None |
+| `hot_row_slow_holder`, PostgreSQL, three runs | 10 | 8, 33; 10, 208; 11, 36 | None |
+| The same without slow buyers and refunds, after the first and the third | 10 | 9, 55; 10, 48 | None |
 
-The flash sale's lighter phase was the slower one, which points to nodes that ran all their loops on one thread.
+The flash sale's lighter phase was the slower one, which points to nodes that ran all their loops on one thread. With an earlier second thread, one run on 32 cores passed, at 19 and 30 ms.
 The tail of the second run with slow holders came from seconds in which begins took 90 to 120 ms too, so the shared machine had stalled.
 
 On PostgreSQL, every checkout of the marketplace credits one fee row. The leader of a combined commit holds that row for three round trips and a sync, which is probably why a busy machine triples the latency.

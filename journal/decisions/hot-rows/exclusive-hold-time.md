@@ -47,7 +47,7 @@ One row that is written after an insert, with a timeout of 2 s. These are single
 | Before (b5020423) | 276 | 161 | 142 |
 | With the name | 568, which is nearly all | 546 | 354 |
 
-At 12,000 per second the processes used 9.7 of the 10 cores. Each refused transaction still logs its begin and its rollback, so the rate falls when those make the rounds longer.
+At 12,000 per second the processes used 9.7 of the 10 cores. A later run on a busier machine committed 412, 375 and 327 per second at 1,000, 3,000 and 6,000. **So more offered load still lowers the rate.** Each refused transaction still logs its begin and its rollback, so the rate falls when those make the rounds longer.
 
 The storm then passed with `memory` at full scale on 32 cores, with shares of 0.95, in one run. The old code was not run on that machine.
 
