@@ -18,7 +18,7 @@ A cached plan keeps its name resolution. So a statement can begin to call a func
 `quorate_find_code` decides whether the statement's own names reach any stored code. It compares no version, so unrelated DDL fails nothing, and the text of a statement never changes.
 
 Because no stored code can run, such a statement needs no relation lock, no second check before the commit, and no count of written rows.
-A batch of writes is the exception, and keeps the count: see [testing-guards.md](../../testing/testing-guards.md).
+A batch of writes [without the prefix](../jdbc/overlapped-locking-read.md#the-batches) is the exception, and keeps the count: see [testing-guards.md](../../testing/testing-guards.md).
 
 | Position of the check | Verdict |
 |---|---|

@@ -18,6 +18,12 @@ half visible. `BusyTableReadTest#exportNeverShowsHalfOfALocalTransaction` moves 
 | Prove that the later row equals the undo record's before image | Exact. It needs every column of every joined row from both runs, and a copy of the undo record before phase two deletes it. Not built; this is the next thing to try |
 | **Repeat the whole query; omit only rows that no longer exist** | Chosen |
 
+A second look at the exact option found three further needs, so it is still not built:
+
+- The undo record and the row's other columns must be read in the query's own snapshot. A later record may belong to a later writer, whose before image contains a local transaction that the run has not seen.
+- A stale key does not say which transaction was undone, so the outcome of the record's transaction must be queried.
+- The restored row can move in the `ORDER BY`, or leave the predicate. Only the database can evaluate that, as on a common table expression that shadows the table, with every type and collation of its columns.
+
 An omitted row stays within the documented promise, because absence from a range is provisional.
 
 ## Cost
