@@ -38,6 +38,8 @@ final class Measurement {
   private static final double MIN_SEARCH_GAIN = 1.03;
 
   private static final int PAGE_READ_COUNT = 20;
+  private static final int WARMUP_SHOPPER_COUNT = 16_000;
+  private static final double MAX_PAGE_WARMUP_S = 32;
   private static final double MEASURED_STEP_S = 6;
   private static final double OVERLOAD_STEP_S = 32;
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
@@ -135,7 +137,15 @@ final class Measurement {
 
   private void measureRateWithPageReads() {
     pageReadCount = PAGE_READ_COUNT;
-    load.runStep(createStep(4 * WARMUP_STEP_S, OVERLOAD_PER_S, WARMUP_CONCURRENCY));
+    double endCount =
+        load.getConfirmedOrderIds().size() + WARMUP_SHOPPER_COUNT * options.timeScale;
+    for (double elapsedS = 0;
+        elapsedS < MAX_PAGE_WARMUP_S && load.getConfirmedOrderIds().size() < endCount;
+        elapsedS += 2 * WARMUP_STEP_S) {
+      load.runStep(createStep(WARMUP_STEP_S, OVERLOAD_PER_S, 2 * WARMUP_CONCURRENCY));
+      // An exhausted pool takes other paths, which would be compiled during the search.
+      load.runStep(createStep(WARMUP_STEP_S, OVERLOAD_PER_S, 8 * WARMUP_CONCURRENCY));
+    }
     figures.put(Figure.PAGE_READ_RATE, samplePeak(2 * WARMUP_CONCURRENCY).result().committedPerS());
     pageReadCount = 0;
   }
