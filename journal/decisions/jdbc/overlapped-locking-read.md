@@ -10,7 +10,7 @@ A profile and the server's log also showed that its two batches took a third of 
 ## Roofline
 
 The default mode has 14 [waits](statement-waits.md) in series, and provisional results have 3. A wait takes 0.55 ms at the floor of a quiet machine, and 1 to 2 ms while other jobs sync the same disk.
-The bare driver takes 4 to 6 ms, and capturing adds six round trips. So the best ratio at a bare 5 ms is about 2.5 on a quiet machine, and **it passes 4.5 once a wait takes 1.2 ms**, whatever the wrapper does.
+The bare driver takes 4 to 6 ms, and capturing adds six round trips. So the best ratio at a bare 5 ms is about 2.5 on a quiet machine, and **it exceeds 4.5 once a wait takes about 1.3 ms**, whatever the wrapper does.
 
 ## The locking read
 
@@ -40,7 +40,16 @@ The two logs come from differently loaded cores; unchanged statements took about
 
 ## Results
 
-RESULTS
+`scripts/bench-jdbc --databases postgresql --workloads New-Order --repeats 19` ran for the earlier and the new code at the same time, on the same 10 cores of a busy host, over loopback with fsync.
+Each figure is one invocation's median, and the bare driver took 4.9 to 5.5 ms. The new code also has other changes of the same day, and the gain of each change by itself was not measured.
+
+| | Before (ms) | Ratio | After (ms) | Ratio |
+|---|---|---|---|---|
+| Default | 41.1, 38.2, 37.3 | 8.30, 7.26, 7.26 | 38.7, 32.4, 31.8 | 6.35, 6.27, 6.16 |
+| Provisional results | 22.3, 21.4, 24.8 | 4.47, 4.39, 4.70 | 19.6, 18.6, 21.7 | 4.02, 3.75, 4.01 |
+
+Runs in series on that host were dominated by its load: 45.5 ms before and 24.3 after in one pair, and 31.2 before and 29.4 after in another, whose ratio rose from 5.36 to 5.87. With provisional results they gave 3.93 before, and 3.23 and 3.28 after.
+**No run met the targets of 4.5 and 3.** Other jobs synced the same disk throughout, and a quiet machine was not measured.
 
 ## Not built
 

@@ -54,6 +54,30 @@ The median gain is 29% and 40%. The pool had also limited the number of checks i
 ## The benchmark
 
 `--parts page_reads` alone had the short warm-up of 10 s. On 10 cores the JIT compilers then took 42% of the stock service's CPU during the measurement, and the ratio was 0.19.
-The part now has the warm-up of the other peak rates. That changes no figure of a run that includes `rate`.
+The part now has the warm-up of the other peak rates, and then up to 16,000 shoppers or 32 s with page reads instead of 8 s. Both modes get the same.
+
+## The target of 0.6 is missed
+
+These are single runs on a busy host, over loopback with fsync, with the early release. No audit found a violation. 32 cores were not measured.
+
+| Cores; pool; warm-up with page reads | No coordinator (/s) | Quorate (/s) | Ratio |
+|---|---|---|---|
+| 20; 64; 8 s | 1,300 | 448 | 0.34 |
+| 10; 20; 32 s | 653 | 273 | 0.42 |
+
+In the first run the rate did not rise with the concurrency, although five cores were idle. I did not find out why. Its short warm-up never exhausted the pool, so compilation during the search is my guess.
+The second run was limited by CPU:
+
+| CPU per checkout with its 20 reads, in ms | No coordinator | Quorate |
+|---|---|---|
+| Order and wallet services, and PostgreSQL, which serve no page | 4.1 | 9.6 |
+| Stock service | 4.4 | 10.8 |
+| MySQL | 3.9 | 6.2 |
+| Coordinators | 0 | 3.2 |
+| Load generator | 1.6 | 2.1 |
+| Total | 14.0 | 31.9 |
+
+A ratio of 0.6 allows 23.3 ms. By estimate the checkout itself adds 10 ms there: 5.5 in the first row, about 2 each in the stock service and MySQL, and 0.8 in the coordinators. **So free checks would give about 0.58 on that machine**, and the target needs a cheaper checkout too.
+The next step for reads is one frame of checks in flight per client, which would enlarge the quorum rounds; by estimate it saves 3 to 4% of the total, and adds latency.
 
 **Tests.** `EarlyReleaseTest`.
