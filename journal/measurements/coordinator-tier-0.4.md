@@ -17,6 +17,11 @@ b5020423 ran 22 s at the first rate and 6 s at each other. Cells are commits per
 **The load process alone rules the target out on this host.** It took 75 to 100 µs per commit in the overloaded steps, which would be 19 to 25 cores at 250,000/s. The nodes' loops were 80 to 97% busy.
 Young collections averaged 16 to 25 ms in the nodes and 34 to 51 ms in the load process once it was overloaded. The dip at 150,000/s with 12 groups is the first overload: the compilers took 4.2 cores, and pauses reached 128 ms.
 
+## Saturation
+
+`--saturate --duration 10` at e2b4ac1a, with 12 groups on 32 cores and almost no steal, settled **108,590/s at a p50 of 28 ms and a p99 of 47 ms**. The nodes took 111 µs per checkout, and the load process 101.
+That build has the changes for [many groups](../decisions/runtime/many-groups.md) and a new frame interval. The steps above had steal and a shorter warm-up, so the two do not measure a gain. Release 0.3 was not run beside it.
+
 ## Profiles
 
 Three nodes with one loop each, on 10 cores, 40 to 55 s after the start. Cells are shares of the nodes' CPU.

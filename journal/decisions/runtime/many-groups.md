@@ -39,6 +39,16 @@ The changes were not timed one by one. Before them the loops were 68% busy on av
 **Below saturation, latency still grows with the groups:** that phase had a p50 of 69 ms at 12,000/s, where 12 groups have 20 ms at 10,000/s. Each turn visits every group with input, and their flushes were 18% of a node.
 
 
+At full scale on 32 cores, e2b4ac1a ran the unchanged files. It also has other changes to batching and thread counts, and no older build ran beside it.
+
+| Workload, groups | Steal in the step (cores) | Commits/s in the step; nodes' CPU per commit | Required expectations that it misses |
+|---|---|---|---|
+| `overload`, 192 | 0 | 164,400; 88 µs | None. The p99 is 42 ms before the step and 32 ms after it |
+| Fifty branches, 12 | 1.4 | 7,270; 1.5 ms | That rate, for 8,000 |
+| Fifty branches, 192 | 0.1 | 7,643; 2.0 ms | That rate |
+
+So 192 groups commit about as much as 12, with 15 loops instead of 12 and 28% more CPU per commit. The share of the peak goodput within the step was not computed.
+
 ## Rejected
 
 | Option | Verdict |
