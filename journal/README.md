@@ -76,6 +76,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 
 - [Combining the debits of one row](decisions/hot-rows/combined-debits.md)
 - [Debits and credits of one row commute](decisions/hot-rows/escrow.md)
+- [A shorter hold time for exclusive rows](decisions/hot-rows/exclusive-hold-time.md)
 - [A debit fails only if no undecided debit has its amount](decisions/hot-rows/failed-debits.md)
 - [Admission to the queue of a hot row](decisions/hot-rows/hot-row-admission.md)
 - [Reservable columns in the JDBC wrapper](decisions/hot-rows/reservable-columns.md) (partly superseded)
@@ -87,9 +88,11 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Which database a resource is](decisions/jdbc/database-identity.md)
 - [Locks before the connection, and replay instead of waiting](decisions/jdbc/lock-first-jdbc.md)
 - [A lock request overlaps its update](decisions/jdbc/overlapped-lock-request.md)
+- [A locking read overlaps its lock request](decisions/jdbc/overlapped-locking-read.md)
 - [A queue in front of the connection pool](decisions/jdbc/pool-queue.md)
 - [The first statement verifies a predicted namespace](decisions/jdbc/predicted-namespace.md)
 - [Prepared branches](decisions/jdbc/prepared-branches.md)
+- [The cost of prepared mode](decisions/jdbc/prepared-cost.md)
 - [Provisional results of a branch](decisions/jdbc/provisional-results.md)
 - [Every write has a declared scope](decisions/jdbc/scopes.md)
 - [Statements that commit by themselves](decisions/jdbc/self-committing-statements.md)
@@ -98,6 +101,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Leaving results and sessions as the driver would](decisions/jdbc/session-transparency.md)
 - [Inspecting the stack for a future's stages](decisions/jdbc/stack-inspection.md)
 - [A statement waits only if an undo could change its result](decisions/jdbc/statement-waits.md)
+- [Fewer statements in a PostgreSQL branch, and a function for unprepared commits](decisions/jdbc/unprepared-commits.md)
 
 ### Migrations
 
@@ -120,12 +124,14 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Leadership by load, and away from a slow node](decisions/operations/leadership-by-load.md) (superseded)
 - [Membership changes and forced recovery as commands](decisions/operations/membership-and-recovery-commands.md)
 - [An independent check of statement capture](decisions/operations/sql-check.md)
+- [Returning a node's groups one by one](decisions/operations/staggered-transfers.md)
 - [Explaining a rollback or a slow transaction](decisions/operations/transaction-diagnosis.md)
 
 ### Reads
 
 - [Ranges that keep meeting undone updates](decisions/reads/busy-ranges.md)
 - [Local queries return only decided rows](decisions/reads/decided-reads.md)
+- [A query returns its connection before its check](decisions/reads/early-release.md)
 - [Local queries without the coordinator](decisions/reads/outage-reads.md)
 - [Read keys](decisions/reads/read-keys.md)
 - [Read validation in the wrapper](decisions/reads/read-validation-in-the-wrapper.md) (partly superseded)
@@ -139,10 +145,12 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [How a client finds the leader](decisions/runtime/client-failover.md)
 - [Page faults inside collection pauses](decisions/runtime/collection-pauses.md)
 - [Isolating the client's dependencies](decisions/runtime/dependency-isolation.md)
-- [Clocking request frames by replies](decisions/runtime/frame-pacing.md) (partly superseded)
+- [A frame interval that follows the queueing delay](decisions/runtime/frame-interval.md)
+- [Clocking request frames by replies](decisions/runtime/frame-pacing.md) (superseded)
 - [Nodes that restart under new addresses](decisions/runtime/host-resolution.md)
 - [Spending latency only where packets are scarce](decisions/runtime/latency-budget.md)
 - [Shedding load](decisions/runtime/load-shedding.md) (superseded)
+- [The cost of many groups](decisions/runtime/many-groups.md)
 - [Batching between machines](decisions/runtime/network-batching.md) (superseded)
 - [The node runtime: turns, routing and one port](decisions/runtime/node-runtime.md)
 - [Admission under overload](decisions/runtime/overload.md) (partly superseded)
