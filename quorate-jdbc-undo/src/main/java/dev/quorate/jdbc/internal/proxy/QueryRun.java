@@ -410,7 +410,9 @@ final class QueryRun {
   /** Returns whether {@link #copyRows} can replace the driver's result. */
   boolean canCopyRows() throws SQLException {
     ResultSet rows = statement.getResults().findDelegate();
+    // A copy outlives its session, where the application may read the query's generated key next.
     if (rows == null
+        || (connection.isAutoCommit() && connection.getHolder().mayHaveGeneratedKey())
         || statement.isStreaming()
         || statement.mayHaveFurtherResults()
         || statement.getRequest().options().resultSetType() != ResultSet.TYPE_FORWARD_ONLY

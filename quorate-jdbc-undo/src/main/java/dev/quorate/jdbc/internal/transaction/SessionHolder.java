@@ -525,6 +525,11 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return readsGeneratedKey && (hasReturnedKey || (isWrite && !hasGeneratedKey));
   }
 
+  /** Returns whether the current statement or its transaction may set the last generated key. */
+  public boolean mayHaveGeneratedKey() {
+    return mayHaveGeneratedKey;
+  }
+
   /** Follows a rollback for a replay, after which the last generated key may have no row. */
   void recordReplayRollback() {
     if (mayHaveGeneratedKey) {

@@ -184,6 +184,18 @@ final class EarlyReleaseTest extends UndecidedWriteTest {
     }
   }
 
+  @Test
+  void queryThatGeneratesAKeyKeepsItsSession() throws Exception {
+    database.execute(chooseSql("CREATE SEQUENCE ticket", "DO 0"));
+    String sql =
+        "SELECT %s FROM stock WHERE id = ?"
+            .formatted(chooseSql("nextval('ticket')", "LAST_INSERT_ID(quantity)"));
+    for (int index = 0; index < 2 * LEARNING_COUNT; index++) {
+      assertThat(readOnce(sql, 1, INTEGER_READER)).hasSize(1);
+      assertThat(wasReleased).as("run %s", index).isFalse();
+    }
+  }
+
   private void trainUntilReleased(String sql, int parameter, RowReader reader) {
     createWait()
         .until(
