@@ -402,7 +402,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   /** Returns null unless {@code sql} runs no stored code, and a guard can verify that. */
   public @Nullable CodeGuard findCodeGuard(String sql, boolean isGlobal) throws SQLException {
-    return hasStatementSnapshots()
+    return hasStatementSnapshots() && isolationLevel != Connection.TRANSACTION_READ_UNCOMMITTED
         ? participant.catalog().getCodeGuards().findGuard(getSession(), namespace, sql, isGlobal)
         : null;
   }

@@ -21,6 +21,7 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -424,6 +425,39 @@ class CodeGuardTest {
     try (WrappedDatabase wrapped = wrapDatabase("");
         Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
       assertThat(queryStrings(connection, query)).containsExactly("a");
+    }
+  }
+
+  /** The check fails at any other level than READ COMMITTED, which would discard it for all. */
+  @Test
+  void readUncommittedGetsNoGuard() throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase("")) {
+      List<Boolean> guardFlags = new CopyOnWriteArrayList<>();
+      wrapped
+          .getInstance()
+          .getPausePoint()
+          .setExecutionListener(
+              sentSql -> {
+                if (sentSql.contains("INSERT INTO item")) {
+                  guardFlags.add(sentSql.contains("quorate_check_code"));
+                }
+              });
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      for (int level :
+          List.of(
+              Connection.TRANSACTION_READ_COMMITTED,
+              Connection.TRANSACTION_READ_UNCOMMITTED,
+              Connection.TRANSACTION_READ_COMMITTED)) {
+        wrapped.runInTransaction(
+            transaction,
+            connection -> {
+              connection.setTransactionIsolation(level);
+              execute(connection, INSERT);
+            });
+      }
+      wrapped.rollBack(transaction);
+
+      assertThat(guardFlags).containsExactly(guardFlags.get(0), false, guardFlags.get(0));
     }
   }
 
