@@ -16,3 +16,5 @@ Frames now keep [an interval](../decisions/runtime/frame-interval.md) that follo
 |---|---|
 | `slowRepliesOfALightlyLoadedLeaderHoldNoRequestUntilItsLevelRises` | Expects frames of 9 or 10 begins at level 50 instead of 10, because the interval is 9.2 ms of a round trip of 10 |
 | `unansweredFrameHoldsTheNextForAtMostMaxBatchDelay` | The limit counts from the previous frame, so the request follows that frame by 1 ms instead of 10. The round trip is 80 ms, so that each limit binds |
+
+A [second reading](testing-coordinator-optimizations.md#changed-tests) accepted both.

@@ -183,6 +183,22 @@ class DatabaseBindingTest {
     assertThat(stock.applyOrders().getConfirmTransactionIdsList()).containsExactly(transactionId);
   }
 
+  /** A dump with the logged checkpoint may have been restored on the same server meanwhile. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitWithoutCheckpointIsRepeatedAfterALateCheckpoint(boolean isInstancePaused) {
+    bindDatabase();
+    long transactionId = commitDeferredBranch();
+    applyWithoutCheckpoint(transactionId);
+
+    OrderBatch earlyBatch = isInstancePaused ? stock.receiveOrders() : null;
+    cluster.runFor(1_100);
+    stock.report(isInstancePaused ? earlyBatch : stock.receiveOrders(), OrderReport.newBuilder());
+    cluster.runFor(10);
+
+    assertThat(stock.applyOrders().getConfirmTransactionIdsList()).containsExactly(transactionId);
+  }
+
   @Test
   void commitWithoutCheckpointIsRepeatedByTheNextLeader() {
     long checkpoint = bindDatabase();
@@ -480,7 +496,6 @@ class DatabaseBindingTest {
     return change;
   }
 
-  /** Returns the first checkpoint. */
   private long commitDeferredBranch() {
     long transactionId = cluster.begin();
     stock.lock(transactionId, 1);
@@ -511,6 +526,7 @@ class DatabaseBindingTest {
                 .setWaitMs(TestInstance.WAIT_MS));
   }
 
+  /** Returns the first checkpoint. */
   private long bindDatabase() {
     assertThat(claimDatabase(stock, SERVER_ID, ENDPOINT_ID, 0).getStatus()).isEqualTo(Status.OK);
     return stock.applyOrders().getNewCheckpoint();

@@ -62,7 +62,6 @@ public final class LongTable {
     return previous;
   }
 
-  /** Returns the keys in no particular order. */
   public LongTable copyTable() {
     LongTable copy = new LongTable();
     copy.words = words.clone();
@@ -70,6 +69,7 @@ public final class LongTable {
     return copy;
   }
 
+  /** Returns the keys in no particular order. */
   public long[] copyKeys() {
     long[] keys = new long[size];
     for (int offset = 0, count = 0; count < size; offset += 2) {

@@ -13,6 +13,9 @@ final class HeldResults {
   /** A busy instance stores a checkpoint sooner, with one of its batches. */
   private static final long MAX_HOLD_MS = Timeouts.SILENCE_MS;
 
+  /** In a longer time, a dump without the orders can be restored on the same server. */
+  private static final long MAX_CHECKPOINT_DELAY_MS = Timeouts.OUTAGE_MS;
+
   private final LongLinkedOpenHashSet transactionIds = new LongLinkedOpenHashSet();
   private final LongArrayList barrierElements = new LongArrayList();
   private long firstHoldMs;
@@ -27,6 +30,11 @@ final class HeldResults {
 
   boolean isCheckpointDue(long nowMs) {
     return !isEmpty() && nowMs - firstHoldMs >= MAX_HOLD_MS;
+  }
+
+  /** Returns whether a checkpoint no longer shows that the database has the held orders. */
+  boolean hasExpired(long nowMs) {
+    return !isEmpty() && nowMs - firstHoldMs > MAX_CHECKPOINT_DELAY_MS;
   }
 
   /** Holds the settled orders of {@code result} with their deletions, and returns the rest. */

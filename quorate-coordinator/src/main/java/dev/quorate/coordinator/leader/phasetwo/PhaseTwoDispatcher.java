@@ -338,7 +338,9 @@ public final class PhaseTwoDispatcher {
   /** One batch is out at a time, so {@code checkpoint} was stored after every held order. */
   private void recordCheckpoint(long checkpoint) {
     binder.onCheckpointStored(checkpoint);
-    if (!heldResults.isEmpty() && (checkpoint > 0 || serverId == Attachments.NO_SERVER)) {
+    if (heldResults.hasExpired(context.nowMs)) {
+      heldResults.returnOrders(backlog.orders);
+    } else if (!heldResults.isEmpty() && (checkpoint > 0 || serverId == Attachments.NO_SERVER)) {
       logResult(heldResults.settleOrders(resource.getId()));
     }
   }

@@ -177,9 +177,11 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
 
   private void writeBinding(CoreSession session, PhaseTwoBatch.Binding binding)
       throws SQLException {
+    // The leader repeats the commits after a slow checkpoint, so that batch must store its own.
+    long startNanos = System.nanoTime();
     database.guard.applyBinding(session, binding);
     if (binding.newCheckpoint() > 0) {
-      nextCheckpointNanos = System.nanoTime() + CHECKPOINT_INTERVAL_NANOS;
+      nextCheckpointNanos = startNanos + CHECKPOINT_INTERVAL_NANOS;
     }
   }
 

@@ -100,8 +100,14 @@ final class TransactionStatements {
           depth--;
           index++;
         }
-      } else if (sql.startsWith("--", index) || (character == '#' && !isPostgresql)) {
+      } else if (sql.startsWith("--", index)) {
         isLineComment = true;
+      } else if (character == '#' && !isPostgresql) {
+        // A literal with CSS or HTML can have thousands of ";#" in one line.
+        index = sql.indexOf('\n', index);
+        if (index < 0) {
+          break;
+        }
       } else if (character != ';' && !Character.isWhitespace(character)) {
         return index;
       }
