@@ -10,7 +10,7 @@ The tester wrote none of them. The programs used plain JDBC, HikariCP, `quorate 
 | On PostgreSQL with mixed isolation levels, one branch of about 1,500 failed with "DDL has added a function" although no DDL ran | Probably READ UNCOMMITTED: it got the code guard, whose check fails at that level. The failure also discarded the guard for all other connections. Two further runs under load did not repeat the error | Fixed: that level gets no guard. `CodeGuardTest#readUncommittedGetsNoGuard` failed without the fix |
 | On MySQL under REPEATABLE READ, debits of a reservable row took up to 14 s with pools of 3 and 8 and 32 clients | The row's holder wrote a second table without a probe on its connection, and needed another connection for the catalog. Phase two waited for the row, and other waiters had the pool | Open, in the known issues, and without a test, which would have to be timed. One staged occurrence took 2.4 s, 1.3 s on release 0.3, and 0.16 s under READ COMMITTED. A fix would roll back, create the probe and replay |
 | `FOUND_ROWS()` is refused after a plain query that has returned its connection | The count is in the session. It needs 16 earlier runs of the query without that call | Documented |
-| A copy's first `getBytes` on a MySQL column of type `BIT`, `TINYINT(1)` or `YEAR`, or on a time, can differ from the driver's bytes. A few unusual conversions fail, such as `getTime` on a date | An unforeseen getter is answered by `CellConverter`, as after a wait | Open. From the next run on, the driver answers that getter |
+| A copy's first `getBytes` on a MySQL column of type `BIT`, `TINYINT(1)` or `YEAR`, or on a time, can differ from the driver's bytes. A few unusual conversions fail, such as `getTime` on a date | An unforeseen getter is answered by `CellConverter`, as after a wait | Fixed: such a copy refuses the raw bytes with 0A000, and `EarlyReleaseTest#rawBytesOfACopyAreThoseOfTheDriverOrAreRefused` checks that. From the next run on, the driver answers that getter |
 
 ## Without a find
 

@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.session.BufferedRows.ColumnDescription;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
+import java.io.InputStream;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.math.BigDecimal;
@@ -16,8 +17,10 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Types;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,10 @@ final class CellConverter {
           BigDecimal::toBigIntegerExact,
           BigDecimal.class,
           number -> number);
+
+  /** On MariaDB and MySQL, the cast of such a value has other raw bytes than its column. */
+  private static final Set<Integer> TYPES_CHANGED_BY_CAST =
+      Set.of(Types.BIT, Types.BOOLEAN, Types.DATE, Types.TIME, Types.TIMESTAMP);
 
   private CellConverter() {}
 
@@ -85,7 +92,17 @@ final class CellConverter {
         }
       }
     }
-    return convertByDriver(sessions.getSession(), column, cell, getter, arguments);
+    Session session = sessions.getSession();
+    if ((type == byte[].class || type == InputStream.class)
+        && session.getDialect().hasDiagnosticsArea()
+        && TYPES_CHANGED_BY_CAST.contains(column.jdbcType())
+        && !(value instanceof byte[])) {
+      throw new SQLFeatureNotSupportedException(
+          "Column %s of type %s was copied without its raw bytes; read it with getObject or getString"
+              .formatted(column.label(), column.typeName()),
+          "0A000");
+    }
+    return convertByDriver(session, column, cell, getter, arguments);
   }
 
   private static @Nullable Object convertByDriver(

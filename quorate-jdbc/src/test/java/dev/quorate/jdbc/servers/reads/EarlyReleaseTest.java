@@ -123,6 +123,29 @@ final class EarlyReleaseTest extends UndecidedWriteTest {
   }
 
   @Test
+  void rawBytesOfACopyAreThoseOfTheDriverOrAreRefused() throws Exception {
+    database.execute(
+        "CREATE TABLE item (id INT PRIMARY KEY, flag %s, sold_at %s)"
+            .formatted(chooseSql("BOOLEAN", "BIT(1)"), chooseSql("TIMESTAMP", "DATETIME")),
+        "INSERT INTO item VALUES (1, TRUE, '2026-01-02 03:04:05')");
+    for (String column : List.of("flag", "sold_at")) {
+      String sql = "SELECT id, " + column + " FROM item WHERE id = ?";
+      RowReader reader =
+          row -> {
+            try {
+              return HexFormat.of().formatHex(row.getBytes(2));
+            } catch (SQLException refusal) {
+              return "refused";
+            }
+          };
+      List<@Nullable Object> expected = readRows(database.createDataSource(""), sql, 1, reader);
+      trainUntilReleased(sql, 1, INTEGER_READER);
+
+      assertThat(readReleasedRows(sql, 1, reader)).isIn(expected, List.of("refused"));
+    }
+  }
+
+  @Test
   void undoneValueIsNotReturned() throws Exception {
     trainUntilReleased(LOOKUP, 1, INTEGER_READER);
     GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 0 WHERE id = 1");
