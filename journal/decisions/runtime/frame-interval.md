@@ -73,6 +73,18 @@ I first committed the simpler one. But at a saturated loop, packets are the cost
 An implied vote now waits for 2 ms plus q, instead of 2 ms. With nothing held, a limit of 10 ms cut the frames that carry only votes from 1.0 to 0.25 per checkout, and made 0.04 votes follow their outcome.
 A request that joined such a vote used to wait for the vote's timer, which is now moved forward.
 
+## Result
+
+**Whole runs contradict the short phases: the p50 falls, but the p99 rises.** Three alternating pairs at 40,000/s on the 1 ms link, on 32 quiet cores with six link threads. Only the pacer differs, and no run had a safety violation.
+
+| | p50 (ms) | p99 (ms) | A begin (ms) | Total CPU per checkout (µs) |
+|---|---|---|---|---|
+| One frame in flight | 61, 57, 57 | 120, 116, 111 | 6.7 | 424 |
+| 2 q² / R times the level | 49, 49, 51 | 134, 171, 172 | 5.3 | 477 |
+
+Both miss the 50 ms. The tail was not traced. The additional packets probably leave the link too little capacity to drain the queue after a pause, which a phase of 2.5 s rarely meets.
+At 10,000/s on 10 busy cores, whole runs had a p50 of 71 against 73 ms, a p99 of 124 to 131 against 115 to 125 ms, and 8% more CPU.
+
 ## What gained nothing
 
 | Attempt | Result |
@@ -87,7 +99,7 @@ A request that joined such a vote used to wait for the vote's timer, which is no
 It costs 9 to 12 µs per packet, of which 60% is the kernel's TCP input. Six threads therefore saturate near 480,000 segments/s, which is 12 per checkout at 40,000/s. This kernel has neither `netem` nor `fq`.
 
 The kernel also spreads connections unevenly over the queues. With one frame in flight, the p99 was 104 to 369 ms with six threads, and 109 to 117 with ten. In two of six runs one node had no load, probably because a full queue made it look
-[slow](../../../docs/internals/architecture.md#slow-nodes). A thread without work now delivers the overdue packets of other queues.
+[slow](../../../docs/internals/architecture.md#slow-nodes). A thread without work now delivers the overdue packets of other queues. With that, three whole runs had a p99 of 111 to 120 ms; its gain was not measured in alternating runs.
 
 ## A light load
 
@@ -99,5 +111,6 @@ The kernel also spreads connections unevenly over the queues. With one frame in 
 | A begin; an acquire | 1.12; 0.88 |
 
 The first row includes the late end of the generator's sleep, which the floor does not have. Below 500/s the generator now spins for the last 0.2 ms. That is a gain of the benchmark, not of the product.
+A begin then took 0.84 and 0.89 ms instead of 1.06, and an acquire 0.86. The floor of those runs was 0.76 to 0.84 ms on a busy machine; a quiet one has had 0.51.
 
 **Two syncs in flight were not built.** They would save the wait of about 0.15 ms. But on this disk, a sync took 0.24 ms alone, 0.31 with three in flight and 0.42 with six, so three nodes would lose most of that again.
