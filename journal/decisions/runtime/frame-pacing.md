@@ -1,6 +1,8 @@
 # Clocking request frames by replies
 
-Status: superseded by [A frame interval that follows the queueing delay](frame-interval.md).
+Status: partly superseded by [One batch level for every wait](batch-level.md).
+
+The limit below now applies at the full [batch level](batch-level.md).
 
 **Problem.** Frames three round trips apart ([batching-rule.md](batching-rule.md)) were wrong in both directions. Distance says nothing about what a packet costs,
 so an idle 5 ms network paid 7.5 ms per frame. And the interval had a cap, so a saturated network collapsed ([checkout-accounting.md](../../measurements/checkout-accounting.md)).

@@ -2,7 +2,7 @@
 
 Status: current.
 
-The waits of request frames and votes have since become [an interval](frame-interval.md). It supersedes [one batch level for every wait](batch-level.md), and the signal of [shared threads](shared-threads.md).
+It supersedes [one batch level for every wait](batch-level.md), and the signal of [shared threads](shared-threads.md).
 
 Figures are for `checkout.toml` on a 32-core virtual machine, over loopback with fsync, unless stated. Variants are single phases of 2 or 3 s within one warm run, so rows of one table compare and
 tables do not. The p99 of so short a phase depends on whether it met a collection. CPU is in µs per checkout: the loops of three nodes, and the services with the load.

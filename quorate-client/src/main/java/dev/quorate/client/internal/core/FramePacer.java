@@ -7,37 +7,40 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Decides when a connection sends its open request frame: at once if no reply is due, and otherwise
- * one <em>frame interval</em> after the previous frame.
+ * Decides when a connection sends its open request frame. Reply frames are the clock: the frame
+ * leaves with the last reply that is due within its <em>hold limit</em>, or at once if none is. So
+ * it also carries the votes of the branches that those replies granted.
  *
- * <p>The <em>queueing delay</em> is the part of the response time above the shortest one. The
- * interval is twice that delay, times its share of the response time. So distance alone holds
- * nothing back, and a connection has one frame in flight once that share exceeds 70%. The leader's
- * {@link Batching batch level} scales the interval, because under a light load that delay is only
- * the leader's syncs. The size of a frame has no influence, because it grows with the interval. See
- * journal/decisions/runtime/frame-interval.md.
+ * <p>The limit is twice the queueing delay that the requests of one frame meet together, where that
+ * delay is the part of the response time above the shortest one. So distance alone holds nothing
+ * back, and a busy connection on a congested path has one frame in flight. See
+ * journal/decisions/runtime/frame-pacing.md. The leader's {@link Batching batch level} scales the
+ * limit, because under a light load that delay is only the leader's syncs.
  */
 final class FramePacer {
   /** The gain of TCP's smoothed round-trip time. */
   private static final double SMOOTHING_GAIN = 1.0 / 8;
 
-  private static final long MIN_DEFERRAL_NANOS = MILLISECONDS.toNanos(2);
+  /** A vote that waited longer would often arrive after its outcome, which costs more messages. */
+  private static final long MAX_DEFERRAL_NANOS = MILLISECONDS.toNanos(2);
 
   /** On a sparser connection, most deferrals would cost a timer and save no frame. */
   private static final long MAX_DEFERRING_GAP_NANOS = MILLISECONDS.toNanos(5);
 
   private static final long MAX_GAP_SAMPLE_NANOS = 4 * MAX_DEFERRING_GAP_NANOS;
+
   private static final long NOT_OPEN = Long.MAX_VALUE;
-  private static final long NO_REQUEST = -1;
 
   /** Only requests whose callers wait count; a frame without any gets no reply frame. */
-  private record SentFrame(long firstRequestId, long sendNanos) {}
+  private record SentFrame(long firstRequestId, int requestCount, long sendNanos) {}
 
   private final long maxHoldNanos;
   private final Queue<SentFrame> unansweredFrames = new ArrayDeque<>();
-  private long minResponseNanos = Long.MAX_VALUE;
+  private double minResponseNanos = Double.POSITIVE_INFINITY;
   private double queueDelayNanos;
-  private long openFirstRequestId = NO_REQUEST;
+  private double requestsPerFrame = 1;
+  private long openFirstRequestId;
+  private int openRequestCount;
   private long openNanos = NOT_OPEN;
   private double requiredFrameGapNanos = MAX_GAP_SAMPLE_NANOS;
   private long requiredFrameNanos;
@@ -52,19 +55,20 @@ final class FramePacer {
   /** Returns the time at which to send the open frame. Call it again after each reply. */
   long computeReleaseNanos(long nowNanos) {
     openNanos = Math.min(openNanos, nowNanos);
-    if (isUrgent) {
+    if (!isRequired && !isUrgent && requiredFrameGapNanos < MAX_DEFERRING_GAP_NANOS) {
+      return openNanos + Math.min(maxHoldNanos, MAX_DEFERRAL_NANOS);
+    }
+    SentFrame oldest = unansweredFrames.peek();
+    // A request waits for half of the limit on average.
+    long limitNanos =
+        Batching.scaleLimit((long) (2 * requestsPerFrame * queueDelayNanos), batchLevel);
+    if (isUrgent
+        || oldest == null
+        || minResponseNanos + queueDelayNanos - (openNanos - oldest.sendNanos())
+            > (double) limitNanos) {
       return nowNanos;
     }
-    if (!isRequired && requiredFrameGapNanos < MAX_DEFERRING_GAP_NANOS) {
-      // A vote that follows its outcome costs more messages, and a commit meets this delay too.
-      return openNanos + Math.min(maxHoldNanos, MIN_DEFERRAL_NANOS + (long) queueDelayNanos);
-    }
-    if (unansweredFrames.isEmpty()) {
-      return nowNanos;
-    }
-    double queueShare = queueDelayNanos / Math.max(1, (double) minResponseNanos + queueDelayNanos);
-    long intervalNanos = Batching.scaleLimit((long) (2 * queueShare * queueDelayNanos), batchLevel);
-    return requiredFrameNanos + Math.min(maxHoldNanos, intervalNanos);
+    return openNanos + Math.min(maxHoldNanos, limitNanos);
   }
 
   /** Returns the age of the oldest frame whose reply is due, or 0 if there is none. */
@@ -89,21 +93,21 @@ final class FramePacer {
 
   /** Records that the open frame has a request whose caller waits for the reply. */
   void recordAwaitedRequest(long requestId) {
-    if (openFirstRequestId == NO_REQUEST) {
+    if (openRequestCount++ == 0) {
       openFirstRequestId = requestId;
     }
   }
 
   void recordSend(long nowNanos) {
-    if (openFirstRequestId != NO_REQUEST) {
-      unansweredFrames.add(new SentFrame(openFirstRequestId, nowNanos));
+    if (openRequestCount > 0) {
+      unansweredFrames.add(new SentFrame(openFirstRequestId, openRequestCount, nowNanos));
     }
     if (isRequired) {
       long gapNanos = Math.min(nowNanos - requiredFrameNanos, MAX_GAP_SAMPLE_NANOS);
       requiredFrameGapNanos += SMOOTHING_GAIN * ((double) gapNanos - requiredFrameGapNanos);
       requiredFrameNanos = nowNanos;
     }
-    openFirstRequestId = NO_REQUEST;
+    openRequestCount = 0;
     isRequired = false;
     openNanos = NOT_OPEN;
     isUrgent = false;
@@ -121,11 +125,13 @@ final class FramePacer {
         && unansweredFrames.element().firstRequestId() <= requestId) {
       answered = unansweredFrames.remove();
     }
-    if (answered != null) {
-      long responseNanos = nowNanos - answered.sendNanos();
-      minResponseNanos = Math.min(minResponseNanos, responseNanos);
-      long delayNanos = Math.min(maxHoldNanos, responseNanos - minResponseNanos);
-      queueDelayNanos += SMOOTHING_GAIN * ((double) delayNanos - queueDelayNanos);
+    if (answered == null) {
+      return;
     }
+    double responseNanos = (double) (nowNanos - answered.sendNanos());
+    minResponseNanos = Math.min(minResponseNanos, responseNanos);
+    double delayNanos = Math.min((double) maxHoldNanos, responseNanos - minResponseNanos);
+    queueDelayNanos += SMOOTHING_GAIN * (delayNanos - queueDelayNanos);
+    requestsPerFrame += SMOOTHING_GAIN * (answered.requestCount() - requestsPerFrame);
   }
 }

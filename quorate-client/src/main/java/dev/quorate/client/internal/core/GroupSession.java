@@ -65,7 +65,6 @@ final class GroupSession implements LeaderTracker.Listener {
   private FramePacer pacer;
   private List<Long> urgentTransactionIds = List.of();
   private @Nullable Runnable holdTimerCanceller;
-  private long holdTimerDueNanos;
   private long lastUseNanos;
   private long lastAcknowledgementNanos;
   private int unreportedBatchCount;
@@ -384,7 +383,10 @@ final class GroupSession implements LeaderTracker.Listener {
 
   private void sendFrame(long nowNanos) {
     pacer.recordSend(nowNanos);
-    cancelHoldTimer();
+    if (holdTimerCanceller != null) {
+      holdTimerCanceller.run();
+      holdTimerCanceller = null;
+    }
     int queueDelayMs = queueDelay.getDelayMs(nowNanos);
     branchWindow.recordQueueDelay(
         queueDelayMs, leaderQueueDelayMs, frame.getRequestCount(), nowNanos);
@@ -413,18 +415,8 @@ final class GroupSession implements LeaderTracker.Listener {
     }
   }
 
-  private void cancelHoldTimer() {
-    if (holdTimerCanceller != null) {
-      holdTimerCanceller.run();
-      holdTimerCanceller = null;
-    }
-  }
-
-  /** A request that joins a deferred vote can be due before the vote's timer. */
   private void scheduleHoldTimer(long dueNanos, long nowNanos) {
-    if (holdTimerCanceller == null || dueNanos < holdTimerDueNanos) {
-      cancelHoldTimer();
-      holdTimerDueNanos = dueNanos;
+    if (holdTimerCanceller == null) {
       holdTimerCanceller =
           environment.scheduleCancellable(
               dueNanos - nowNanos,

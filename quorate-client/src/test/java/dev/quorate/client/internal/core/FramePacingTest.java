@@ -3,7 +3,6 @@ package dev.quorate.client.internal.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.assertj.core.api.Assertions.within;
 
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
@@ -52,24 +51,7 @@ class FramePacingTest {
     assertThat(measureFrameSizes()).hasSize(100).containsOnly(1);
 
     cluster.scripts[0].batchLevel = 50;
-    assertThat(measureFrameSizes()).hasSizeBetween(10, 11).containsOnly(9, 10);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 20})
-  void frameIntervalIsIndependentOfTheFrameSize(int beginsPerMs) {
-    cluster.scripts[0].batchLevel = 25;
-    addQueueDelay(10);
-
-    assertThat(measureFrameSizes(beginsPerMs)).hasSizeBetween(21, 22);
-  }
-
-  @Test
-  void queueThatIsHalfOfTheResponseTimeLeavesTwoFramesInFlight() {
-    cluster.oneWayDelayNanos = MILLISECONDS.toNanos(5);
-    addQueueDelay(20);
-
-    assertThat(measureFrameSizes()).hasSizeBetween(10, 11).allMatch(size -> size >= 9);
+    assertThat(measureFrameSizes()).hasSize(10).containsOnly(10);
   }
 
   @Test
@@ -100,14 +82,14 @@ class FramePacingTest {
         cluster.connectClient(
             MockCluster.createConfig().setMaxBatchDelay(Duration.ofMillis(maxBatchDelayMs)), 0);
     GlobalTransaction transaction = beginTransaction();
-    addQueueDelay(80);
+    addQueueDelay(10);
     measureFrameSizes();
-    cluster.runFor(100);
-    var unused = client.beginAsync(TIMEOUT);
-    cluster.runFor(1);
+    cluster.runFor(30);
+    cluster.scripts[0].commitStatus = null;
+    var unused = transaction.commitAsync();
+    cluster.runFor(10);
 
-    assertThat(cluster.measureMs(transaction::commitAsync))
-        .isCloseTo(80L + Math.max(0, maxBatchDelayMs - 1), within(1L));
+    assertThat(cluster.measureMs(() -> client.beginAsync(TIMEOUT))).isEqualTo(10 + maxBatchDelayMs);
   }
 
   @Test
@@ -184,44 +166,6 @@ class FramePacingTest {
     assertThat(cluster.leaderFrames).extracting(RequestBatch::getVotesCount).containsExactly(1);
   }
 
-  @Test
-  void impliedVoteWaitsLongerOnACongestedPath() {
-    Branch branch = openBranchOnACongestedPath();
-
-    branch.vote(BranchVote.PREPARED);
-    cluster.runFor(15);
-    assertThat(countReceivedVotes()).isZero();
-
-    cluster.runFor(2);
-    assertThat(countReceivedVotes()).isOne();
-  }
-
-  @Test
-  void requestDoesNotWaitForTheTimerOfAnImpliedVote() {
-    Branch branch = openBranchOnACongestedPath();
-    var unused = client.beginAsync(TIMEOUT);
-    cluster.runFor(1);
-    branch.vote(BranchVote.PREPARED);
-    cluster.runFor(1);
-
-    assertThat(cluster.measureMs(() -> client.beginAsync(TIMEOUT))).isEqualTo(10);
-  }
-
-  /** The round trip is 10 ms, and frames are 2.8 ms apart. */
-  private Branch openBranchOnACongestedPath() {
-    Arrays.stream(cluster.scripts).forEach(script -> script.batchLevel = 15);
-    Branch branch = openGrantedBranch(/* frameGapMs= */ 1);
-    addQueueDelay(10);
-    measureFrameSizes();
-    cluster.runFor(12);
-    cluster.leaderFrames.clear();
-    return branch;
-  }
-
-  private int countReceivedVotes() {
-    return cluster.leaderFrames.stream().mapToInt(RequestBatch::getVotesCount).sum();
-  }
-
   private Branch openGrantedBranch(int frameGapMs) {
     Arrays.stream(cluster.scripts)
         .forEach(script -> script.clusterFormatVersion = FormatVersions.V4);
@@ -256,17 +200,11 @@ class FramePacingTest {
 
   /** Begins a transaction every millisecond, and returns the frames of the last 100 ms. */
   private List<Integer> measureFrameSizes() {
-    return measureFrameSizes(/* beginsPerMs= */ 1);
-  }
-
-  private List<Integer> measureFrameSizes(int beginsPerMs) {
     for (int elapsedMs = 0; elapsedMs < 500; elapsedMs++) {
       if (elapsedMs == 400) {
         cluster.leaderFrames.clear();
       }
-      for (int count = 0; count < beginsPerMs; count++) {
-        var unused = client.beginAsync(TIMEOUT);
-      }
+      var unused = client.beginAsync(TIMEOUT);
       cluster.runFor(1);
     }
     return cluster.leaderFrames.stream().map(RequestBatch::getBeginsCount).toList();
