@@ -146,7 +146,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Page faults inside collection pauses](decisions/runtime/collection-pauses.md)
 - [Isolating the client's dependencies](decisions/runtime/dependency-isolation.md)
 - [A frame interval that follows the queueing delay](decisions/runtime/frame-interval.md)
-- [Clocking request frames by replies](decisions/runtime/frame-pacing.md) (superseded)
+- [Clocking request frames by replies](decisions/runtime/frame-pacing.md) (partly superseded)
 - [Nodes that restart under new addresses](decisions/runtime/host-resolution.md)
 - [Spending latency only where packets are scarce](decisions/runtime/latency-budget.md)
 - [Shedding load](decisions/runtime/load-shedding.md) (superseded)
