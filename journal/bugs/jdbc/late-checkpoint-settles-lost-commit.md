@@ -13,3 +13,5 @@ The instance now counts its 100 ms from the start of a checkpoint. Otherwise a d
 **What remains.** A dump that is taken in the 100 ms before the commit, and restored within 1 s of it, is not detected.
 
 **Test.** `DatabaseBindingTest#commitWithoutCheckpointIsRepeatedAfterALateCheckpoint` failed without the fix. With it, the reproduction ends with one parked conflict on each product.
+
+**Final fix.** That repair, a2140322, left a window of one second in which a restore went unnoticed. So rule P9 is removed with its tests, and every batch stores its checkpoint again. No release had the rule.

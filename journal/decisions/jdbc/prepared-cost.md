@@ -28,7 +28,7 @@ Still, 1.5 times leaves almost nothing for the timeouts, the guard, the witness 
 | Change | Gain by itself |
 |---|---|
 | MySQL stores position and checkpoint with one statement, also for undo records | One sync per checkpoint; the table's last row |
-| The commits of 100 ms share a checkpoint (P9) | At 94 commits/s, about 80 batches a second had stored one each; now about 10 do. At 200/s, PostgreSQL went from 4.73 to 4.30 ms and MySQL from 5.02 to 4.67, in one run each |
+| The commits of 100 ms share a checkpoint (P9); removed again | At 94 commits/s, about 80 batches a second had stored one each; now about 10 do. At 200/s, PostgreSQL went from 4.73 to 4.30 ms and MySQL from 5.02 to 4.67, in one run each |
 | A branch omits its checkpoint query if another has run one since it began | Up to one round trip; not timed. Every branch that begins after a restore is still refused |
 | No `setAutoCommit` without a change, and `executeUpdate` for the witness | Three round trips with Connector/J, which only the server's general log showed. `MysqlPreparedTest` pins the remaining seven |
 | Up to eight connections for a batch, instead of four | Not timed by itself. With eight and before P9, phase two still occupied MySQL for 45 to 85% of the time at the peak |
@@ -40,7 +40,8 @@ A checkpoint must be durable after the commits and before the log settles them, 
 | Store it without a sync, before the commits | Rejected. A copy with the checkpoint and without the commit would keep a prepared transaction that no command ends |
 | Store it every 100 ms, and settle at once | Rejected. A copy of that age would lose commits without an error |
 | Delay batches | Rejected. Row locks last until the commit |
-| **Report the commits as applied, and settle them with the next checkpoint** | Chosen. The initiator also no longer waits for a log entry. The held results are leader state, and the witness makes a repeated commit harmless. A copy of the last 100 ms can take over; the commit is then applied to it again, or parked if it lacks the branch |
+| **Store it with every batch** | Chosen |
+| Report the commits as applied, and settle them with the next checkpoint (P9) | Built in eaba1122, and removed because [a restore could go unnoticed](../../bugs/jdbc/late-checkpoint-settles-lost-commit.md). The initiator also no longer waits for a log entry. The held results are leader state, and the witness makes a repeated commit harmless. A copy of the last 100 ms can take over; the commit is then applied to it again, or parked if it lacks the branch |
 
 These were not built:
 
@@ -50,7 +51,7 @@ These were not built:
 
 ## Result
 
-One run on 20 cores of a busy host, with fsync on, over loopback, at `--time-scale 0.7`:
+One run with P9, on 20 cores of a busy host, with fsync on, over loopback, at `--time-scale 0.7`:
 
 | | No coordinator | Prepared | Seata | Target |
 |---|---|---|---|---|

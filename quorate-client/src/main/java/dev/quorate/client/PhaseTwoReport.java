@@ -17,33 +17,14 @@ public sealed interface PhaseTwoReport {
    * @param appliedBranches branches whose record became a barrier, which a later batch deletes
    * @param lateSuccessCount orders that were reported as blocked while they ran, and have succeeded
    *     since the last report. The next batch has space for their repetitions.
-   * @param omitsCheckpoint true if the batch's checkpoints are not stored, which needs format
-   *     version 4. Its orders then stay pending until a later batch has stored one.
    */
   record Applied(
       List<Long> blockedTransactionIds,
       List<Conflict> conflicts,
       List<Long> missingRecordTransactionIds,
       List<PhaseTwoBatch.EndedBranch> appliedBranches,
-      int lateSuccessCount,
-      boolean omitsCheckpoint)
+      int lateSuccessCount)
       implements PhaseTwoReport {
-    /** Creates the report of a handler that has stored the batch's checkpoints. */
-    public Applied(
-        List<Long> blockedTransactionIds,
-        List<Conflict> conflicts,
-        List<Long> missingRecordTransactionIds,
-        List<PhaseTwoBatch.EndedBranch> appliedBranches,
-        int lateSuccessCount) {
-      this(
-          blockedTransactionIds,
-          conflicts,
-          missingRecordTransactionIds,
-          appliedBranches,
-          lateSuccessCount,
-          /* omitsCheckpoint= */ false);
-    }
-
     /** Creates the report of a handler whose orders end before their report. */
     public Applied(
         List<Long> blockedTransactionIds,

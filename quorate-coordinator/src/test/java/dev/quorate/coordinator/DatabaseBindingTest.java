@@ -11,7 +11,6 @@ import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.ReadResult;
 import dev.quorate.protocol.wire.Status;
-import dev.quorate.protocol.wire.Vote;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -128,92 +127,6 @@ class DatabaseBindingTest {
           .isEqualTo(expected);
       checkpoint = nextCheckpoint;
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void commitWithoutCheckpointIsVisibleAndSettlesWithTheNextOne(boolean isAwaitedFirst) {
-    long checkpoint = bindDatabase();
-    long transactionId = commitDeferredBranch();
-    Call earlyWait = isAwaitedFirst ? awaitPhaseTwo(transactionId) : null;
-    applyWithoutCheckpoint(transactionId);
-
-    assertThat((isAwaitedFirst ? earlyWait : awaitPhaseTwo(transactionId)).getStatus())
-        .isEqualTo(Status.OK);
-    long startMs = cluster.timeMs;
-    OrderBatch next = stock.receiveOrders();
-    assertThat(cluster.timeMs - startMs).isLessThan(300);
-    assertThat(next.getMinCheckpoint()).isEqualTo(checkpoint);
-    assertThat(next.getConfirmTransactionIdsList()).isEmpty();
-    assertThat(next.getEndedBranchesList()).isEmpty();
-    Call lock = stock.lock(cluster.begin(), 1);
-    assertThat(lock.isAnswered()).isFalse();
-
-    stock.report(next, OrderReport.newBuilder());
-    cluster.runFor(10);
-    assertThat(lock.getStatus()).isEqualTo(Status.OK);
-    assertThat(stock.applyOrders().getEndedBranchesList()).hasSize(1);
-    assertThat(claimDatabase(other, OTHER_SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
-        .isEqualTo(Status.WRONG_DATABASE);
-  }
-
-  @Test
-  void commitWithoutCheckpointIsRepeatedOnTheServerThatTakesOver() {
-    long checkpoint = bindDatabase();
-    long transactionId = commitDeferredBranch();
-    applyWithoutCheckpoint(transactionId);
-
-    Call claim = claimDatabase(other, OTHER_SERVER_ID, ENDPOINT_ID, checkpoint);
-    cluster.runFor(2_100);
-    other.applyOrders();
-
-    assertThat(claim.getStatus()).isEqualTo(Status.OK);
-    assertThat(other.applyOrders().getConfirmTransactionIdsList()).containsExactly(transactionId);
-  }
-
-  @Test
-  void commitWithoutCheckpointIsRepeatedAfterAFailedBatch() {
-    bindDatabase();
-    long transactionId = commitDeferredBranch();
-    applyWithoutCheckpoint(transactionId);
-
-    stock.report(stock.receiveOrders(), OrderReport.newBuilder().setFailure("restored"));
-    stock.applyOrders();
-
-    assertThat(stock.applyOrders().getConfirmTransactionIdsList()).containsExactly(transactionId);
-  }
-
-  /** A dump with the logged checkpoint may have been restored on the same server meanwhile. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void commitWithoutCheckpointIsRepeatedAfterALateCheckpoint(boolean isInstancePaused) {
-    bindDatabase();
-    long transactionId = commitDeferredBranch();
-    applyWithoutCheckpoint(transactionId);
-
-    OrderBatch earlyBatch = isInstancePaused ? stock.receiveOrders() : null;
-    cluster.runFor(1_100);
-    stock.report(isInstancePaused ? earlyBatch : stock.receiveOrders(), OrderReport.newBuilder());
-    cluster.runFor(10);
-
-    assertThat(stock.applyOrders().getConfirmTransactionIdsList()).containsExactly(transactionId);
-  }
-
-  @Test
-  void commitWithoutCheckpointIsRepeatedByTheNextLeader() {
-    long checkpoint = bindDatabase();
-    long transactionId = commitDeferredBranch();
-    applyWithoutCheckpoint(transactionId);
-    cluster.runFor(100);
-
-    stock.group.electLeader();
-    TestInstance instance = cluster.connectInstance(1);
-    claimDatabase(instance, SERVER_ID, ENDPOINT_ID, checkpoint);
-    cluster.runFor(10);
-    instance.applyOrders();
-
-    assertThat(instance.applyOrders().getConfirmTransactionIdsList())
-        .containsExactly(transactionId);
   }
 
   @Test
@@ -494,36 +407,6 @@ class DatabaseBindingTest {
         stock.group.coordinator.getInspector().retireResource(stock.resource, discardsOrders);
     cluster.runUntilIdle();
     return change;
-  }
-
-  private long commitDeferredBranch() {
-    long transactionId = cluster.begin();
-    stock.lock(transactionId, 1);
-    stock.vote(transactionId, Vote.PREPARED_DEFERRED);
-    cluster.commit(transactionId);
-    return transactionId;
-  }
-
-  private void applyWithoutCheckpoint(long transactionId) {
-    OrderBatch orders = stock.receiveOrders();
-    assertThat(orders.getConfirmTransactionIdsList()).containsExactly(transactionId);
-    OrderReport.Builder report = OrderReport.newBuilder().setOmitsCheckpoint(true);
-    report
-        .addAppliedBranchesBuilder()
-        .setTransactionId(transactionId)
-        .setBranchId(stock.getBranchId());
-    stock.report(orders, report);
-  }
-
-  private Call awaitPhaseTwo(long transactionId) {
-    return stock.call(
-        (batch, id) ->
-            batch
-                .addPhaseTwoWaitsBuilder()
-                .setRequestId(id)
-                .setResourceId(stock.resource.computeId())
-                .setTransactionId(transactionId)
-                .setWaitMs(TestInstance.WAIT_MS));
   }
 
   /** Returns the first checkpoint. */

@@ -84,9 +84,6 @@ final class ResourceLeader implements ResourceObserver {
     if (resources.findAttached(session, report.getResourceId())
         instanceof AttachedResource resource) {
       resources.markActive(resource).dispatcher.handleReport(session, report);
-      if (report.getOmitsCheckpoint()) {
-        phaseTwoWaits.onCheckpointOmitted(resource, report);
-      }
     }
   }
 

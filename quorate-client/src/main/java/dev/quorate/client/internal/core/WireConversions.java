@@ -123,7 +123,6 @@ final class WireConversions {
     if (report instanceof PhaseTwoReport.Applied applied) {
       builder
           .setLateSuccessCount(applied.lateSuccessCount())
-          .setOmitsCheckpoint(applied.omitsCheckpoint())
           .addAllBlockedTransactionIds(applied.blockedTransactionIds())
           .addAllMissingRecordTransactionIds(applied.missingRecordTransactionIds());
       int branchCount = Math.min(applied.appliedBranches().size(), MAX_APPLIED_BRANCH_COUNT);

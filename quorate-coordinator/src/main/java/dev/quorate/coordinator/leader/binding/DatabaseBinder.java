@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy has everything that is stored in the original, so the log names the running server.
  * Another one takes over, as after a restart or a failover, only if it is writable, is reached
  * through an address that led to the bound one, and has the latest checkpoint while the bound one
- * stores no later one. An order settles with a checkpoint, so a server with the latest has every
+ * stores no later one. Every batch stores a checkpoint, so a server that has the latest has every
  * settled order.
  *
  * <p>The log may have been restored too. So a leader sends no order until a claim has shown that

@@ -7,7 +7,6 @@ import dev.quorate.coordinator.leader.lock.AttachedResources;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.protocol.wire.AwaitPhaseTwoRequest;
-import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,8 +45,6 @@ public final class PhaseTwoWaits {
     } else if (resource == null || resource.state.find(transactionId) == null) {
       // A replaced leader may never have seen the branch.
       context.runtime.runLinearizableRead(() -> request.reply(Status.OK));
-    } else if (resource.dispatcher.isAwaitingCheckpoint(transactionId)) {
-      request.reply(Status.OK);
     } else if (waits.size() >= MAX_WAIT_COUNT
         || resource.state.getParkedIds().contains(transactionId)) {
       request.reply(Status.LOCK_WAIT_TIMEOUT);
@@ -76,16 +73,6 @@ public final class PhaseTwoWaits {
 
   public void onReleased(long resourceId, long transactionId) {
     endWaits(resourceId, transactionId, Status.OK);
-  }
-
-  /** Ends the waits of the commits that {@code report} shows as applied, before they are logged. */
-  public void onCheckpointOmitted(AttachedResource resource, OrderReport report) {
-    for (int index = 0; index < report.getAppliedBranchesCount(); index++) {
-      long transactionId = report.getAppliedBranches(index).getTransactionId();
-      if (resource.dispatcher.isAwaitingCheckpoint(transactionId)) {
-        endWaits(report.getResourceId(), transactionId, Status.OK);
-      }
-    }
   }
 
   /** Ends the waits of a parked transaction, which only an operator releases. */

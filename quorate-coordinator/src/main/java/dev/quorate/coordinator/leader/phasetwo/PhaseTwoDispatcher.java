@@ -42,7 +42,6 @@ public final class PhaseTwoDispatcher {
   private final Resource resource;
   private final PhaseTwoBacklog backlog;
   private final FailedClaims failedClaims = new FailedClaims();
-  private final HeldResults heldResults = new HeldResults();
   private final WriteAvailability writes = new WriteAvailability();
   private final PhaseTwoWindow window = new PhaseTwoWindow();
   private final PhaseTwoBackoff batchBackoff = new PhaseTwoBackoff();
@@ -141,11 +140,6 @@ public final class PhaseTwoDispatcher {
     }
   }
 
-  /** Returns whether the database has applied an order that awaits a checkpoint (P9). */
-  public boolean isAwaitingCheckpoint(long transactionId) {
-    return heldResults.containsOrder(transactionId);
-  }
-
   public void expedite(long transactionId) {
     backlog.orders.expediteOrder(transactionId);
   }
@@ -178,7 +172,6 @@ public final class PhaseTwoDispatcher {
     polls.reclassifyPolls();
     if (serverId != binder.getServerId()) {
       serverId = binder.getServerId();
-      heldResults.returnOrders(backlog.orders);
       batch = null;
       isProbeDue = true;
       batchBackoff.recordProgress();
@@ -205,15 +198,11 @@ public final class PhaseTwoDispatcher {
     }
     return isProbeDue
         || !isFenced
-        || isCheckpointDue()
+        || binder.isCheckpointDue()
         || isInspectionDue()
         || claim != null
         || failedClaims.isClaimDue(nowMs)
         || isBacklogDue();
-  }
-
-  private boolean isCheckpointDue() {
-    return binder.isCheckpointDue() || heldResults.isCheckpointDue(context.nowMs);
   }
 
   private boolean isBacklogDue() {
@@ -226,7 +215,7 @@ public final class PhaseTwoDispatcher {
   }
 
   private boolean isRetryDue() {
-    if (isProbeDue || isCheckpointDue()) {
+    if (isProbeDue || binder.isCheckpointDue()) {
       return false;
     }
     return claim != null
@@ -262,7 +251,7 @@ public final class PhaseTwoDispatcher {
 
   /** Returns null if the work that was due has been settled meanwhile. */
   private @Nullable SentBatch createBatch(ClientSession session) {
-    boolean isEmpty = isProbeDue || isCheckpointDue();
+    boolean isEmpty = isProbeDue || binder.isCheckpointDue();
     boolean isInspection = false;
     if (claim == null) {
       claim = failedClaims.takeDueClaim(isEmpty || isBacklogDue(), context.nowMs);
@@ -317,10 +306,8 @@ public final class PhaseTwoDispatcher {
         precedesRepetition
             || (report.getBlockedTransactionIdsCount() == 0 && latencyMs <= Timeouts.SILENCE_MS);
     polls.setPreferredSession(isPreferred ? session : null);
-    if (!report.getOmitsCheckpoint()) {
-      recordCheckpoint(
-          Math.max(sent.message.getNewCheckpoint(), sent.message.getFinalCheckpoint()));
-    }
+    binder.onCheckpointStored(
+        Math.max(sent.message.getNewCheckpoint(), sent.message.getFinalCheckpoint()));
     if (sent.claim != null) {
       claim = null;
       failedClaims.recordSuccess();
@@ -333,20 +320,6 @@ public final class PhaseTwoDispatcher {
     if (claim == null && !backlog.orders.hasBlockedOrders()) {
       recordProgress();
     }
-  }
-
-  /** One batch is out at a time, so {@code checkpoint} was stored after every held order. */
-  private void recordCheckpoint(long checkpoint) {
-    binder.onCheckpointStored(checkpoint);
-    if (heldResults.hasExpired(context.nowMs)) {
-      heldResults.returnOrders(backlog.orders);
-    } else if (!heldResults.isEmpty() && (checkpoint > 0 || serverId == Attachments.NO_SERVER)) {
-      logResult(heldResults.settleOrders(resource.getId()));
-    }
-  }
-
-  private void logResult(PhaseTwoDone result) {
-    context.proposals.addDeferrable(result.getSerializedSize()).addPhaseTwoResults(result);
   }
 
   private void logResults(
@@ -379,12 +352,7 @@ public final class PhaseTwoDispatcher {
       lastFailure = "all " + reported.getOrderCount() + " commands of the batch were blocked";
       batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
     }
-    if (!report.getOmitsCheckpoint()) {
-      logResult(result);
-    } else if (heldResults.holdOrders(result, context.nowMs) instanceof PhaseTwoDone rest
-        && !rest.equals(PhaseTwoDone.newBuilder().setResourceId(resource.getId()).build())) {
-      logResult(rest);
-    }
+    context.proposals.addDeferrable(result.getSerializedSize()).addPhaseTwoResults(result);
     if (result.getVerification().getRequeuedElementsCount()
             + result.getCleanup().getRequeuedElementsCount()
         > 0) {
@@ -409,7 +377,6 @@ public final class PhaseTwoDispatcher {
 
   private void failDelivery(SentBatch sent, ClientSession session, String cause) {
     recordFailure(session.connection.getName(), cause);
-    heldResults.returnOrders(backlog.orders);
     batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
     sent.isOverdue = true;
     if (sent.sendTimesMs.isEmpty()) {

@@ -55,8 +55,8 @@ public final class DatabaseGuard {
    */
   private record Route(String server, String description, String endpoint, boolean keepsServer) {}
 
-  /** The result of a query that began at {@code startNanos}. */
-  private record CheckpointReading(String server, long checkpoint, long startNanos) {}
+  /** A checkpoint that phase two has stored, with a statement that began at {@code startNanos}. */
+  private record StoredCheckpoint(String server, long checkpoint, long startNanos) {}
 
   /** Runs when a server has been accepted in place of another or none, before its first write. */
   @FunctionalInterface
@@ -85,7 +85,7 @@ public final class DatabaseGuard {
   private final Map<String, String> acceptedServersByEndpoint = new ConcurrentHashMap<>();
   private volatile @Nullable DurabilityMonitor durabilityMonitor;
   private volatile @Nullable String acceptedServer;
-  private volatile @Nullable CheckpointReading latestReading;
+  private volatile @Nullable StoredCheckpoint storedCheckpoint;
   private volatile long verifiedCheckpoint;
   private volatile long claimedCheckpoint;
   private volatile long nextIdentificationNanos = System.nanoTime();
@@ -245,24 +245,19 @@ public final class DatabaseGuard {
 
   /**
    * Like {@link #verifyCheckpoint(Connection, long)}, for work that began at {@code startNanos}. It
-   * runs no SQL if another call has read that server's checkpoint since then.
+   * runs no SQL if phase two has verified and raised that server's checkpoint since then.
    */
   public void verifyCheckpointSince(Connection connection, long minCheckpoint, long startNanos)
       throws SQLException {
-    CheckpointReading reading = latestReading;
+    StoredCheckpoint stored = storedCheckpoint;
     Route route = findRoute(connection);
-    if (route == null || !route.keepsServer || !isAccepted(route)) {
+    if (stored == null
+        || stored.startNanos - startNanos <= 0
+        || !isExpected(stored.checkpoint, minCheckpoint)
+        || route == null
+        || !route.server.equals(stored.server)
+        || !isAccepted(route)) {
       verifyCheckpoint(connection, minCheckpoint);
-    } else if (reading == null
-        || reading.startNanos - startNanos <= 0
-        || !reading.server.equals(route.server)
-        || !isExpected(reading.checkpoint, minCheckpoint)) {
-      long queryNanos = System.nanoTime();
-      long checkpoint = checkpoints.readCheckpoint(connection);
-      latestReading = new CheckpointReading(route.server, checkpoint, queryNanos);
-      if (!isExpected(checkpoint, minCheckpoint)) {
-        claimDatabase(connection);
-      }
     }
   }
 
@@ -339,13 +334,17 @@ public final class DatabaseGuard {
    */
   public void applyBinding(CoreSession session, PhaseTwoBatch.Binding binding) throws SQLException {
     Connection connection = session.getConnection();
+    Route route = findRoute(connection);
     if (isIdentified(binding)
-        && isAccepted(connection)
-        && !mayChangeServer(connection)
+        && route != null
+        && isAccepted(route)
+        && route.keepsServer
         && binding.newCheckpoint() > 0) {
+      long startNanos = System.nanoTime();
       if (checkpoints.storePositionAndCheckpoint(
           session, binding.signedPosition(), binding.minCheckpoint(), binding.newCheckpoint())) {
         verifiedCheckpoint = binding.newCheckpoint();
+        storedCheckpoint = new StoredCheckpoint(route.server, binding.newCheckpoint(), startNanos);
         return;
       }
     }

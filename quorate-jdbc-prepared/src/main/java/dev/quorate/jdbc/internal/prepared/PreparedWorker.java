@@ -35,10 +35,10 @@ import org.slf4j.LoggerFactory;
 public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PreparedWorker.class);
 
-  private static final int MAX_CONNECTION_COUNT = 8;
+  private static final int MAX_CONNECTION_COUNT = 4;
 
-  /** A checkpoint costs as much as a commit, so the commits of this time share one (P9). */
-  private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** Waking a helper costs about as much as one command. */
+  private static final int MIN_COMMAND_COUNT_PER_CONNECTION = 2;
 
   private static final int MAX_DELETION_COUNT = 512;
 
@@ -58,8 +58,6 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
    * only leaves them behind.
    */
   private final Queue<PhaseTwoBatch.EndedBranch> endedBranches = new ConcurrentLinkedQueue<>();
-
-  private volatile long nextCheckpointNanos = System.nanoTime();
 
   PreparedWorker(DataSource pool, PreparedDatabase database, DataSourceOptions options)
       throws SQLException {
@@ -138,54 +136,20 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
 
   /** A failure discards the connection, which frees its fence. */
   private PhaseTwoReport executeBatch(PhaseTwoBatch batch) {
-    AtomicBoolean omitsCheckpoint = new AtomicBoolean();
     PhaseTwoReport report =
         BatchRunner.runBatch(
             mainConnection,
             database.guard,
             omitFirstCheckpoint(batch),
-            (session, binding) -> {
-              if (mayOmitCheckpoint(batch, binding)) {
-                omitsCheckpoint.set(true);
-              } else {
-                writeBinding(session, binding);
-              }
-            },
+            database.guard::applyBinding,
             session -> applyCommands(session, batch));
-    if (!(report instanceof PhaseTwoReport.Applied applied)) {
-      return report;
+    if (report instanceof PhaseTwoReport.Applied) {
+      endedBranches.addAll(batch.endedBranches());
     }
-    endedBranches.addAll(batch.endedBranches());
-    return new PhaseTwoReport.Applied(
-        applied.blockedTransactionIds(),
-        applied.conflicts(),
-        applied.missingRecordTransactionIds(),
-        applied.appliedBranches(),
-        applied.lateSuccessCount(),
-        omitsCheckpoint.get());
+    return report;
   }
 
-  /** {@code binding} is one of the two steps of {@code batch}. */
-  private boolean mayOmitCheckpoint(PhaseTwoBatch batch, PhaseTwoBatch.Binding binding) {
-    return binding.newCheckpoint() > 0
-        && !batch.confirms().isEmpty()
-        && batch.undos().isEmpty()
-        && System.nanoTime() - nextCheckpointNanos < 0
-        && database.guard.isCurrent(
-            new PhaseTwoBatch.Binding(binding.serverId(), binding.minCheckpoint(), 0, 0, ""));
-  }
-
-  private void writeBinding(CoreSession session, PhaseTwoBatch.Binding binding)
-      throws SQLException {
-    // The leader repeats the commits after a slow checkpoint, so that batch must store its own.
-    long startNanos = System.nanoTime();
-    database.guard.applyBinding(session, binding);
-    if (binding.newCheckpoint() > 0) {
-      nextCheckpointNanos = startNanos + CHECKPOINT_INTERVAL_NANOS;
-    }
-  }
-
-  /** The log has settled a branch before its row is deleted, so one checkpoint is enough. */
+  /** The first checkpoint must only precede the deletions, and those follow the final one here. */
   private static PhaseTwoBatch omitFirstCheckpoint(PhaseTwoBatch batch) {
     PhaseTwoBatch.Binding binding = batch.binding();
     if (binding.finalCheckpoint() == 0) {
@@ -214,18 +178,12 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
       return new PhaseTwoReport.Fenced(storedTerm);
     }
     CommandQueue commands = new CommandQueue(batch);
-    int helperCount = computeConnectionCount(commands.getRemainingCount()) - 1;
-    helpers.stream().limit(helperCount).forEach(helper -> helper.offerCommands(commands));
+    int helperCount = commands.getRemainingCount() / MIN_COMMAND_COUNT_PER_CONNECTION - 1;
+    helpers.stream()
+        .limit(Math.max(0, helperCount))
+        .forEach(helper -> helper.offerCommands(commands));
     commands.applyCommands(new CommandApplier(database, session));
     return commands.awaitReport();
-  }
-
-  /**
-   * Waking a helper costs about as much as one command, and its connection is missing from the
-   * pool. The square root balances that against the commands that each connection runs in turn.
-   */
-  private static int computeConnectionCount(int commandCount) {
-    return Math.max(1, Math.min(commandCount / 2, (int) Math.sqrt(2.0 * commandCount)));
   }
 
   private void scheduleUnlock() {

@@ -319,50 +319,31 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
     assertThat(readQuantities()).containsExactly("10", "19");
   }
 
-  /** A periodic batch can add statements, so the test repeats its steps. */
+  /** Once a second, a batch identifies the server with more statements, so it is repeated. */
   @Test
-  void concurrentBranchesShareCheckpointQuery() {
-    List<String> statements = observeCheckpointStatements();
+  void oneCheckpointStatementServesBatchAndOpenBranch() {
+    List<String> statements = new CopyOnWriteArrayList<>();
+    instance.preparationListener =
+        sql -> {
+          if (sql.contains("quorate_checkpoint")) {
+            statements.add(sql);
+          }
+        };
     createWait()
         .untilAsserted(
             () -> {
               GlobalTransaction first = instance.beginTransaction();
-              instance.execute(first.getContext(), DEBIT_SQL);
+              instance.serveCall(first, DEBIT_SQL);
               GlobalTransaction second = instance.beginTransaction();
               instance.execute(second.getContext(), OTHER_DEBIT_SQL);
               statements.clear();
-              OpenBranches.prepareForReceipt(first.getContext());
+              first.commit();
               OpenBranches.prepareForReceipt(second.getContext());
               List<String> observed = List.copyOf(statements);
-              first.commit();
               second.commit();
 
-              assertThat(observed).singleElement().asString().startsWith("SELECT");
+              assertThat(observed).singleElement().asString().contains("UPDATE");
             });
-  }
-
-  /** It repeats its steps until a commit follows a checkpoint closely enough. */
-  @Test
-  void commitIsVisibleBeforeItsCheckpointAndSettledAfterIt() throws Exception {
-    List<String> statements = observeCheckpointStatements();
-    createWait()
-        .untilAsserted(
-            () -> {
-              List<GlobalTransaction> transactions = new ArrayList<>();
-              for (String sql : List.of(DEBIT_SQL, OTHER_DEBIT_SQL)) {
-                transactions.add(instance.beginTransaction());
-                instance.serveCall(transactions.get(transactions.size() - 1), sql);
-              }
-              transactions.get(0).commit();
-              statements.clear();
-              transactions.get(1).commit();
-
-              assertThat(statements).isEmpty();
-            });
-
-    assertThat(listPrepared()).isEmpty();
-    waitUntilRowsAreDeleted();
-    assertThat(statements).anyMatch(sql -> sql.contains("UPDATE"));
   }
 
   @Test
@@ -403,17 +384,6 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
           }
         });
     assertThat(readQuantities()).containsExactly("9", "20");
-  }
-
-  private List<String> observeCheckpointStatements() {
-    List<String> statements = new CopyOnWriteArrayList<>();
-    instance.preparationListener =
-        sql -> {
-          if (sql.contains("quorate_checkpoint")) {
-            statements.add(sql);
-          }
-        };
-    return statements;
   }
 
   private long waitForTerm() {
