@@ -52,7 +52,7 @@ That found one failure: Connector/J cannot read a `VECTOR` in the binary protoco
 
 ## A second attempt at the procedures
 
-The call of `quorate_commit_write` was prepared in commit 8e4745f5, and is text again. The server shows a prepared call with its binary payload expanded, and every query of
+The call of `quorate_commit_write` was prepared in commit 3e56abb1, and is text again. The server shows a prepared call with its binary payload expanded, and every query of
 `information_schema.processlist` then fails with "Cannot convert string", the wrapper's search for stalled blockers included. `MigrationOverlapTest` found that when it ran once with every statement prepared.
 
 The same kind of JDBC program gave these gains in µs per branch, of 1,646 in MySQL (bare: 1,292) and 761 in the client, which ran without its optimizing compiler. They are from one run, and differences under 50 are noise.
