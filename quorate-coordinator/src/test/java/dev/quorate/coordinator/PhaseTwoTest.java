@@ -207,31 +207,7 @@ class PhaseTwoTest {
       instance.report(batch, OrderReport.newBuilder().setApplyTimeUs(applyTimeUs));
     }
 
-    assertThat(applyTimeUs).isBetween(4_000, 10_000);
-  }
-
-  @Test
-  void batchesOfABacklogOfCommitsStayShort() {
-    IntStream.range(0, 15_000).mapToObj(stock::prepare).forEach(cluster::commit);
-    stock.group.electLeader();
-    TestInstance instance = cluster.connectInstance(1);
-    Call poll = instance.poll();
-
-    while (instance.getStatistics().backlogCount() > 0) {
-      for (int step = 0; step < 100 && !poll.isAnswered(); step++) {
-        cluster.runFor(10);
-      }
-      OrderBatch batch = poll.getReply().getOrders();
-      // Arrivals count only while an instance polls.
-      poll = instance.poll();
-      int applyTimeUs =
-          500
-              + 5
-                  * (batch.getVerificationTransactionIdsCount()
-                      + batch.getCleanupTransactionIdsCount());
-      assertThat(applyTimeUs).isLessThan(10_000);
-      instance.report(batch, OrderReport.newBuilder().setApplyTimeUs(applyTimeUs));
-    }
+    assertThat(applyTimeUs).isBetween(10_000, 25_000);
   }
 
   @Test

@@ -18,7 +18,6 @@ final class CleanupCursor {
   private long endPosition;
 
   private long countedPosition;
-  private long excludedArrivalCount;
 
   /** The elements before this position were queued by {@link #sampleMs}. */
   private long samplePosition;
@@ -49,14 +48,7 @@ final class CleanupCursor {
     }
     long count = (queue.getEndPosition() - countedPosition) / stride;
     countedPosition = queue.getEndPosition();
-    long excludedCount = Math.min(count, excludedArrivalCount);
-    excludedArrivalCount -= excludedCount;
-    return count - excludedCount;
-  }
-
-  /** Keeps the next {@code count} deletions out of {@link #takeArrivalCount}. */
-  void excludeArrivals(int count) {
-    excludedArrivalCount += count;
+    return count;
   }
 
   /** Puts up to {@code maxCount} deletions in flight, and returns how many. */

@@ -278,12 +278,6 @@ final class PhaseTwoBacklog {
     }
     if (claim.verificationCount() > 0) {
       result.setVerification(verifications.complete(blockedIds));
-      if (claim.isFull()) {
-        // These deletions are part of the backlog. As arrivals, they would add each window to the
-        // next.
-        records.excludeArrivals(
-            claim.verificationCount() - result.getVerification().getRequeuedElementsCount() / 2);
-      }
     }
     if (claim.recordCount() > 0) {
       result.setCleanup(records.complete(blockedIds));

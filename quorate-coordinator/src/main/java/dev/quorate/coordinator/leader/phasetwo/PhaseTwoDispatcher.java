@@ -326,12 +326,12 @@ public final class PhaseTwoDispatcher {
       Claim reported, ClientSession session, OrderReport report, long latencyMs) {
     PhaseTwoBacklog.Completion completion = backlog.completeClaim(reported, report);
     PhaseTwoDone result = completion.command();
-    long latencyUs = TimeUnit.MILLISECONDS.toMicros(latencyMs);
     // A client of release 0.3 reports no time.
     long applyTimeUs =
-        report.getApplyTimeUs() == 0 ? latencyUs : Integer.toUnsignedLong(report.getApplyTimeUs());
-    window.recordReport(
-        reported.isFull(), completion.appliedCost(), applyTimeUs, latencyUs, context.nowMs);
+        report.getApplyTimeUs() == 0
+            ? TimeUnit.MILLISECONDS.toMicros(latencyMs)
+            : Integer.toUnsignedLong(report.getApplyTimeUs());
+    window.recordReport(reported.isFull(), completion.appliedCost(), applyTimeUs, context.nowMs);
     // Another instance must be able to take these orders at the rate at which they arrive.
     recordArrivals(completion.returnedCost());
     // A late callback settles only by a repetition.
