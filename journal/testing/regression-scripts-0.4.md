@@ -8,6 +8,7 @@ The 198 reproduction scripts, the SQL cases and the integration cases are kept o
 | Strict mode | The harnesses pass `disableStrictMode()`, which was their behaviour |
 | Receipts | They use `beginCall()` instead of the removed `getHeaderValue()` |
 | Decided local queries | One query is provisional in core/05, mysql/15 and suspected/known-K21. The last had passed without reaching its check |
+| `quorate_commit_write` | history/10 recognizes the undo insert by its text, and now also by that function's name |
 | Scopes in coroutines | `kotlin-suspend-handler` adds `captureScope()`. The original expects a commit, and is refused before any write |
 | Best-effort callbacks | `kafka-transactional-listener` declares Kafka's callback. In the original, the undeclared send rolls back with its order |
 

@@ -110,7 +110,7 @@ Its only run is the last row, which cannot show that, so the target stays at 15 
 ## Short batches
 
 **These changes, 82189d91 and 76fb6e0f, were removed again with their tests:** they had shown no faster drain, and with them a run on 32 cores with an outage of 100 s did not drain while its load lasted.
-That run also had 18 service loops instead of 24, and the two causes were not separated. The third change alone did not keep a batch of deletions below 25 ms.
+A control with the earlier window, which ended after the removal, did not drain under load either, so that reason was wrong. Its p99 in the recovery was 139 ms against 479, in one run each. The third change alone did not keep a batch of deletions below 25 ms.
 
 **Problem.** The full `database_outage.toml` [missed its drain and its p99](../../measurements/fault-workloads-0.4.md#the-full-backlog). Its uneven drain is as designed: for 145 s, about 12,000 undos/s went first, while 6,000 new branches/s arrived.
 In a shortened run, the database's loop was 90% busy, two thirds of it with new branches, so processor time limits the rate. The batches came only 11 to 15 times a second, and new branches queued behind them until admission delayed the begins.
