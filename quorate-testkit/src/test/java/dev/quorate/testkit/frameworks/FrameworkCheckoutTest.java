@@ -42,6 +42,9 @@ class FrameworkCheckoutTest {
   private static QuorateClient client;
   private static DatabaseServer server;
 
+  /** Makes resource names unique. A later server can get the port of an earlier one. */
+  private static int serverCount;
+
   @Parameter DatabaseProduct product;
 
   enum Framework {
@@ -69,7 +72,7 @@ class FrameworkCheckoutTest {
           pool,
           QuorateDataSource.wrap(
               client,
-              name + "-" + server.getPort(),
+              name + "-" + serverCount,
               pool,
               DataSourceOptions.builder().requireVersionDeclarations(List.of("stock")).build()));
     }
@@ -102,6 +105,7 @@ class FrameworkCheckoutTest {
   @BeforeParameterizedClassInvocation
   static void startServer(DatabaseProduct product) throws Exception {
     server = DatabaseServer.start(product);
+    serverCount++;
   }
 
   @AfterParameterizedClassInvocation(injectArguments = false)
