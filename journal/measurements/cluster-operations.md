@@ -48,3 +48,15 @@ These runs precede the limit of two moves a second out of each group, with which
 | Shared and busy | 20 | 2,173 of 2,173 | 464 ms |
 
 At 100 per second the slowest request took 2,125 ms, while the instances were replaced. A run on six cores reached its time limit of 150 s before the instances' upgrade.
+
+## On the release's code
+
+These ran on the product code of 3ce3a511, on cores of their own, while a test suite used the same disk. [Another entry](release-0.4-figures.md#faults-and-hot-rows) has the zone loss and the growth at their full rates.
+
+| One of three nodes, at 100 checkouts/s with TLS, on 8 cores | Committed | Longest begin | p99 (ms): healthy, first 5 s, next 25 s |
+|---|---|---|---|
+| Sends at most 1,800 kbit/s | All 3,110 | 540 ms | 27; 1,394; 20 |
+| Loses 20% of its packets | All 3,187 | 169 ms | 27; 682; 20 |
+
+`checkout.toml --participants memory` ran for 610 s at 26,500/s on 10 cores. That is 90% of the 29,500/s that those cores had committed in an earlier overload. **No leader moved**, and there was no safety violation.
+The run was close to saturation: 98.5% committed, at a p50 of 130 ms and a p99 of 509 ms, so it missed the file's own expectations.

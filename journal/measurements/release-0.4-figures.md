@@ -100,3 +100,16 @@ The [series at 9fd88d1e](spring-checkout-bottleneck.md#three-runs-of-9fd88d1e) m
 ## Not run in this series
 
 The full `database_outage`; `marketplace` on the release, and with MariaDB; the `hot_row` workloads; `mixed_faults`; `overload`; the part `page_reads`; and the 1 ms link. [fault-workloads-0.4.md](fault-workloads-0.4.md) has earlier runs of several of them.
+
+## Earlier single runs that the manual cites
+
+They ran with `--reservable` on builds from the two hours before 3ce3a511, some of them on a busy host. [many-groups.md](../decisions/runtime/many-groups.md) has the overload runs.
+
+| Workload | Cores | Result; p50, p99 (ms) |
+|---|---|---|
+| `marketplace`, `memory` | 32 | Passes; 19, 31 |
+| `marketplace`, PostgreSQL | 32 | Passes; 28, 52. It had missed on 20 cores at b5020423, with 74 and 163 |
+| `marketplace`, MariaDB, 64 s, at b5020423 | 20 | Passes; 37, 69 |
+| `hot_row`, `hot_row_credits`, `hot_row_mixed`, PostgreSQL | 10 | Pass; p99s of 55, 58 and 127 |
+| `flash_sale`, SQLite | 32 | Missed with a p99 of 83, and passed with 30 once a node added its second thread earlier |
+| The storm, `memory`, without `--reservable` | 32 | Passes; an unrelated p99 of 49 |

@@ -14,3 +14,5 @@ The 198 reproduction scripts, the SQL cases and the integration cases are kept o
 
 At 17dbf4d7, 189 scripts held at the first attempt, at load averages up to 278. One more needed an adaptation and one a missing package. Four timed out and held on one rerun.
 The remaining three, mysql/18, operator/16 and operator/19, fail as they do on 0.3.
+
+At 9145a819, 193 held at the first attempt, beside a test suite. mysql/07 had a begin without an answer, and held on one rerun. history/10 held after the adaptation above. The same three are outdated.
