@@ -34,3 +34,6 @@ Second reading: the old test was wrong, because a follower that succeeds in the 
 The new test fails if the sum omits the guards, or takes their maximum. It no longer detects a sum that has only the first follower's guard, for which the guards must differ and the order must be fixed.
 
 A second reader found that version weaker: it would miss a sum that checks only the first follower's guard. An unguarded follower now precedes the two.
+
+`CombinedDebitTest` failed once after 310 s, on MariaDB or MySQL. That time fits five followers that each blocked at the row for InnoDB's 50 s, while the test waited to see them in a group.
+Why the first was not seen there is not known; it leaves a stalled group after 1 s. The wait now also ends for a follower at the row, as it did before it observed the group. No assertion changed.

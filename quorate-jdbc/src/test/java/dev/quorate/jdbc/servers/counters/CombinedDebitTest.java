@@ -572,13 +572,16 @@ final class CombinedDebitTest {
       return work.isDone() && !work.isCompletedExceptionally();
     }
 
-    /** Another ending than the commit blocks in the test's own code, or at the row. */
+    /**
+     * A commit waits in a group, or at the row once it leads or has left one. Another ending blocks
+     * in the test's own code, or at the row.
+     */
     boolean isWaitingOrDone() {
       if (work.isDone() || endingThread == null) {
         return work.isDone();
       }
       return ending.equals(COMMIT)
-          ? isInFrame(endingThread, "awaitOutcome")
+          ? isInFrame(endingThread, "awaitOutcome") || isInFrame(endingThread, "runWithPermit")
           : endingThread.getState() == Thread.State.TIMED_WAITING
               || wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections() > 3;
     }
