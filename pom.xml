@@ -5,7 +5,7 @@
 
   <groupId>dev.quorate</groupId>
   <artifactId>quorate</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Quorate</name>
   <description>A Raft-replicated global transaction coordinator.</description>

@@ -13,7 +13,7 @@
 
   <groupId>dev.quorate.examples</groupId>
   <artifactId>checkout</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <description>Order, stock and wallet services that commit or roll back together.</description>
 
   <properties>
@@ -28,7 +28,7 @@
     <dependency>
       <groupId>dev.quorate</groupId>
       <artifactId>quorate-spring-boot-starter</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>org.springframework.boot</groupId>
@@ -69,13 +69,13 @@
     <dependency>
       <groupId>dev.quorate</groupId>
       <artifactId>quorate-test-databases</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.quorate</groupId>
       <artifactId>quorate-junit</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -5,7 +5,7 @@
 
   <groupId>dev.quorate</groupId>
   <artifactId>black-box-check</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>The libraries that `record --jpa` needs beside Quorate's.</description>
 

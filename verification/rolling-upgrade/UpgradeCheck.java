@@ -135,7 +135,7 @@ final class UpgradeCheck {
 
     load.setStep("switch", ratePerS);
     Processes.waitUntil("no process of the previous release", () -> !readStatus().contains("  Client "));
-    processes.runQuorate(currentCheckout, "format-version", "enable", "4");
+    processes.runQuorate(currentCheckout, "format-version", "enable", "5");
     Thread.sleep(5_000);
     load.setStep("current release", ratePerS);
     Thread.sleep(5_000);
@@ -145,7 +145,7 @@ final class UpgradeCheck {
   private void requireOutdatedClients() throws Exception {
     String status = readStatus();
     if (!status.contains("Client ")
-        || processes.startQuorate(currentCheckout, "format-version", "enable", "4").process().waitFor() == 0) {
+        || processes.startQuorate(currentCheckout, "format-version", "enable", "5").process().waitFor() == 0) {
       throw new IllegalStateException("Clients of the previous release are not recognized: " + status);
     }
   }

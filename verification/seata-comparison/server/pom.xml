@@ -6,7 +6,7 @@
   <!-- It has no parent, so that Quorate's library versions do not replace Seata's. -->
   <groupId>dev.quorate</groupId>
   <artifactId>seata-comparison-server</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Collects the class path of Apache Seata's published server in target/lib.</description>
 

@@ -56,7 +56,7 @@ final class StatusCommand extends Subcommand {
     if (format.requiredVersion() > format.version()) {
       output.print(" A switch has started; " + command + " completes it.");
     } else if (format.version() < FormatVersions.LATEST) {
-      output.print(" Once nothing runs release 0.3, run " + command + ".");
+      output.print(" Once nothing runs an earlier release, run " + command + ".");
     }
     output.println();
     format.describeOutdatedProcesses().forEach(process -> output.println("  " + process));

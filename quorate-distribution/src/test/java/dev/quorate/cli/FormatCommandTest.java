@@ -14,19 +14,19 @@ class FormatCommandTest {
   @Test
   void statusShowsTheVersionThatEnableSets(@TempDir Path directory) throws IOException {
     try (EmbeddedCluster cluster =
-        EmbeddedCluster.startAtFormatVersion(directory, 1, 2, FormatVersions.V3)) {
+        EmbeddedCluster.startAtFormatVersion(directory, 1, 2, FormatVersions.V4)) {
       String seeds = "--seeds=" + cluster.getSeeds().getFirst();
       assertThat(runCommand(0, "status", seeds))
-          .contains("The format version is 3.", "`quorate format-version enable 4`");
-      assertThat(runCommand(0, "format-version", "enable", 4, seeds))
-          .contains("has format version 4");
-      assertThat(runCommand(0, "format-version", "enable", 4, seeds))
-          .contains("has format version 4");
+          .contains("The format version is 4.", "`quorate format-version enable 5`");
+      assertThat(runCommand(0, "format-version", "enable", 5, seeds))
+          .contains("has format version 5");
+      assertThat(runCommand(0, "format-version", "enable", 5, seeds))
+          .contains("has format version 5");
       assertThat(runCommand(0, "status", seeds))
-          .contains("The format version is 4.")
+          .contains("The format version is 5.")
           .doesNotContain("enable");
-      assertThat(runCommand(1, "format-version", "enable", 3, seeds))
-          .contains("cannot return to version 3");
+      assertThat(runCommand(1, "format-version", "enable", 4, seeds))
+          .contains("cannot return to version 4");
     }
   }
 }

@@ -55,7 +55,9 @@ class ReleaseDataTest {
     "0.2-log, 0",
     "0.2-snapshot, 0",
     "0.3-log, 0",
-    "0.3-snapshot, 0"
+    "0.3-snapshot, 0",
+    "0.4-log, 0",
+    "0.4-snapshot, 0"
   })
   void pendingWorkSettles(String archiveName, int keptCount) throws Exception {
     extractArchive("release-" + archiveName + ".zip");
@@ -64,7 +66,7 @@ class ReleaseDataTest {
     TransactionAdmin transactions = new TransactionAdmin(admin, TIMEOUT);
     DataSource database = ReleaseDataWriter.openDatabase(directory);
     Payment payment = new Payment(new CopyOnWriteArrayList<>(), "");
-    boolean areCreditsDeferred = !archiveName.startsWith("0.3");
+    boolean areCreditsDeferred = archiveName.compareTo("0.3") < 0;
     assertThat(readBalances(database))
         .isEqualTo(areCreditsDeferred ? "1,7,100,4,2,95,95,8" : "1,7,135,4,2,125,95,8");
 
@@ -111,8 +113,9 @@ class ReleaseDataTest {
           new ResourceName("accounts"), parkedId, UndoOrder.Mode.VERIFY, "");
       waitForBalances(database, "1,100,135,4,100,100,100,100");
 
-      assertThat(client.getFormatVersion()).isEqualTo(FormatVersions.V3);
-      new FormatAdmin(admin, TIMEOUT).enableFormatVersion(FormatVersions.V4);
+      assertThat(client.getFormatVersion())
+          .isEqualTo(archiveName.startsWith("0.4") ? FormatVersions.V4 : FormatVersions.V3);
+      new FormatAdmin(admin, TIMEOUT).enableFormatVersion(FormatVersions.LATEST);
 
       try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
         ReleaseDataWriter.executeSql(accounts, "UPDATE account SET balance = id");
@@ -120,7 +123,7 @@ class ReleaseDataTest {
       }
       assertThat(readBalances(database)).isEqualTo("1,2,3,4,5,6,7,8");
       assertThat(transactions.listConflicts(0, 10)).isEmpty();
-      assertThat(client.getFormatVersion()).isEqualTo(FormatVersions.V4);
+      assertThat(client.getFormatVersion()).isEqualTo(FormatVersions.LATEST);
     }
   }
 

@@ -8,8 +8,11 @@ public final class FormatVersions {
   /** The version of release 0.4. */
   public static final int V4 = 4;
 
+  /** The version of release 0.5. */
+  public static final int V5 = 5;
+
   /** The highest version that this release supports, at which a new cluster starts. */
-  public static final int LATEST = V4;
+  public static final int LATEST = V5;
 
   private FormatVersions() {}
 

@@ -2,6 +2,7 @@ package dev.quorate.server;
 
 import static dev.quorate.protocol.FormatVersions.V3;
 import static dev.quorate.protocol.FormatVersions.V4;
+import static dev.quorate.protocol.FormatVersions.V5;
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.CheckoutDriver.configureClient;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -41,7 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The switch from format version 3 to 4. A Hello without a format version is that of release 0.3.
+ * The switch to a later format version. A Hello without a format version is that of release 0.3.
  */
 class FormatSwitchTest {
   private static final ResourceName STOCK = new ResourceName("stock");
@@ -50,19 +51,19 @@ class FormatSwitchTest {
   @TempDir Path directory;
 
   @Test
-  void newClusterStartsAtVersion4() throws IOException {
+  void newClusterStartsAtVersion5() throws IOException {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, 1);
         QuorateClient client = connectClient(cluster)) {
-      assertThat(client.getFormatVersion()).isEqualTo(V4);
+      assertThat(client.getFormatVersion()).isEqualTo(V5);
       for (Purpose purpose : List.of(Purpose.DISCOVERY, Purpose.CLIENT, Purpose.PEER)) {
         assertThat(readOutdatedRefusal(cluster, purpose))
-            .contains("requires format version 4", "upgrade it to Quorate 0.4");
+            .contains("requires format version 5", "upgrade it to Quorate 0.5");
       }
-      cluster.enableFormatVersion(V4);
-      assertThatThrownBy(() -> cluster.enableFormatVersion(V3))
-          .hasMessageContaining("cannot return to version 3");
-      assertThatThrownBy(() -> cluster.enableFormatVersion(5))
-          .hasMessageContaining("3 to 4, not 5");
+      cluster.enableFormatVersion(V5);
+      assertThatThrownBy(() -> cluster.enableFormatVersion(V4))
+          .hasMessageContaining("cannot return to version 4");
+      assertThatThrownBy(() -> cluster.enableFormatVersion(6))
+          .hasMessageContaining("3 to 5, not 6");
     }
   }
 
@@ -95,6 +96,9 @@ class FormatSwitchTest {
       driver.runUnderLoad(() -> cluster.enableFormatVersion(V4));
       driver.commitTransactions(1);
       assertThat(driver.getClient().getFormatVersion()).isEqualTo(V4);
+      driver.runUnderLoad(() -> cluster.enableFormatVersion(V5));
+      driver.commitTransactions(1);
+      assertThat(driver.getClient().getFormatVersion()).isEqualTo(V5);
       driver.assertAllSettledAsCommitted();
     }
   }
@@ -107,7 +111,7 @@ class FormatSwitchTest {
         assertThatThrownBy(() -> cluster.enableFormatVersion(V4))
             .isInstanceOf(AdminException.class)
             .hasMessageContainingAll(
-                "Client wallet?1 at 127.0.0.1 runs release 0.3", "Node 3 is unreachable");
+                "Client wallet?1 at 127.0.0.1 runs an earlier release", "Node 3 is unreachable");
         assertThat(cluster.getAdminClient().getClusterStatus().getFormat().requiredVersion())
             .isEqualTo(V3);
         outdated.shutdownOutput();
@@ -119,6 +123,21 @@ class FormatSwitchTest {
       cluster.enableFormatVersion(V4);
       assertThat(AdminCodec.formatJson(cluster.getAdminClient().getClusterStatus()))
           .contains("\"format\":{\"version\":4,");
+    }
+  }
+
+  @Test
+  void clientOfVersion4IsServedUntilTheSwitchAndPreventsIt() throws IOException {
+    try (EmbeddedCluster cluster = EmbeddedCluster.startAtFormatVersion(directory, 1, 1, V4);
+        RawConnection client = RawConnection.open(cluster.getConfig(1).getAdvertisedAddress())) {
+      var hello = RawConnection.createHello(Purpose.CLIENT).setMaxFormatVersion(V4);
+      assertThat(client.sendHello(hello).getRefusal()).isEmpty();
+      assertThat(sendBegin(client).getReplies(0).getTransactionId()).isNotZero();
+      assertThatThrownBy(() -> cluster.enableFormatVersion(V5))
+          .hasMessageContaining("runs an earlier release");
+      cluster.stopNode(1);
+      assertThat(listEntryVersions(cluster.getConfig(1))).containsOnly(V4);
+      assertThat(readMetadata(cluster.getConfig(1)).getFormatVersion()).isEqualTo(V4);
     }
   }
 

@@ -11,10 +11,14 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Tracks the undos and confirms that were pending when an operator first asked this leader. */
+/**
+ * Tracks the undos and confirms that were pending when an operator first asked this leader at the
+ * group's current format version.
+ */
 final class EarlierCommands {
   private final GroupState state;
   private @Nullable Map<Long, LongList> transactionIdsByResourceId;
+  private int formatVersion;
 
   EarlierCommands(GroupState state) {
     this.state = state;
@@ -23,7 +27,8 @@ final class EarlierCommands {
   /** Returns the names of the resources in which one of the commands is still pending or parked. */
   List<String> listUnsettledResourceNames() {
     Map<Long, LongList> pending = transactionIdsByResourceId;
-    if (pending == null) {
+    if (pending == null || formatVersion != state.getFormatVersion()) {
+      formatVersion = state.getFormatVersion();
       pending = new LinkedHashMap<>();
       for (Resource resource : state.getResources()) {
         pending.put(resource.getId(), LongArrayList.wrap(resource.copyPendingIds()));

@@ -39,12 +39,12 @@ public record ClusterFormat(
         version, requiredVersion, List.copyOf(nodeIds), List.copyOf(clientNames));
   }
 
-  /** Returns one sentence for each node and client that runs release 0.3. */
+  /** Returns one sentence for each node and client that runs an earlier release. */
   public List<String> describeOutdatedProcesses() {
     return Stream.concat(
             outdatedNodeIds.stream().map(id -> "Node " + id),
             outdatedClientNames.stream().map(name -> "Client " + name))
-        .map(subject -> subject + " runs release 0.3")
+        .map(subject -> subject + " runs an earlier release")
         .toList();
   }
 }

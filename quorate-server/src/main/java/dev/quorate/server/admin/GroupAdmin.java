@@ -43,7 +43,7 @@ public final class GroupAdmin {
     ClusterStatus status = client.getClusterStatus();
     if (status.getFormat().version() < FormatVersions.V4) {
       throw new AdminException(
-          "Adding groups needs format version 4; run `quorate format-version enable 4` first");
+          "Adding groups needs format version 4 or later; run `quorate format-version enable` first");
     } else if (groupCount < status.groups().size()) {
       throw new AdminException(
           "The cluster already has %d groups, and groups cannot be removed"

@@ -33,7 +33,7 @@ public final class HelloValidator {
     int maxFormatVersion = FormatVersions.decodeVersion(hello.getMaxFormatVersion());
     if (maxFormatVersion < requiredFormatVersion && hello.getPurpose() != Hello.Purpose.ADMIN) {
       return Optional.of(
-          "The cluster requires format version %d, and this %s supports only version %d; upgrade it to Quorate 0.4"
+          "The cluster requires format version %d, and this %s supports only version %d; upgrade it to Quorate 0.5"
               .formatted(
                   requiredFormatVersion,
                   hello.getPurpose() == Hello.Purpose.PEER ? "node" : "client",

@@ -1,11 +1,11 @@
 package dev.quorate.testkit.simulation;
 
-import static dev.quorate.protocol.FormatVersions.V3;
-import static dev.quorate.protocol.FormatVersions.V4;
+import static dev.quorate.protocol.FormatVersions.LATEST;
 
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.Connection;
 import dev.quorate.client.internal.core.TunnelRoute;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.raft.Role;
 import dev.quorate.server.admin.SwitchProgress;
@@ -22,23 +22,28 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Switches a cluster from format version 3 to 4 by the steps of {@code FormatAdmin}, in its worst
- * case: outdated clients are still connected, and each version is stored on only one node.
+ * Switches a cluster from an earlier format version to the latest by the steps of {@code
+ * FormatAdmin}, in its worst case: outdated clients are still connected, and each version is stored
+ * on only one node.
  */
 final class FormatUpgrade implements Connector {
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
+  private final int initialVersion;
   private final Set<Integer> completeGroupIds = new HashSet<>();
   private final Set<Integer> announcingNodeIds = new HashSet<>();
   private boolean isVersionRequired;
   private boolean areClientsUpgraded;
 
-  FormatUpgrade(Scheduler scheduler, SimulatedCluster cluster) {
+  FormatUpgrade(Scheduler scheduler, SimulatedCluster cluster, int initialVersion) {
+    this.initialVersion = initialVersion;
     this.scheduler = scheduler;
     this.cluster = cluster;
   }
 
-  /** Presents every second host as a client of release 0.3, until {@link #upgradeClients}. */
+  /**
+   * Presents every second host as a client of the initial version, until {@link #upgradeClients}.
+   */
   @Override
   public Connection connect(
       SimulatedProcess process,
@@ -55,8 +60,16 @@ final class FormatUpgrade implements Connector {
         process,
         route,
         address,
-        isOutdated ? hello.toBuilder().clearMaxFormatVersion().build() : hello,
+        isOutdated
+            ? hello.toBuilder()
+                .setMaxFormatVersion(FormatVersions.encodeVersion(initialVersion))
+                .build()
+            : hello,
         listener);
+  }
+
+  int getInitialVersion() {
+    return initialVersion;
   }
 
   void scheduleSwitch(int maxDelayMs) {
@@ -70,7 +83,10 @@ final class FormatUpgrade implements Connector {
     areClientsUpgraded = true;
   }
 
-  /** Returns the nodes that do not announce version 4, or have a voter that has not applied it. */
+  /**
+   * Returns the nodes that do not announce the latest version, or have a voter that has not applied
+   * it.
+   */
   List<Integer> listUnswitchedNodeIds() {
     return cluster.getNodes().stream()
         .filter(
@@ -84,20 +100,20 @@ final class FormatUpgrade implements Connector {
   private static boolean isUnswitchedVoter(HostedGroup group) {
     Role role = group.getReplica().getStatus().role();
     return (role == Role.LEADER || role == Role.FOLLOWER)
-        && group.getCoordinator().getState().getFormatVersion() < V4;
+        && group.getCoordinator().getState().getFormatVersion() < LATEST;
   }
 
   /** Repeats the last step until the run ends, because {@code node} can lose its disk. */
   private void continueSwitch(SimulatedNode node) {
     if (!isVersionRequired) {
-      storeVersions(node, V3);
+      storeVersions(node, initialVersion);
     } else if (completeGroupIds.size() < cluster.getGroupCount()) {
       for (int groupId = 0; groupId < cluster.getGroupCount(); groupId++) {
         cluster.runOnLeader(
             groupId, group -> group.getReplica().runLinearizableRead(() -> switchGroup(group)));
       }
     } else {
-      storeVersions(node, V4);
+      storeVersions(node, LATEST);
       cluster.getNodes().forEach(this::queryAnnouncement);
     }
     scheduler.schedule(scheduler.drawDelayNanos(5, 200), () -> continueSwitch(node));
@@ -107,13 +123,13 @@ final class FormatUpgrade implements Connector {
     node.runOnFirstLoop(
         core -> {
           var _ =
-              core.raiseFormatVersions(V4, clusterVersion)
+              core.raiseFormatVersions(LATEST, clusterVersion)
                   .thenAccept(isStored -> isVersionRequired |= isStored);
         });
   }
 
   private void switchGroup(HostedGroup group) {
-    if (SwitchProgress.advanceSwitch(group.getCoordinator(), V4).isComplete()) {
+    if (SwitchProgress.advanceSwitch(group.getCoordinator(), LATEST).isComplete()) {
       completeGroupIds.add(group.getGroupId());
     }
   }
@@ -121,7 +137,7 @@ final class FormatUpgrade implements Connector {
   private void queryAnnouncement(SimulatedNode node) {
     node.runOnFirstLoop(
         core -> {
-          if (core.createWelcome().getClusterFormatVersion() == V4) {
+          if (core.createWelcome().getClusterFormatVersion() == LATEST) {
             announcingNodeIds.add(node.getId());
           } else {
             announcingNodeIds.remove(node.getId());

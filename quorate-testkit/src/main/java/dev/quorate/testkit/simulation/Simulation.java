@@ -78,7 +78,13 @@ public final class Simulation {
     Network network = new Network(scheduler, hostCount, scenario.networkLatencyNanos());
     cluster =
         new SimulatedCluster(scheduler, network, history, scenario.clusterSize(), selectLimits());
-    upgrade = operation == Operation.FORMAT_SWITCH ? new FormatUpgrade(scheduler, cluster) : null;
+    upgrade =
+        operation == Operation.FORMAT_SWITCH
+            ? new FormatUpgrade(
+                scheduler,
+                cluster,
+                Long.bitCount(seed) % 2 == 0 ? FormatVersions.V3 : FormatVersions.V4)
+            : null;
     nodeLoss = operation == Operation.NODE_LOSS ? new NodeLoss(scheduler, cluster) : null;
     services =
         new Services(
@@ -201,7 +207,7 @@ public final class Simulation {
       cluster.startFoundingNodes();
     } else {
       history.recordNote("start of the run with a format switch");
-      cluster.startFoundingNodes(FormatVersions.V3);
+      cluster.startFoundingNodes(upgrade.getInitialVersion());
       upgrade.scheduleSwitch(scenario.durationMs());
       if (scenario.isTrial()) {
         upgrade.upgradeClients(); // Every instance must stay available.

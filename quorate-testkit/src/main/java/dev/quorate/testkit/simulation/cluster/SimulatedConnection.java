@@ -200,7 +200,7 @@ final class SimulatedConnection implements Connection {
       if (refusal.isPresent()) {
         boolean isGroupUnknown =
             hello.getGroupId() >= groupCount && hello.getGroupId() < cluster.getGroupCount();
-        if (!isGroupUnknown && (!isOutdated || requiredVersion == FormatVersions.V3)) {
+        if (!isGroupUnknown && (!isOutdated || requiredVersion < FormatVersions.LATEST)) {
           throw new IllegalStateException("The node refuses " + hello + ": " + refusal.get());
         }
         Welcome refused = Welcome.newBuilder().setRefusal(refusal.get()).build();

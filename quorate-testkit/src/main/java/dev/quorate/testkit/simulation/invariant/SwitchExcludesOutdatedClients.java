@@ -17,9 +17,10 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
- * Once any node has announced format version 4, no request of an outdated client is served, and
- * every undo that such a client may start is applied. Only a replaced leader can still refuse a
- * request for its own load, or answer a poll with a batch whose leader check then fails (R8).
+ * Once any node has announced the latest format version, no request of an outdated client is
+ * served, and every undo that such a client may start is applied. Only a replaced leader can still
+ * refuse a request for its own load, or answer a poll with a batch whose leader check then fails
+ * (R8).
  */
 final class SwitchExcludesOutdatedClients implements Invariant {
   /** A leader sends these without a log entry or a quorum round, and they have no effect. */
@@ -98,7 +99,7 @@ final class SwitchExcludesOutdatedClients implements Invariant {
         replies.hasPosition()
             && replies.getPosition().getTerm()
                 < electedTermsByGroupId.getOrDefault(sent.groupId(), 0L);
-    isAnnounced |= replies.getClusterFormatVersion() >= FormatVersions.V4;
+    isAnnounced |= replies.getClusterFormatVersion() >= FormatVersions.LATEST;
     for (long requestId : replies.getSucceededRequestIdsList()) {
       RequestKey request = new RequestKey(connectionId, requestId);
       checkPermitted(request, Status.OK);
