@@ -10,13 +10,19 @@ import java.util.List;
  *     the earliest of the reads (V4)
  * @param replicaCheckpoint if not 0, replaces {@code position} by the checkpoint that a read
  *     replica had stored before that snapshot (V10)
+ * @param isContinuation whether other keys of the same snapshot are validated separately (V11)
  */
-public record ReadSet(long position, long replicaCheckpoint, Collection<ReadKey> keys) {
+public record ReadSet(long position, long replicaCheckpoint, Collection<ReadKey> keys, boolean isContinuation) {
   public ReadSet {
     keys = List.copyOf(keys);
   }
 
-  /** Describes reads of the primary. */
+  /** Describes all reads of one snapshot. */
+public ReadSet(long position, long replicaCheckpoint, Collection<ReadKey> keys) {
+this(position, replicaCheckpoint, keys, /* isContinuation= */ false);
+}
+
+/** Describes reads of the primary. */
   public ReadSet(long position, Collection<ReadKey> keys) {
     this(position, /* replicaCheckpoint= */ 0, keys);
   }

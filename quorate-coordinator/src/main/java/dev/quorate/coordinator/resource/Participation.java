@@ -68,7 +68,7 @@ public sealed interface Participation {
 
     /** Returns whether a branch other than {@code branchId} can have written. */
     public boolean hasOtherGrantedBranch(long branchId) {
-      return Arrays.stream(grantedBranchIds).anyMatch(id -> id != branchId);
+      return grantedBranchIds.length > 1 || (grantedBranchIds.length == 1 && grantedBranchIds[0] != branchId);
     }
 
     Open withGrant(

@@ -69,6 +69,7 @@ public final class Resource {
   private final Long2ObjectOpenHashMap<Pending> pending = new Long2ObjectOpenHashMap<>();
   private final LongSortedSet parkedIds = new LongRBTreeSet();
   private final UndoHistory undoHistory = new UndoHistory();
+  private final MultiBranchHistory multiBranchHistory = new MultiBranchHistory();
   private final GrantHistory grantHistory = new GrantHistory();
   private final LongQueue verificationQueue;
   private final LongQueue cleanupQueue;
@@ -123,7 +124,10 @@ public final class Resource {
     locks.addMarks(transactionId, participation.marks());
     Arrays.stream(participation.amounts()).forEach(locks.getEscrow()::addAmount);
     switch (participation) {
-      case Open restored -> open.put(transactionId, restored);
+      case Open restored -> {
+open.put(transactionId, restored);
+multiBranchHistory.restoreParticipation(restored);
+}
       case Pending restored -> putPending(restored);
     }
   }
@@ -205,7 +209,8 @@ public final class Resource {
   public void resolve(Resolve outcome, int formatVersion) {
     if (formatVersion < FormatVersions.V4 || !tryCommitCompactly(outcome)) {
       resolveOpen(outcome, formatVersion);
-    }
+}
+multiBranchHistory.removeTransaction(outcome.transactionId());
   }
 
   private void resolveOpen(Resolve outcome, int formatVersion) {
@@ -220,6 +225,9 @@ public final class Resource {
       // A prepared branch never registers again, so this is no repeated outcome, and the covered
       // branches count too (M5).
       preparedIds = outcome.preparedBranchIds();
+    }
+    if (outcome.isCommitted() && preparedIds.length > 1) {
+      multiBranchHistory.recordCommit(closed, preparedIds, clock.getIndex());
     }
     long[] unvotedIds = LongArraySets.intersect(outcome.unvotedBranchIds(), granted);
     boolean namesBranches = formatVersion >= BRANCH_IDS_FORMAT_VERSION;
@@ -256,6 +264,7 @@ public final class Resource {
    */
   public void discard(long transactionId) {
     if (close(transactionId) instanceof Open closed) {
+multiBranchHistory.removeTransaction(transactionId);
       release(closed);
       advanceQueues();
     }
@@ -364,7 +373,11 @@ public final class Resource {
 
   public UndoHistory getUndoHistory() {
     return undoHistory;
-  }
+}
+
+public MultiBranchHistory getMultiBranchHistory() {
+return multiBranchHistory;
+}
 
   /**
    * Returns the keys of a transaction that are known to be granted after the entry {@code index}.
@@ -575,13 +588,17 @@ public final class Resource {
         || !locks.isGrantable(request, WaitQueues.LAST_POSITION)) {
       return false;
     }
-    if (slot == NO_SLOT) {
-      slot = compact.addSlot(transactionId, clock.getTimeMs());
+    boolean hasOtherBranch = slot != NO_SLOT && compact.hasOtherBranch(slot, request.branchId());
+if (slot == NO_SLOT) {
+ slot = compact.addSlot(transactionId, clock.getTimeMs());
     }
     long[] writeKeys = locks.lock(transactionId, request.writeKeys());
     long[] marks =
         compact.addGrant(slot, clock.getIndex(), request.branchId(), writeKeys, request.marks());
     locks.addCompactMarks(transactionId, marks);
+if (hasOtherBranch) {
+recordLaterGrant(request, writeKeys, marks);
+}
     observer.onKeysGranted(this, transactionId, writeKeys, LongArraySets.EMPTY, marks);
     return true;
   }
@@ -600,7 +617,10 @@ public final class Resource {
         || observer.observesCommit(this, transactionId)) {
       return false;
     }
-    observer.onCommitOmitted(this, transactionId, compact.getFirstGrantMs(slot));
+    if (preparedIds.length > 1) {
+multiBranchHistory.recordCommit(compact.convertToOpen(transactionId, slot), preparedIds, clock.getIndex());
+}
+observer.onCommitOmitted(this, transactionId, compact.getFirstGrantMs(slot));
     verificationQueue.add(transactionId);
     verificationQueue.add(preparedIds.length);
     locks.releaseCompactSlot(transactionId, slot);
@@ -655,6 +675,9 @@ public final class Resource {
     long[] writeKeys = locks.lock(transactionId, request.writeKeys());
     long[] reservationKeys = locks.reserve(transactionId, request.reservationKeys());
     long[] marks = locks.addMarks(transactionId, request.marks());
+if (holder.hasOtherGrantedBranch(request.branchId())) {
+recordLaterGrant(request, writeKeys, marks);
+}
     HeldAmount[] amounts =
         locks.getEscrow().grantAmounts(transactionId, request.amounts(), clock.getIndex());
     Grant lastGrant =
@@ -668,7 +691,12 @@ public final class Resource {
     observer.onKeysGranted(this, transactionId, writeKeys, reservationKeys, marks);
   }
 
-  private void endWait(Waiter waiter, WaitResult result) {
+  private void recordLaterGrant(Acquire request, long[] newWriteKeys, long[] newMarks) {
+multiBranchHistory.recordLaterGrant(request.transactionId(), request.writeKeys(), newWriteKeys);
+multiBranchHistory.recordLaterGrant(request.transactionId(), request.marks(), newMarks);
+}
+
+private void endWait(Waiter waiter, WaitResult result) {
     locks.removeWaiter(waiter);
     markChanged(waiter.request());
     observer.onWaitEnded(this, waiter, result);

@@ -1,5 +1,7 @@
 package dev.quorate.coordinator.leader.lock;
 
+import dev.quorate.coordinator.resource.LongArraySets;
+import dev.quorate.coordinator.resource.MultiBranchHistory;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.leader.lock.DependencyWaits.Dependency;
 import dev.quorate.coordinator.leader.lock.DependencyWaits.HeldKey;
@@ -147,7 +149,12 @@ final class ReadValidation {
   void skipLaterHolders() {
     LongSet holders = new LongArraySet(1);
     if (addEarlierHolders(holders, 1) && holders.isEmpty()) {
-      reads.forEach(read -> read.undecidedCount = 0);
+      for (ReadState read : reads) {
+if (read.undecidedCount > 0 && read.mayBeIntermediate()) {
+read.markStale();
+}
+read.undecidedCount = 0;
+}
       dependencyCount = 0;
       endWait();
       onDecided.run();
@@ -225,12 +232,11 @@ final class ReadValidation {
         position < Math.max(group.getSnapshotIndex(), history.getFloorIndex())
             || position < group.getRecoveryIndex()
             || position > group.getAppliedIndex();
-    long[] keys = new long[read.getLockKeysCount()];
-    for (int index = 0; index < keys.length; index++) {
-      keys[index] = KeyHashes.hash(read.getLockKeys(index));
-      state.addDependency(KeyMode.WRITE, keys[index]);
-    }
-    for (int index = 0; index < read.getMarkPatternsCount(); index++) {
+    long[] keys = state.keys;
+for (long key : keys) {
+state.addDependency(KeyMode.WRITE, key);
+}
+for (int index = 0; index < read.getMarkPatternsCount(); index++) {
       long pattern = read.getMarkPatterns(index);
       for (long mark : resource.state.getLocks().expandPattern(pattern)) {
         state.addDependency(KeyMode.MARK, mark);
@@ -244,8 +250,8 @@ final class ReadValidation {
       isStale =
           firstArrivalIndex == 0 || state.hasMissedConfirm() || mayEarlierGrantBeUndone(read, keys);
     }
-    if (isStale) {
-      state.markStale();
+    if (isStale || state.mayBeIntermediate()) {
+ state.markStale();
     }
     return state;
   }
@@ -277,11 +283,13 @@ final class ReadValidation {
   private final class ReadState implements DependencyWaits.Listener {
     private final List<Dependency> dependencies = new ArrayList<>();
     private final Read read;
+private final long[] keys;
     private int undecidedCount;
     private boolean isStale;
 
     ReadState(Read read) {
       this.read = read;
+keys = LongArraySets.copyElements(read.getLockKeysCount(), index -> KeyHashes.hash(read.getLockKeys(index)));
     }
 
     void addDependency(KeyMode mode, long key) {
@@ -316,7 +324,7 @@ final class ReadValidation {
       if (isStale || !isWaiting) {
         return;
       }
-      if (isUndone ? !equals(keyHolders) : hasMissedConfirm()) {
+      if (isUndone ? !equals(keyHolders) : hasMissedConfirm() || (isLastHolder && undecidedCount == 1 && mayBeIntermediate())) {
         markStale();
       } else if (isLastHolder) {
         undecidedCount--;
@@ -328,7 +336,13 @@ final class ReadValidation {
       }
     }
 
-    private boolean hasMissedConfirm() {
+    /** A result of false is final only once the read has no dependency left (V11). */
+boolean mayBeIntermediate() {
+MultiBranchHistory history = resource.state.getMultiBranchHistory();
+return history.hasCommitAfter(read.getPosition()) && history.mayBeIntermediate(read.getPosition(), keys, LongArraySets.copyElements(read.getMarkPatternsCount(), read::getMarkPatterns), read.getIsContinuation());
+}
+
+private boolean hasMissedConfirm() {
       UndoHistory history = resource.state.getUndoHistory();
       for (int index = 0; index < read.getMarkPatternsCount(); index++) {
         long pattern = read.getMarkPatterns(index);

@@ -202,7 +202,7 @@ final class CommitConditions {
     List<ReadSet> sets = new ArrayList<>(requests.size());
     int keyCount = 0;
     for (Request request : requests) {
-      sets.add(new ReadSet(request.snapshot().position(), request.keys()));
+      sets.add(request.snapshot().createReadSet(request.keys()));
       keyCount += request.keys().size();
     }
     if (sets.isEmpty()
@@ -214,7 +214,7 @@ final class CommitConditions {
     return List.of(
         new ReadSet(
             sets.stream().mapToLong(ReadSet::position).min().orElseThrow(),
-            keys.size() <= maxKeyCount ? keys : replaceLockKeys(keys)));
+            /* replicaCheckpoint= */ 0, keys.size() <= maxKeyCount ? keys : replaceLockKeys(keys), sets.stream().anyMatch(ReadSet::isContinuation)));
   }
 
   /** The holder of a write lock has a table mark if it has written. A debit has neither. */

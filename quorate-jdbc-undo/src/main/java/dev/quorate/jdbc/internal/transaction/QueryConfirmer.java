@@ -52,7 +52,7 @@ final class QueryConfirmer {
     ReadKeys covering = query.getCoveringKeys();
     Set<ReadKey> keys = new HashSet<>(covering.getKeys());
     covering.getDebitKeys().values().forEach(keys::addAll);
-    ReadSet reads = new ReadSet(query.getSnapshot().position(), keys);
+    ReadSet reads = query.getSnapshot().createReadSet(keys);
     sendBatch(addEntry(new Entry(new WeakReference<>(query), reads)), BATCH_DELAY_MS);
   }
 

@@ -270,7 +270,7 @@ public final class QueryValidator {
     private CompletableFuture<CheckResult> sendCheck() {
       return resource.checkAsync(
           List.of(),
-          List.of(new ReadSet(snapshot.position(), snapshot.replicaCheckpoint(), keys)),
+          List.of(snapshot.createReadSet(keys)),
           maxWait.isZero()
               ? Duration.ZERO
               : Duration.ofMillis(NANOSECONDS.toMillis(computeRemainingNanos()) + 1));

@@ -471,11 +471,11 @@ public final class ReadTracker {
       Participant participant, Snapshot snapshot, Collection<ReadKey> keys) {
     List<TransactionContext> suspended = TransactionContext.listSuspended();
     // A check ignores only one transaction, but that can be another one for each key.
-    long position = snapshot.position();
+    
     List<ReadSet> reads =
         suspended.size() == 1 || keys.size() > PendingReads.MAX_SEPARATE_READ_COUNT
-            ? List.of(new ReadSet(position, keys))
-            : keys.stream().map(key -> new ReadSet(position, Set.of(key))).toList();
+            ? List.of(snapshot.createReadSet(keys))
+            : keys.stream().map(key -> snapshot.createReadSet(Set.of(key))).toList();
     Map<Integer, ReadStatus> bestStatusesByIndex = new HashMap<>();
     for (TransactionContext context : suspended) {
       List<ReadStatus> statuses =

@@ -53,7 +53,7 @@ record StaleKeyFinder(Resource resource, Snapshot snapshot) {
       List<ReadKey> batch =
           keys.subList(start, Math.min(keys.size(), start + MAX_CHECK_READ_COUNT));
       List<ReadSet> reads =
-          batch.stream().map(key -> new ReadSet(snapshot.position(), 0, List.of(key))).toList();
+          batch.stream().map(key -> snapshot.createReadSet(List.of(key))).toList();
       CheckResult result =
           FutureWaits.getResult(
               resource.checkAsync(List.of(), reads, maxWait),
