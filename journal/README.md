@@ -132,6 +132,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Ranges that keep meeting undone updates](decisions/reads/busy-ranges.md)
 - [Local queries return only decided rows](decisions/reads/decided-reads.md)
 - [A query returns its connection before its check](decisions/reads/early-release.md)
+- [Reads between two branches of one transaction](decisions/reads/multi-branch-writers.md)
 - [Local queries without the coordinator](decisions/reads/outage-reads.md)
 - [Read keys](decisions/reads/read-keys.md)
 - [Read validation in the wrapper](decisions/reads/read-validation-in-the-wrapper.md) (partly superseded)

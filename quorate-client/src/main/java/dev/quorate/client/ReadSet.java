@@ -12,17 +12,18 @@ import java.util.List;
  *     replica had stored before that snapshot (V10)
  * @param isContinuation whether other keys of the same snapshot are validated separately (V11)
  */
-public record ReadSet(long position, long replicaCheckpoint, Collection<ReadKey> keys, boolean isContinuation) {
+public record ReadSet(
+    long position, long replicaCheckpoint, Collection<ReadKey> keys, boolean isContinuation) {
   public ReadSet {
     keys = List.copyOf(keys);
   }
 
   /** Describes all reads of one snapshot. */
-public ReadSet(long position, long replicaCheckpoint, Collection<ReadKey> keys) {
-this(position, replicaCheckpoint, keys, /* isContinuation= */ false);
-}
+  public ReadSet(long position, long replicaCheckpoint, Collection<ReadKey> keys) {
+    this(position, replicaCheckpoint, keys, /* isContinuation= */ false);
+  }
 
-/** Describes reads of the primary. */
+  /** Describes reads of the primary. */
   public ReadSet(long position, Collection<ReadKey> keys) {
     this(position, /* replicaCheckpoint= */ 0, keys);
   }

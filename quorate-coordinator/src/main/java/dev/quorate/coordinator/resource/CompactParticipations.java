@@ -183,15 +183,15 @@ final class CompactParticipations {
   }
 
   boolean hasOtherBranch(int slot, long branchId) {
-for (int grant = slot + HEADER_LENGTH; grant < getEndOffset(slot); grant = skipGrant(grant)) {
-if (words[grant + 1] != branchId) {
-return true;
-}
-}
-return false;
-}
+    for (int grant = slot + HEADER_LENGTH; grant < getEndOffset(slot); grant = skipGrant(grant)) {
+      if (words[grant + 1] != branchId) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-boolean isAnyKeyAwaited(int slot, WaitQueues queues) {
+  boolean isAnyKeyAwaited(int slot, WaitQueues queues) {
     for (int grant = slot + HEADER_LENGTH; grant < getEndOffset(slot); grant = skipGrant(grant)) {
       for (int offset = grant + GRANT_HEADER_LENGTH; offset < getMarksOffset(grant); offset++) {
         if (queues.isAwaited(words[offset])) {

@@ -41,18 +41,18 @@ public final class MultiBranchHistory {
   }
 
   public boolean hasCommitAfter(long position) {
-return lastCommitIndex > position;
-}
+    return lastCommitIndex > position;
+  }
 
-/**
- * Returns whether a read may have seen some but not all of the branches that match it, of a
+  /**
+   * Returns whether a read may have seen some but not all of the branches that match it, of a
    * transaction that committed after {@code position}.
    *
    * @param isContinuation whether other keys of the read's snapshot were validated separately
    */
   public boolean mayBeIntermediate(
       long position, long[] lockKeys, long[] patterns, boolean isContinuation) {
-    
+
     int branchCount = isContinuation ? 1 : 0;
     for (long key : lockKeys) {
       branchCount += countKeyBranches(key, position);
@@ -112,7 +112,7 @@ return lastCommitIndex > position;
   void restoreParticipation(Participation.Open holder) {
     if (holder.grantedBranchIds().length > 1) {
       recordLaterGrant(holder.transactionId(), holder.writeKeys(), LongArraySets.EMPTY);
-recordLaterGrant(holder.transactionId(), holder.marks(), LongArraySets.EMPTY);
+      recordLaterGrant(holder.transactionId(), holder.marks(), LongArraySets.EMPTY);
     }
   }
 
@@ -126,12 +126,13 @@ recordLaterGrant(holder.transactionId(), holder.marks(), LongArraySets.EMPTY);
   /** {@code preparedBranchIds} has several elements. */
   void recordCommit(Participation.Open holder, long[] preparedBranchIds, long logIndex) {
     lastCommitIndex = logIndex;
-    LongSet sharedKeys = sharedKeysByTransactionId.getOrDefault(holder.transactionId(), LongSets.EMPTY_SET);
+    LongSet sharedKeys =
+        sharedKeysByTransactionId.getOrDefault(holder.transactionId(), LongSets.EMPTY_SET);
     // A covered branch has sent no request, so it may have written under any key (M5).
     boolean sharesAllKeys =
         LongArraySets.intersect(preparedBranchIds, holder.grantedBranchIds()).length
             < preparedBranchIds.length;
-    
+
     for (long key : holder.writeKeys()) {
       boolean isShared = sharesAllKeys || sharedKeys.contains(key);
       logIndexByKey.putAndMoveToLast(isShared ? key ^ SHARED_KEY_MASK : key, logIndex);

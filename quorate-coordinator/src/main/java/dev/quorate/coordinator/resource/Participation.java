@@ -68,7 +68,8 @@ public sealed interface Participation {
 
     /** Returns whether a branch other than {@code branchId} can have written. */
     public boolean hasOtherGrantedBranch(long branchId) {
-      return grantedBranchIds.length > 1 || (grantedBranchIds.length == 1 && grantedBranchIds[0] != branchId);
+      return grantedBranchIds.length > 1
+          || (grantedBranchIds.length == 1 && grantedBranchIds[0] != branchId);
     }
 
     Open withGrant(

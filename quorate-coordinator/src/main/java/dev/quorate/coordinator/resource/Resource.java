@@ -125,9 +125,9 @@ public final class Resource {
     Arrays.stream(participation.amounts()).forEach(locks.getEscrow()::addAmount);
     switch (participation) {
       case Open restored -> {
-open.put(transactionId, restored);
-multiBranchHistory.restoreParticipation(restored);
-}
+        open.put(transactionId, restored);
+        multiBranchHistory.restoreParticipation(restored);
+      }
       case Pending restored -> putPending(restored);
     }
   }
@@ -209,8 +209,8 @@ multiBranchHistory.restoreParticipation(restored);
   public void resolve(Resolve outcome, int formatVersion) {
     if (formatVersion < FormatVersions.V4 || !tryCommitCompactly(outcome)) {
       resolveOpen(outcome, formatVersion);
-}
-multiBranchHistory.removeTransaction(outcome.transactionId());
+    }
+    multiBranchHistory.removeTransaction(outcome.transactionId());
   }
 
   private void resolveOpen(Resolve outcome, int formatVersion) {
@@ -264,7 +264,7 @@ multiBranchHistory.removeTransaction(outcome.transactionId());
    */
   public void discard(long transactionId) {
     if (close(transactionId) instanceof Open closed) {
-multiBranchHistory.removeTransaction(transactionId);
+      multiBranchHistory.removeTransaction(transactionId);
       release(closed);
       advanceQueues();
     }
@@ -373,11 +373,11 @@ multiBranchHistory.removeTransaction(transactionId);
 
   public UndoHistory getUndoHistory() {
     return undoHistory;
-}
+  }
 
-public MultiBranchHistory getMultiBranchHistory() {
-return multiBranchHistory;
-}
+  public MultiBranchHistory getMultiBranchHistory() {
+    return multiBranchHistory;
+  }
 
   /**
    * Returns the keys of a transaction that are known to be granted after the entry {@code index}.
@@ -589,16 +589,16 @@ return multiBranchHistory;
       return false;
     }
     boolean hasOtherBranch = slot != NO_SLOT && compact.hasOtherBranch(slot, request.branchId());
-if (slot == NO_SLOT) {
- slot = compact.addSlot(transactionId, clock.getTimeMs());
+    if (slot == NO_SLOT) {
+      slot = compact.addSlot(transactionId, clock.getTimeMs());
     }
     long[] writeKeys = locks.lock(transactionId, request.writeKeys());
     long[] marks =
         compact.addGrant(slot, clock.getIndex(), request.branchId(), writeKeys, request.marks());
     locks.addCompactMarks(transactionId, marks);
-if (hasOtherBranch) {
-recordLaterGrant(request, writeKeys, marks);
-}
+    if (hasOtherBranch) {
+      recordLaterGrant(request, writeKeys, marks);
+    }
     observer.onKeysGranted(this, transactionId, writeKeys, LongArraySets.EMPTY, marks);
     return true;
   }
@@ -618,9 +618,10 @@ recordLaterGrant(request, writeKeys, marks);
       return false;
     }
     if (preparedIds.length > 1) {
-multiBranchHistory.recordCommit(compact.convertToOpen(transactionId, slot), preparedIds, clock.getIndex());
-}
-observer.onCommitOmitted(this, transactionId, compact.getFirstGrantMs(slot));
+      multiBranchHistory.recordCommit(
+          compact.convertToOpen(transactionId, slot), preparedIds, clock.getIndex());
+    }
+    observer.onCommitOmitted(this, transactionId, compact.getFirstGrantMs(slot));
     verificationQueue.add(transactionId);
     verificationQueue.add(preparedIds.length);
     locks.releaseCompactSlot(transactionId, slot);
@@ -675,9 +676,9 @@ observer.onCommitOmitted(this, transactionId, compact.getFirstGrantMs(slot));
     long[] writeKeys = locks.lock(transactionId, request.writeKeys());
     long[] reservationKeys = locks.reserve(transactionId, request.reservationKeys());
     long[] marks = locks.addMarks(transactionId, request.marks());
-if (holder.hasOtherGrantedBranch(request.branchId())) {
-recordLaterGrant(request, writeKeys, marks);
-}
+    if (holder.hasOtherGrantedBranch(request.branchId())) {
+      recordLaterGrant(request, writeKeys, marks);
+    }
     HeldAmount[] amounts =
         locks.getEscrow().grantAmounts(transactionId, request.amounts(), clock.getIndex());
     Grant lastGrant =
@@ -692,11 +693,11 @@ recordLaterGrant(request, writeKeys, marks);
   }
 
   private void recordLaterGrant(Acquire request, long[] newWriteKeys, long[] newMarks) {
-multiBranchHistory.recordLaterGrant(request.transactionId(), request.writeKeys(), newWriteKeys);
-multiBranchHistory.recordLaterGrant(request.transactionId(), request.marks(), newMarks);
-}
+    multiBranchHistory.recordLaterGrant(request.transactionId(), request.writeKeys(), newWriteKeys);
+    multiBranchHistory.recordLaterGrant(request.transactionId(), request.marks(), newMarks);
+  }
 
-private void endWait(Waiter waiter, WaitResult result) {
+  private void endWait(Waiter waiter, WaitResult result) {
     locks.removeWaiter(waiter);
     markChanged(waiter.request());
     observer.onWaitEnded(this, waiter, result);

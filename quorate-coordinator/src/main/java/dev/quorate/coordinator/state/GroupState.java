@@ -1,6 +1,5 @@
 package dev.quorate.coordinator.state;
 
-import dev.quorate.coordinator.resource.MultiBranchHistory;
 import static dev.quorate.coordinator.state.CommandCallbacks.reportResult;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
@@ -28,6 +27,7 @@ import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.resource.AcquireOutcome;
 import dev.quorate.coordinator.resource.EntryClock;
+import dev.quorate.coordinator.resource.MultiBranchHistory;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.resource.UndoHistory;
@@ -81,7 +81,7 @@ public final class GroupState {
   private long recoveryIndex;
   private long lastRetirementIndex;
   private int undoneKeyCount;
-private int multiBranchKeyCount;
+  private int multiBranchKeyCount;
   private long maxUndoneKeyCount = UndoHistory.MAX_UNDONE_KEY_COUNT;
   private long recentUndoBytes;
   private long maxRecentUndoBytes = Long.MAX_VALUE;
@@ -160,14 +160,19 @@ private int multiBranchKeyCount;
 
   /** Estimates the heap that this state and its leader use, with sparsely filled hash tables. */
   public long estimateSizeBytes() {
-    long sizeBytes = transactions.estimateSizeBytes() + (long) UNDONE_KEY_BYTES * (undoneKeyCount + multiBranchKeyCount);
+    long sizeBytes =
+        transactions.estimateSizeBytes()
+            + (long) UNDONE_KEY_BYTES * (undoneKeyCount + multiBranchKeyCount);
     for (Resource resource : resources.values()) {
       sizeBytes += resource.estimateSizeBytes();
     }
     return sizeBytes;
   }
 
-  /** Limits the undone keys, the recent undos and the {@link MultiBranchHistory} of all resources to {@code maxBytes} each. */
+  /**
+   * Limits the undone keys, the recent undos and the {@link MultiBranchHistory} of all resources to
+   * {@code maxBytes} each.
+   */
   public void limitUndoHistories(long maxBytes) {
     maxRecentUndoBytes = maxBytes;
     maxUndoneKeyCount = Math.min(UndoHistory.MAX_UNDONE_KEY_COUNT, maxBytes / UNDONE_KEY_BYTES);
@@ -361,12 +366,17 @@ private int multiBranchKeyCount;
     // An enlistment precedes the commit of its entry, which may be lost with the registration.
     if (findResource(outcome.resourceId()) instanceof Resource resource) {
       multiBranchKeyCount -= resource.getMultiBranchHistory().getKeyCount();
-resource.resolve(outcome, entryFormatVersion);
-multiBranchKeyCount += resource.getMultiBranchHistory().getKeyCount();
-while (multiBranchKeyCount > maxUndoneKeyCount) {
-multiBranchKeyCount -= resources.values().stream().map(Resource::getMultiBranchHistory).max(comparingInt(MultiBranchHistory::getKeyCount)).orElseThrow().evictOlderHalf();
-}
-}
+      resource.resolve(outcome, entryFormatVersion);
+      multiBranchKeyCount += resource.getMultiBranchHistory().getKeyCount();
+      while (multiBranchKeyCount > maxUndoneKeyCount) {
+        multiBranchKeyCount -=
+            resources.values().stream()
+                .map(Resource::getMultiBranchHistory)
+                .max(comparingInt(MultiBranchHistory::getKeyCount))
+                .orElseThrow()
+                .evictOlderHalf();
+      }
+    }
   }
 
   /** The entry that commits a transaction also frees its locks in the home group (M3). */
@@ -546,7 +556,7 @@ multiBranchKeyCount -= resources.values().stream().map(Resource::getMultiBranchH
       lastRetirementIndex = clock.getIndex();
       recentUndoBytes -= removed.getRecentUndoBytes();
       undoneKeyCount -= removed.getUndoHistory().getKeyCount();
-multiBranchKeyCount -= removed.getMultiBranchHistory().getKeyCount();
+      multiBranchKeyCount -= removed.getMultiBranchHistory().getKeyCount();
       conflictResolutions.removeIf(resolution -> resolution.getResourceId() == resourceId);
     }
     return removed;

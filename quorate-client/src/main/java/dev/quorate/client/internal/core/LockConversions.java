@@ -33,7 +33,10 @@ final class LockConversions {
 
   static Read convertRead(ReadSet read) {
     Read.Builder message =
-        Read.newBuilder().setPosition(read.position()).setCheckpoint(read.replicaCheckpoint()).setIsContinuation(read.isContinuation());
+        Read.newBuilder()
+            .setPosition(read.position())
+            .setCheckpoint(read.replicaCheckpoint())
+            .setIsContinuation(read.isContinuation());
     for (ReadKey key : read.keys()) {
       if (key instanceof ReadKey.WriteLock lock) {
         message.addLockKeys(lock.key().encoded());

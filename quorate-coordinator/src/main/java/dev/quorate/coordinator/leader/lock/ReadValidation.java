@@ -1,12 +1,12 @@
 package dev.quorate.coordinator.leader.lock;
 
-import dev.quorate.coordinator.resource.LongArraySets;
-import dev.quorate.coordinator.resource.MultiBranchHistory;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.leader.lock.DependencyWaits.Dependency;
 import dev.quorate.coordinator.leader.lock.DependencyWaits.HeldKey;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.KeyMode;
+import dev.quorate.coordinator.resource.LongArraySets;
+import dev.quorate.coordinator.resource.MultiBranchHistory;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.UndoHistory;
 import dev.quorate.coordinator.state.GroupState;
@@ -150,11 +150,11 @@ final class ReadValidation {
     LongSet holders = new LongArraySet(1);
     if (addEarlierHolders(holders, 1) && holders.isEmpty()) {
       for (ReadState read : reads) {
-if (read.undecidedCount > 0 && read.mayBeIntermediate()) {
-read.markStale();
-}
-read.undecidedCount = 0;
-}
+        if (read.undecidedCount > 0 && read.mayBeIntermediate()) {
+          read.markStale();
+        }
+        read.undecidedCount = 0;
+      }
       dependencyCount = 0;
       endWait();
       onDecided.run();
@@ -233,10 +233,10 @@ read.undecidedCount = 0;
             || position < group.getRecoveryIndex()
             || position > group.getAppliedIndex();
     long[] keys = state.keys;
-for (long key : keys) {
-state.addDependency(KeyMode.WRITE, key);
-}
-for (int index = 0; index < read.getMarkPatternsCount(); index++) {
+    for (long key : keys) {
+      state.addDependency(KeyMode.WRITE, key);
+    }
+    for (int index = 0; index < read.getMarkPatternsCount(); index++) {
       long pattern = read.getMarkPatterns(index);
       for (long mark : resource.state.getLocks().expandPattern(pattern)) {
         state.addDependency(KeyMode.MARK, mark);
@@ -251,7 +251,7 @@ for (int index = 0; index < read.getMarkPatternsCount(); index++) {
           firstArrivalIndex == 0 || state.hasMissedConfirm() || mayEarlierGrantBeUndone(read, keys);
     }
     if (isStale || state.mayBeIntermediate()) {
- state.markStale();
+      state.markStale();
     }
     return state;
   }
@@ -283,13 +283,15 @@ for (int index = 0; index < read.getMarkPatternsCount(); index++) {
   private final class ReadState implements DependencyWaits.Listener {
     private final List<Dependency> dependencies = new ArrayList<>();
     private final Read read;
-private final long[] keys;
+    private final long[] keys;
     private int undecidedCount;
     private boolean isStale;
 
     ReadState(Read read) {
       this.read = read;
-keys = LongArraySets.copyElements(read.getLockKeysCount(), index -> KeyHashes.hash(read.getLockKeys(index)));
+      keys =
+          LongArraySets.copyElements(
+              read.getLockKeysCount(), index -> KeyHashes.hash(read.getLockKeys(index)));
     }
 
     void addDependency(KeyMode mode, long key) {
@@ -324,7 +326,9 @@ keys = LongArraySets.copyElements(read.getLockKeysCount(), index -> KeyHashes.ha
       if (isStale || !isWaiting) {
         return;
       }
-      if (isUndone ? !equals(keyHolders) : hasMissedConfirm() || (isLastHolder && undecidedCount == 1 && mayBeIntermediate())) {
+      if (isUndone
+          ? !equals(keyHolders)
+          : hasMissedConfirm() || (isLastHolder && undecidedCount == 1 && mayBeIntermediate())) {
         markStale();
       } else if (isLastHolder) {
         undecidedCount--;
@@ -337,12 +341,17 @@ keys = LongArraySets.copyElements(read.getLockKeysCount(), index -> KeyHashes.ha
     }
 
     /** A result of false is final only once the read has no dependency left (V11). */
-boolean mayBeIntermediate() {
-MultiBranchHistory history = resource.state.getMultiBranchHistory();
-return history.hasCommitAfter(read.getPosition()) && history.mayBeIntermediate(read.getPosition(), keys, LongArraySets.copyElements(read.getMarkPatternsCount(), read::getMarkPatterns), read.getIsContinuation());
-}
+    boolean mayBeIntermediate() {
+      MultiBranchHistory history = resource.state.getMultiBranchHistory();
+      return history.hasCommitAfter(read.getPosition())
+          && history.mayBeIntermediate(
+              read.getPosition(),
+              keys,
+              LongArraySets.copyElements(read.getMarkPatternsCount(), read::getMarkPatterns),
+              read.getIsContinuation());
+    }
 
-private boolean hasMissedConfirm() {
+    private boolean hasMissedConfirm() {
       UndoHistory history = resource.state.getUndoHistory();
       for (int index = 0; index < read.getMarkPatternsCount(); index++) {
         long pattern = read.getMarkPatterns(index);

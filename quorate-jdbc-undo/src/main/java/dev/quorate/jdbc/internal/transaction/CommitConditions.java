@@ -214,7 +214,9 @@ final class CommitConditions {
     return List.of(
         new ReadSet(
             sets.stream().mapToLong(ReadSet::position).min().orElseThrow(),
-            /* replicaCheckpoint= */ 0, keys.size() <= maxKeyCount ? keys : replaceLockKeys(keys), sets.stream().anyMatch(ReadSet::isContinuation)));
+            /* replicaCheckpoint= */ 0,
+            keys.size() <= maxKeyCount ? keys : replaceLockKeys(keys),
+            sets.stream().anyMatch(ReadSet::isContinuation)));
   }
 
   /** The holder of a write lock has a table mark if it has written. A debit has neither. */

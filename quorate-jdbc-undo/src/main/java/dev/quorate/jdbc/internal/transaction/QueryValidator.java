@@ -7,7 +7,6 @@ import dev.quorate.client.CheckResult;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadKey;
-import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.Resource;
 import dev.quorate.client.internal.participant.FutureWaits;

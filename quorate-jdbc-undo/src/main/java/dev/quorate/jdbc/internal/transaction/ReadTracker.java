@@ -471,7 +471,7 @@ public final class ReadTracker {
       Participant participant, Snapshot snapshot, Collection<ReadKey> keys) {
     List<TransactionContext> suspended = TransactionContext.listSuspended();
     // A check ignores only one transaction, but that can be another one for each key.
-    
+
     List<ReadSet> reads =
         suspended.size() == 1 || keys.size() > PendingReads.MAX_SEPARATE_READ_COUNT
             ? List.of(snapshot.createReadSet(keys))

@@ -2,11 +2,11 @@ package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
-import java.util.concurrent.atomic.AtomicReference;
+import dev.quorate.jdbc.internal.undo.UndoEpoch;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import dev.quorate.jdbc.internal.undo.UndoEpoch;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +23,16 @@ record Snapshot(
     long timeNanos,
     @Nullable ServerState server,
     long replicaCheckpoint,
-    @Nullable UndoEpoch epoch, AtomicReference<@Nullable List<ReadKey>> firstKeys) {
-Snapshot(long position, long timeNanos, @Nullable ServerState server, long replicaCheckpoint, @Nullable UndoEpoch epoch) {
-this(position, timeNanos, server, replicaCheckpoint, epoch, new AtomicReference<>());
-}
-
+    @Nullable UndoEpoch epoch,
+    AtomicReference<@Nullable List<ReadKey>> firstKeys) {
+  Snapshot(
+      long position,
+      long timeNanos,
+      @Nullable ServerState server,
+      long replicaCheckpoint,
+      @Nullable UndoEpoch epoch) {
+    this(position, timeNanos, server, replicaCheckpoint, epoch, new AtomicReference<>());
+  }
 
   Snapshot(long position, long timeNanos) {
     this(position, timeNanos, null, 0, null);
@@ -37,11 +42,14 @@ this(position, timeNanos, server, replicaCheckpoint, epoch, new AtomicReference<
     return timeNanos - other.timeNanos <= 0 ? this : other;
   }
 
-/** Keys beyond those of the first call are a continuation (V11). */
-ReadSet createReadSet(Collection<ReadKey> keys) {
-List<ReadKey> keyList = List.copyOf(keys);
-List<ReadKey> earlierKeys = firstKeys.compareAndExchange(null, keyList);
-boolean isContinuation = earlierKeys != null && !earlierKeys.equals(keyList) && !new HashSet<>(earlierKeys).containsAll(keyList);
-return new ReadSet(position, replicaCheckpoint, keyList, isContinuation);
-}
+  /** Keys beyond those of the first call are a continuation (V11). */
+  ReadSet createReadSet(Collection<ReadKey> keys) {
+    List<ReadKey> keyList = List.copyOf(keys);
+    List<ReadKey> earlierKeys = firstKeys.compareAndExchange(null, keyList);
+    boolean isContinuation =
+        earlierKeys != null
+            && !earlierKeys.equals(keyList)
+            && !new HashSet<>(earlierKeys).containsAll(keyList);
+    return new ReadSet(position, replicaCheckpoint, keyList, isContinuation);
+  }
 }

@@ -395,7 +395,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
             executeSql(connection, "UPDATE stock SET quantity = " + quantity + " - 1 WHERE id = 1");
           };
       CompletableFuture<Void> reader = startWaiter(Scope.GLOBAL, inTransaction(debit));
-      wrapped.execute(writer, "UPDATE stock SET quantity = 6 WHERE id = 1");
+      database.execute("UPDATE stock SET quantity = 6 WHERE id = 1");
       writer.commit();
       if (engine == Engine.SQLITE) {
         assertSerializationFailure(reader::join); // Its only level is SERIALIZABLE.
