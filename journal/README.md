@@ -59,6 +59,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [The first signed reply verifies a header](decisions/coordinator/header-verification.md)
 - [The lock-first branch protocol](decisions/coordinator/lock-first-protocol.md)
 - [What the long runs found](decisions/coordinator/long-outages.md)
+- [Who owns a resource after a forced recovery](decisions/coordinator/lost-moves.md)
 - [Every call has a receipt](decisions/coordinator/mandatory-receipts.md)
 - [One memory budget per node](decisions/coordinator/memory-budget.md)
 - [One acquire per branch](decisions/coordinator/one-acquire-per-branch.md) (partly superseded)

@@ -137,7 +137,9 @@ final class InitCommand extends Subcommand {
     }
     return cluster.withNodes(
         cluster.nodes().stream()
-            .map(node -> new NodeEndpoint(node.id(), node.address(), zones.get(node.id() - 1)))
+            .map(
+                node ->
+                    new NodeEndpoint(node.id(), node.address(), zones.get(node.id() - 1).strip()))
             .toList());
   }
 

@@ -62,7 +62,8 @@ final class NodeCommand {
 
     @Override
     public Integer call() throws IOException {
-      NodeEndpoint node = new NodeEndpoint(nodeId, Address.parse(address), zone);
+      NodeEndpoint node =
+          new NodeEndpoint(nodeId, Address.parse(address), zone == null ? null : zone.strip());
       ClusterFiles files = new ClusterFiles(directory);
       Path file = files.getNodeFile(nodeId);
       if (Files.exists(file)) {
@@ -199,7 +200,7 @@ final class NodeCommand {
       name = "rebalance",
       description = {
         "Restore every group's replica count and even out the reachable nodes.",
-        "First move busy resources that share a group."
+        "Then move busy resources that share a group."
       })
   static final class Rebalance extends MembershipSubcommand {
     @Option(names = "--keep-resources", description = "Move only replicas.")
@@ -207,12 +208,13 @@ final class NodeCommand {
 
     @Override
     String changeMembership(MembershipAdmin admin) throws IOException {
+      admin.rebalanceReplicas();
       if (!keepsResources) {
         createGroupAdmin()
             .separateBusyResources(
                 (name, groupId) -> printProgress("Moved " + name + " to group " + groupId));
+        admin.rebalanceReplicas(); // The moves have changed the groups' loads.
       }
-      admin.rebalanceReplicas();
       return "The replicas are balanced.";
     }
   }

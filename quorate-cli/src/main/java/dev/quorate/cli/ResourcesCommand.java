@@ -94,7 +94,7 @@ final class ResourcesCommand {
 
     private void printLines(String title, List<String> lines) {
       getOutput().println(title + (lines.isEmpty() ? ": none" : ":"));
-      lines.forEach(line -> getOutput().println("  " + line));
+      lines.forEach(line -> getOutput().println("  " + sanitizeText(line)));
     }
   }
 

@@ -38,7 +38,11 @@ final class StatusCommand extends Subcommand {
       output.println(AdminCodec.formatJson(status));
     } else {
       output.println("Cluster " + status.clusterId() + " is " + status.describeHealth() + ".");
-      status.listProblems().forEach(problem -> output.println("  " + problem.description()));
+      status
+          .listProblems()
+          .forEach(
+              problem ->
+                  output.println("  " + ReportingSubcommand.sanitizeText(problem.description())));
       printFormat(status.getFormat(), output);
       if (status.isRepairPaused()) {
         output.println("The automatic repair is paused until `quorate repair resume`.");

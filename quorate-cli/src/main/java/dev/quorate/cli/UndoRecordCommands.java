@@ -4,6 +4,7 @@ import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.toMap;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
+import dev.quorate.coordinator.GroupInspector.DeclarationsView;
 import dev.quorate.coordinator.GroupInspector.Outcome;
 import dev.quorate.coordinator.GroupInspector.ParticipationState;
 import dev.quorate.coordinator.GroupInspector.TransactionView;
@@ -63,6 +64,7 @@ final class UndoRecordCommands {
 
     final List<OrphanedRecord> listOrphans(BranchRepair repair) throws IOException, SQLException {
       repair.checkCluster(cluster.createAdminClient().getClusterStatus().clusterId());
+      loadDeclarations(repair);
       return findOrphans(
           repair,
           new ResourceName(resourceName),
@@ -71,6 +73,18 @@ final class UndoRecordCommands {
 
     final BranchRepair openRepair() throws SQLException {
       return BranchRepairs.openResource(createDataSource(), resourceName);
+    }
+
+    /** Waits for a move in progress, during which no group lists the resource's commands. */
+    final void loadDeclarations(BranchRepair repair) throws IOException {
+      List<String> declarations =
+          new ResourceAdmin(cluster.createAdminClient(), LEADER_TIMEOUT)
+              .findDeclarations(new ResourceName(resourceName))
+              .map(DeclarationsView::declarations)
+              .orElse(List.of());
+      if (repair instanceof RecordRepair records) {
+        records.setDeclarations(String.join("\n", declarations));
+      }
     }
 
     final DataSource createDataSource() {
@@ -191,17 +205,28 @@ final class UndoRecordCommands {
           throw new IOException(
               "transaction " + transactionId + " has no undo record in " + resourceName);
         }
+        try {
+          loadDeclarations(repair);
+        } catch (IOException | IllegalArgumentException failure) {
+          getErrorOutput().println("Declared bounds are not checked: " + failure.getMessage());
+        }
         List<String> conflicts = repair.describeConflicts(id);
         printResult(
             Map.of("changes", changes, "conflicts", conflicts),
             () -> {
-              changes.forEach(getOutput()::println);
+              printLines(changes);
               getOutput()
                   .println(conflicts.isEmpty() ? "\nNo row has changed since." : "\nConflicts:");
-              conflicts.forEach(getOutput()::println);
+              printLines(conflicts);
             });
       }
       return ExitCode.OK;
+    }
+
+    private void printLines(List<String> texts) {
+      texts.stream()
+          .flatMap(String::lines)
+          .forEach(line -> getOutput().println(sanitizeText(line)));
     }
   }
 

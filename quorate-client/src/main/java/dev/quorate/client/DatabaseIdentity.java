@@ -10,9 +10,17 @@ import dev.quorate.protocol.Digests;
  * @param checkpoint the highest {@link PhaseTwoBatch.Binding#newCheckpoint} that is stored, or 0
  * @param signedPosition the latest {@link PhaseTwoBatch.Binding#signedPosition} that is stored, or
  *     empty
+ * @param term the highest {@link PhaseTwoBatch#term} that is stored, or 0; no group that precedes
+ *     it accepts the database
  */
 public record DatabaseIdentity(
-    String server, String endpoint, long checkpoint, Role role, String signedPosition) {
+    String server, String endpoint, long checkpoint, Role role, String signedPosition, long term) {
+  /** Creates the identity of a database whose term is passed to {@link Resource#witnessTerm}. */
+  public DatabaseIdentity(
+      String server, String endpoint, long checkpoint, Role role, String signedPosition) {
+    this(server, endpoint, checkpoint, role, signedPosition, 0);
+  }
+
   /** Creates the identity of a database that stores no signed position. */
   public DatabaseIdentity(String server, String endpoint, long checkpoint, Role role) {
     this(server, endpoint, checkpoint, role, "");

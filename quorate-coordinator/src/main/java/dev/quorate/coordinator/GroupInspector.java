@@ -177,6 +177,12 @@ public interface GroupInspector {
   /** Moves a resource that has had {@code epoch} moves. Repeat the call until it is done. */
   ResourceChange moveResource(ResourceName name, int epoch, int targetGroupId);
 
+  /** Like {@link #locateResource}, with the evidence that this group has lost a move. */
+  OwnershipView inspectOwnership(ResourceName name);
+
+  /** Raises a resource to {@code epoch} after a lost move. Repeat the call until it is done. */
+  ResourceChange assignOwner(ResourceName name, int epoch, int ownerGroupId);
+
   /** Makes the group to which a resource has moved its owner, after that has lost the move. */
   void repeatMove(ResourceName name);
 
@@ -190,6 +196,14 @@ public interface GroupInspector {
    * @param isMoving whether the owner may not have installed it yet
    */
   record LocationView(int ownerGroupId, int epoch, boolean isMoving) {}
+
+  /**
+   * Whether a group's {@code location} of a resource can be outdated.
+   *
+   * @param presentedEpoch the highest epoch that an instance knows and the group lacks, or 0
+   * @param isUnconfirmed whether the group may have lost a move, and has accepted no claim since
+   */
+  record OwnershipView(LocationView location, int presentedEpoch, boolean isUnconfirmed) {}
 
   /** The load of one resource. */
   record RequestCountView(String resourceName, long requestCount) {}

@@ -60,6 +60,31 @@ class ImpliedVoteTest {
     assertThat(undo.getUnvotedBranchIdsList()).containsExactly(SECOND_ID);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void voteThroughAnotherResourceDoesNotPreventTheUndo(int groupId) {
+    TestInstance owner = cluster.connectInstance(groupId);
+    acquireKeys(owner, FIRST_ID);
+    sendVote(owner, FIRST_ID, Vote.PREPARED_IMPLIED);
+
+    sendVote(cluster.connectInstance(2), FIRST_ID, Vote.READ_ONLY);
+    cluster.rollBack(transactionId);
+
+    assertThat(owner.applyOrders().getUndos(0).getPreparedBranchIdsList())
+        .containsExactly(FIRST_ID);
+  }
+
+  @Test
+  void branchIdOfAnotherResourceIsNotGranted() {
+    acquireKeys(stock, FIRST_ID);
+    TestInstance wallet = cluster.connectInstance(2);
+
+    Call acquire = wallet.acquire(wallet.createAcquire(transactionId).setBranchId(FIRST_ID));
+
+    assertThat(acquire.getStatus()).isEqualTo(Status.TRANSACTION_CLOSED);
+    assertThat(sendCommit(1, FIRST_ID).getStatus()).isEqualTo(Status.ROLLED_BACK);
+  }
+
   @Test
   void heldVotesAreChargedToTheMemoryBudget() {
     for (long branchIndex = 0; branchIndex < 500; branchIndex++) {

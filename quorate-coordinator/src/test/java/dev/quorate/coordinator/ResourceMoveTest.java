@@ -251,6 +251,57 @@ class ResourceMoveTest {
   }
 
   @Test
+  void recoveredGroupGrantsNothingBeforeAClaimOfItsOwnEpoch() {
+    assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
+    source.group.forceRecovery(1_900_000_000_000L);
+    TestInstance instance = connectInstance(1, 0);
+    instance.call(
+        (batch, id) ->
+            batch
+                .addAttachesBuilder()
+                .setRequestId(id)
+                .setResourceName(name.value())
+                .setServerId(SERVER_ID));
+
+    assertThat(instance.lock(cluster.begin(), 1).getStatus()).isEqualTo(Status.MOVED);
+    assertThat(instance.checkLock(1).getStatus()).isEqualTo(Status.MOVED);
+
+    assertThat(claimDatabase(instance, 0, 0)).isEqualTo(Status.OK);
+    assertThat(instance.lock(cluster.begin(), 1).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void repeatedMoveRefusesADatabaseOfAnEarlierEpoch() throws IOException {
+    TestGroup backup =
+        new TestGroup(cluster, 2, TestCluster.GROUP_COUNT, CoordinatorSettings.DEFAULTS);
+    backup.copyState(cluster.getGroup(2));
+    moveResource(1, 2);
+    cluster.setLeader(2, backup);
+    backup.forceRecovery(1_900_000_000_000L);
+    source.group.coordinator.getInspector().repeatMove(name);
+    cluster.runUntilIdle();
+
+    assertThat(claimDatabase(connectInstance(2, 1), 1, 7)).isEqualTo(Status.WRONG_DATABASE);
+  }
+
+  @Test
+  void stalledMoveIsReportedAndItsOutcomesAreRepeatedLessOften() {
+    long transactionId = source.prepare(1);
+    cluster.unreachableGroupIds = Set.of(2);
+    startMove(1, 2);
+    cluster.rollBack(transactionId);
+    cluster.runFor(10_000);
+    long index = source.group.getAppliedIndex();
+
+    cluster.runFor(10_000);
+
+    assertThat(source.group.getAppliedIndex() - index).isLessThan(30);
+    assertThat(source.group.coordinator.getStatistics().resources())
+        .singleElement()
+        .satisfies(resource -> assertThat(resource.delivery().writeObstacle()).contains("frozen"));
+  }
+
+  @Test
   void moveIsRefusedForAnUnknownGroupALargeStateAndFormatVersion3() {
     assertThat(startMove(1, 3).refusal()).contains("does not exist");
     source.lock(cluster.begin(), IntStream.range(0, 99_000).toArray());

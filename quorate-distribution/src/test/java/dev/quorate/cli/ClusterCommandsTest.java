@@ -114,6 +114,30 @@ class ClusterCommandsTest extends EndToEndFixture {
   }
 
   @Test
+  void launcherReadsEveryLineOfItsOptionsAndDecodesUtf8InTheAsciiLocale() throws IOException {
+    launcher.addJvmOption("-XshowSettings:properties");
+
+    assertThat(launcher.runCommand(0, "--version").readErrors())
+        .contains("sun.jnu.encoding = UTF-8");
+  }
+
+  @Test
+  void spacesAroundZonesCreateNoOtherZone() {
+    String output =
+        InProcessCommands.runCommand(
+            1,
+            "init",
+            "--nodes",
+            "127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003",
+            "--zones",
+            "a, a, b",
+            "--directory",
+            directory.resolve("zones"));
+
+    assertThat(output).contains("would hold a majority");
+  }
+
+  @Test
   void misuseOfNodeFilesIsReported() throws IOException {
     String address = allocateAddresses(1);
     launcher.runCommand(0, "init", "--nodes", address, "--no-tls", "--groups", "1");

@@ -73,7 +73,8 @@ final class Launcher implements AutoCloseable {
                     .toList())
             .directory(directory.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    builder.environment().put("QUORATE_JAVA_OPTIONS", String.join(" ", jvmOptions));
+    builder.environment().put("QUORATE_JAVA_OPTIONS", String.join("\n", jvmOptions));
+    builder.environment().put("LC_ALL", "C");
     builder.environment().remove("QUORATE_CONFIG");
     commands.add(new RunningCommand(builder, directory.resolve("command-" + commands.size())));
     return commands.getLast();

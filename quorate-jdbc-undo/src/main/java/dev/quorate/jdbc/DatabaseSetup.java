@@ -78,6 +78,7 @@ record DatabaseSetup(
               client,
               name,
               UndoTable.NAME,
+              ResourceTable.NAME,
               dialect,
               connection.getMetaData(),
               SequenceRebase.createListener(dialect, provider.getServerInspector()));

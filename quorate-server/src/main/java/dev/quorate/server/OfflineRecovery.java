@@ -43,10 +43,15 @@ public final class OfflineRecovery {
     this.disk = disk;
   }
 
-  /** Returns the replicas that have at least one entry. It changes no file. */
+  /**
+   * Returns the replicas that have at least one entry, except that of an unfinished group, which
+   * {@code groups add} founds again. It changes no file.
+   */
   public List<StoredReplica> listReplicas() throws IOException {
     List<StoredReplica> replicas = new ArrayList<>();
-    readContent()
+    NodeStorage.Content content = readContent();
+    int groupCount = countGroups(content);
+    content
         .statesByGroupId()
         .forEach(
             (groupId, state) -> {
@@ -55,7 +60,7 @@ public final class OfflineRecovery {
                   state.entries().isEmpty()
                       ? state.snapshot().term()
                       : state.entries().getLast().term();
-              if (lastIndex > 0) {
+              if (lastIndex > 0 && groupId < groupCount) {
                 replicas.add(new StoredReplica(groupId, lastTerm, lastIndex));
               }
             });
@@ -89,10 +94,7 @@ public final class OfflineRecovery {
   public void recoverGroups(Collection<Integer> groupIds, Map<Integer, Long> peerTerms)
       throws IOException, InterruptedException {
     Set<Integer> remainingIds = new TreeSet<>(groupIds);
-    int groupCount =
-        Math.max(
-            config.cluster().groupCount(),
-            DataDirectory.getGroupCount(NodeMetadata.parseFrom(readContent().metadata())));
+    int groupCount = countGroups(readContent());
     for (int groupId : remainingIds) {
       if (groupId < 0 || groupId >= groupCount) {
         throw new IllegalArgumentException("The cluster has no group " + groupId);
@@ -124,6 +126,12 @@ public final class OfflineRecovery {
     if (failure.isDone()) {
       throw failure.join();
     }
+  }
+
+  private int countGroups(NodeStorage.Content content) throws IOException {
+    return Math.max(
+        config.cluster().groupCount(),
+        DataDirectory.getGroupCount(NodeMetadata.parseFrom(content.metadata())));
   }
 
   private NodeStorage.Content readContent() throws IOException {

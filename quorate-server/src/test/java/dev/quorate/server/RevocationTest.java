@@ -15,6 +15,7 @@ import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.AdminRequest;
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.MembershipAdmin;
+import dev.quorate.server.admin.ReplicaRequests;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
@@ -104,6 +105,31 @@ class RevocationTest {
     cluster.startNode(2);
     cluster.waitUntil(status -> status.nodes().getLast().isReachable());
     assertThatIOException().isThrownBy(() -> sendHello(3, leaked));
+  }
+
+  @Test
+  void unfinishedGroupIsNoQuorumForRevocations() throws IOException {
+    AdminClient client = cluster.getAdminClient();
+    var founder = cluster.waitUntil(ClusterStatus::isFullyReplicated).nodes().getFirst().address();
+    int groupId = client.getClusterStatus().groups().size();
+    ReplicaRequests.sendRequest(client, founder, new AdminRequest.FoundGroup(groupId, 0));
+    cluster.waitUntil(
+        status ->
+            status.nodes().getFirst().replicas().stream()
+                .anyMatch(each -> each.groupId() == groupId && each.appliedIndex() > 0));
+    cluster.stopNode(1);
+    revokeCertificate(leaked.certificateFile(), TIMEOUT);
+    cluster.killNode(2);
+    cluster.killNode(3);
+    assertThat(
+            new OfflineRecovery(cluster.getConfig(1), NodeEnvironment.SYSTEM.disk()).listReplicas())
+        .noneMatch(replica -> replica.groupId() == groupId);
+    cluster.startNode(1);
+
+    await()
+        .during(Duration.ofSeconds(4))
+        .atMost(TIMEOUT)
+        .until(() -> sendHello(1, leaked).getIsRetryable());
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.quorate.coordinator.home;
 
+import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.home.Transaction.Phase;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
@@ -192,8 +194,14 @@ public final class TransactionTable {
     if (transaction == null) {
       return EnlistmentResult.NOT_MEMBER;
     }
-    if (transaction.isAwaitingDecision() && transaction.findMember(branchId) >= 0) {
-      return EnlistmentResult.ACCEPTED;
+    int index = transaction.findMember(branchId);
+    if (transaction.isAwaitingDecision() && index >= 0) {
+      if (transaction.getMemberResourceId(index) == resourceId
+          || formatVersion < FormatVersions.V5) {
+        return EnlistmentResult.ACCEPTED;
+      }
+      // An id names one branch, so this one can never be a member.
+      rollBack(transaction, RollbackCause.BRANCH_FAILED);
     }
     if (transaction.getPhase() == Phase.OPEN) {
       if (transaction.getMemberCount() < Limits.MAX_BRANCH_COUNT) {
@@ -219,12 +227,19 @@ public final class TransactionTable {
    * Counts a vote. Returns true if it is late: a rollback may have been decided without it, so the
    * branch may have a barrier that can now be deleted (R3).
    */
-  public boolean vote(long transactionId, long branchId, Vote vote) {
+  public boolean vote(BranchVote branchVote) {
+    long transactionId = branchVote.transactionId();
+    Vote vote = branchVote.vote();
     Transaction transaction = enforceDeadline(transactionId);
     if (transaction == null) {
       return getOutcome(transactionId) != Status.COMMITTED;
     }
-    int index = transaction.findMember(branchId);
+    int index = transaction.findMember(branchVote.branchId());
+    if (index >= 0
+        && branchVote.resourceId() != BranchVote.ANY_RESOURCE
+        && branchVote.resourceId() != transaction.getMemberResourceId(index)) {
+      index = -1;
+    }
     if (!transaction.isAwaitingDecision()) {
       // A later scan can still make the branch a member without a vote.
       return index < 0 ? !transaction.hasAllMembers() : !transaction.hasVoted(index);

@@ -219,7 +219,17 @@ public final class Leader {
 
   public DeliveryStatistics getDeliveryStatistics(Resource state) {
     AttachedResource attached = resource.resources.find(state.getId());
-    return attached == null ? DeliveryStatistics.NONE : attached.dispatcher.getStatistics();
+    if (attached == null) {
+      return DeliveryStatistics.NONE;
+    }
+    DeliveryStatistics statistics = attached.dispatcher.getStatistics();
+    return attached.binder.findObstacle() instanceof String obstacle
+        ? new DeliveryStatistics(
+            statistics.instanceCount(),
+            statistics.oldestOrderAgeMs(),
+            statistics.lastFailure(),
+            obstacle)
+        : statistics;
   }
 
   private void prefetchCallbacks(Proposals.Entry entry) {

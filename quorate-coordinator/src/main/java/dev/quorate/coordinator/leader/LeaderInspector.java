@@ -252,6 +252,16 @@ final class LeaderInspector implements GroupInspector {
   }
 
   @Override
+  public OwnershipView inspectOwnership(ResourceName name) {
+    return mover.inspectOwnership(name);
+  }
+
+  @Override
+  public ResourceChange assignOwner(ResourceName name, int epoch, int ownerGroupId) {
+    return mover.assignOwner(name, epoch, ownerGroupId);
+  }
+
+  @Override
   public void repeatMove(ResourceName name) {
     mover.repeatMove(name);
   }

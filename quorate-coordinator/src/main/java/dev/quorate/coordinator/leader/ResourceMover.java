@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.leader;
 
 import dev.quorate.coordinator.GroupInspector.LocationView;
+import dev.quorate.coordinator.GroupInspector.OwnershipView;
 import dev.quorate.coordinator.GroupInspector.ResourceChange;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.ResourceLocation;
@@ -72,6 +73,44 @@ final class ResourceMover {
         : new LocationView(name.computeGroupId(context.foundingGroupCount), 0, false);
   }
 
+  OwnershipView inspectOwnership(ResourceName name) {
+    int presentedEpoch = resources.getPresentedEpoch(name.computeId());
+    boolean isUnconfirmed =
+        resources.find(name.computeId()) instanceof AttachedResource resource
+                && resource.binder.getServerId() != 0
+            ? resource.binder.isOwnershipUnconfirmed()
+            : presentedEpoch > 0 || context.state.getRecoveryIndex() > 0;
+    return new OwnershipView(locateResource(name), presentedEpoch, isUnconfirmed);
+  }
+
+  /**
+   * Records that {@code ownerGroupId} owns the resource in {@code epoch}, unless this group knows
+   * that epoch (G6). An owner that lacks the epoch gets this group's copy.
+   */
+  ResourceChange assignOwner(ResourceName name, int epoch, int ownerGroupId) {
+    long id = name.computeId();
+    LocationView location = locateResource(name);
+    if (location.epoch() >= epoch) {
+      return new ResourceChange(/* isDone= */ !location.isMoving(), null);
+    } else if (resources.isInTransition(id) || location.isMoving()) {
+      return IN_PROGRESS;
+    } else if (epoch > ResourceEpochs.MAX_EPOCH
+        || ownerGroupId >= context.groupCount
+        || ownerGroupId == context.groupId) {
+      return new ResourceChange(
+          /* isDone= */ false,
+          "%s cannot get the epoch %d in group %d".formatted(name, epoch, ownerGroupId));
+    }
+    if (resources.find(id) instanceof AttachedResource resource) {
+      if (findSizeObjection(resource) instanceof String reason) {
+        return new ResourceChange(/* isDone= */ false, name + " cannot move: " + reason);
+      }
+      resource.binder.clearUnverifiedIndex();
+    }
+    startMove(name, epoch, ownerGroupId);
+    return IN_PROGRESS;
+  }
+
   /** Starts the move that follows {@code epoch}, unless it has started. */
   ResourceChange moveResource(ResourceName name, int epoch, int targetGroupId) {
     long id = name.computeId();
@@ -88,15 +127,19 @@ final class ResourceMover {
     } else if (findObjection(resource, targetGroupId) instanceof String objection) {
       return new ResourceChange(/* isDone= */ false, name + " cannot move: " + objection);
     } else if (resource.binder.isVerified() && context.nowMs >= nextFreezeMs) {
-      startTransition(
-          ResourceLocation.newBuilder()
-              .setName(name.value())
-              .setEpoch(epoch + 1)
-              .setOwnerGroupId(targetGroupId)
-              .build(),
-          () -> startTransfer(id));
+      startMove(name, epoch + 1, targetGroupId);
     }
     return IN_PROGRESS;
+  }
+
+  private void startMove(ResourceName name, int epoch, int ownerGroupId) {
+    startTransition(
+        ResourceLocation.newBuilder()
+            .setName(name.value())
+            .setEpoch(epoch)
+            .setOwnerGroupId(ownerGroupId)
+            .build(),
+        () -> startTransfer(name.computeId()));
   }
 
   /** Offers a resource again, without its state, to an owner whose log has lost the move. */
@@ -147,14 +190,12 @@ final class ResourceMover {
   }
 
   private @Nullable String findObjection(AttachedResource resource, int targetGroupId) {
-    long sizeBytes = resource.state.estimateSizeBytes() + context.proposals.getUnappliedBytes();
     if (context.runtime.getClusterFormatVersion() < FormatVersions.V4) {
       return "that needs format version 4";
     } else if (targetGroupId == context.groupId || targetGroupId >= context.groupCount) {
       return "group %d is its own, or does not exist".formatted(targetGroupId);
-    } else if (sizeBytes > MAX_RESOURCE_BYTES) {
-      return "its locks and backlog take %d MiB, and the limit is %d MiB; wait until they shrink"
-          .formatted(sizeBytes >> 20, MAX_RESOURCE_BYTES >> 20);
+    } else if (findSizeObjection(resource) instanceof String objection) {
+      return objection;
     } else if (!unacknowledgedIds.isEmpty()) {
       return "group %d has not finished an earlier move".formatted(context.groupId);
     } else if (resource.epoch == ResourceEpochs.MAX_EPOCH
@@ -164,6 +205,14 @@ final class ResourceMover {
       return "no instance has presented its database to this leader; start one";
     }
     return null;
+  }
+
+  private @Nullable String findSizeObjection(AttachedResource resource) {
+    long sizeBytes = resource.state.estimateSizeBytes() + context.proposals.getUnappliedBytes();
+    return sizeBytes > MAX_RESOURCE_BYTES
+        ? "its locks and backlog take %d MiB, and the limit is %d MiB; wait until they shrink"
+            .formatted(sizeBytes >> 20, MAX_RESOURCE_BYTES >> 20)
+        : null;
   }
 
   private void installResource(ResourceLocation transfer, int sourceGroupId) {

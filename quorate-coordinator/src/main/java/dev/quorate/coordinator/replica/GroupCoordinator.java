@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,9 @@ import org.slf4j.LoggerFactory;
  * handlers only collect work; {@link #flush} appends and sends it.
  */
 public final class GroupCoordinator {
+  /** A move that takes longer than a failover of its target appears in the statistics. */
+  private static final long STALLED_MOVE_MS = 2_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
 
   private final int groupId;
@@ -228,7 +232,8 @@ public final class GroupCoordinator {
     return new GroupStatistics(
         table.getUndecidedCount(),
         table.getTransactionCount() - table.getUndecidedCount(),
-        state.getResources().stream().map(this::getStatistics).toList(),
+        Stream.concat(state.getResources().stream().map(this::getStatistics), streamStalledMoves())
+            .toList(),
         counters.toMap(),
         counters.copyCommitDurationCounts());
   }
@@ -241,6 +246,33 @@ public final class GroupCoordinator {
   /** Returns the replicated state, for checks that only read it. */
   public GroupState getState() {
     return state;
+  }
+
+  /** A frozen resource exists only as encoded pages, so its counts are unknown. */
+  private Stream<ResourceStatistics> streamStalledMoves() {
+    return state.getLocations().copyLocations().stream()
+        .filter(
+            location ->
+                leader != null
+                    && location.getIsMoving()
+                    && runtime.getTimeMs() - location.getFreezeTimeMs() > STALLED_MOVE_MS)
+        .map(
+            location ->
+                new ResourceStatistics(
+                    location.getName(),
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    /* hasRecentLoss= */ false,
+                    new DeliveryStatistics(
+                        0,
+                        0,
+                        null,
+                        "it is frozen with its locks and phase two until group %d confirms its move"
+                            .formatted(location.getOwnerGroupId()))));
   }
 
   private ResourceStatistics getStatistics(Resource resource) {

@@ -85,7 +85,8 @@ final class RandomLog {
           entry.addDeliveries(
               delivery.setVotes(
                   encode(
-                      new BranchVote(homeId, branchId, Vote.forNumber(1 + random.nextInt(4)))
+                      new BranchVote(
+                              homeId, branchId, Vote.forNumber(1 + random.nextInt(4)), RESOURCE_ID)
                           ::writeTo)));
       case 3 ->
           entry

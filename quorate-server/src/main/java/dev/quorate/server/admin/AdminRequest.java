@@ -52,6 +52,8 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.LocateResource.class, name = "locate_resource"),
   @JsonSubTypes.Type(value = AdminRequest.MoveResource.class, name = "move_resource"),
   @JsonSubTypes.Type(value = AdminRequest.RepeatMove.class, name = "repeat_move"),
+  @JsonSubTypes.Type(value = AdminRequest.InspectOwnership.class, name = "inspect_ownership"),
+  @JsonSubTypes.Type(value = AdminRequest.AssignOwner.class, name = "assign_owner"),
   @JsonSubTypes.Type(value = AdminRequest.ListRequestCounts.class, name = "list_request_counts"),
 })
 public sealed interface AdminRequest {
@@ -308,6 +310,22 @@ public sealed interface AdminRequest {
     public MoveResource {
       var _ = new ResourceName(resourceName);
       requireGroupCount(targetGroupId + 1);
+    }
+  }
+
+  /** Answered with an {@code OwnershipView}. */
+  record InspectOwnership(int groupId, String resourceName) implements ToLeader {
+    public InspectOwnership {
+      var _ = new ResourceName(resourceName);
+    }
+  }
+
+  /** Corrects a group that has lost a move. Answered with a {@code ResourceChange}. */
+  record AssignOwner(int groupId, String resourceName, int epoch, int ownerGroupId)
+      implements ToLeader, Change {
+    public AssignOwner {
+      var _ = new ResourceName(resourceName);
+      requireGroupCount(ownerGroupId + 1);
     }
   }
 

@@ -71,12 +71,7 @@ public final class GroupAdmin {
               .formatted(leaders.getGroupCount() - 1, targetGroupId));
     }
     ResourceLocator locator = new ResourceLocator(leaders);
-    ResourceLocator.Owner owner = locator.findOwner(name);
-    for (; owner.isLost(); owner = locator.findOwner(name)) {
-      var _ =
-          leaders.callLeader(
-              new AdminRequest.RepeatMove(owner.previousGroupId(), name.value()), Boolean.class);
-    }
+    ResourceLocator.Owner owner = new LostMoveRepair(leaders, name).repairMoves(targetGroupId);
     if (owner.groupId() == targetGroupId) {
       return;
     }

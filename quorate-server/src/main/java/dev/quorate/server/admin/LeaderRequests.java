@@ -92,6 +92,17 @@ final class LeaderRequests {
               state ->
                   state.moveResource(
                       new ResourceName(move.resourceName()), move.epoch(), move.targetGroupId()));
+      case AdminRequest.InspectOwnership inspect ->
+          readState(
+              group, state -> state.inspectOwnership(new ResourceName(inspect.resourceName())));
+      case AdminRequest.AssignOwner assign ->
+          readState(
+              group,
+              state ->
+                  state.assignOwner(
+                      new ResourceName(assign.resourceName()),
+                      assign.epoch(),
+                      assign.ownerGroupId()));
       case AdminRequest.RepeatMove repeat ->
           readState(
               group,

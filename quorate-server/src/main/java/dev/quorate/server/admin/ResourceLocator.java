@@ -1,9 +1,13 @@
 package dev.quorate.server.admin;
 
 import dev.quorate.coordinator.GroupInspector.LocationView;
+import dev.quorate.coordinator.GroupInspector.OwnershipView;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /** Finds the owner of a resource, by following its moves from the group that its name gives. */
 record ResourceLocator(LeaderCaller leaders) {
@@ -15,8 +19,44 @@ record ResourceLocator(LeaderCaller leaders) {
    */
   record Owner(int groupId, int epoch, int previousGroupId, boolean isLost) {}
 
+  /** Returns the group with the latest copy, also if an earlier owner has lost the move. */
   int findOwnerGroupId(ResourceName name) throws IOException {
-    return findOwner(name).groupId();
+    Owner owner = findOwner(name);
+    return listViewsIfUnconfirmed(name, owner).stream()
+        .map(OwnershipView::location)
+        .filter(location -> location.epoch() > owner.epoch())
+        .max(Comparator.comparingInt(LocationView::epoch))
+        .map(LocationView::ownerGroupId)
+        .orElse(owner.groupId());
+  }
+
+  /**
+   * Returns what each group knows of the resource, by group id, if {@code owner} may have lost a
+   * move. Otherwise the list is empty, and no other group has to be available.
+   */
+  List<OwnershipView> listViewsIfUnconfirmed(ResourceName name, Owner owner) throws IOException {
+    List<OwnershipView> views = new ArrayList<>();
+    if (canInspectOwnership() && inspectOwnership(name, owner.groupId()).isUnconfirmed()) {
+      for (int groupId = 0; groupId < leaders.getGroupCount(); groupId++) {
+        views.add(inspectOwnership(name, groupId));
+      }
+    }
+    return views;
+  }
+
+  /** A node of an earlier release would refuse the requests. */
+  boolean canInspectOwnership() throws IOException {
+    ClusterFormat format = leaders.getCachedStatus().getFormat();
+    return format.version() >= FormatVersions.V4 && format.outdatedNodeIds().isEmpty();
+  }
+
+  /** Waits for a move that is in progress. */
+  OwnershipView inspectOwnership(ResourceName name, int groupId) throws IOException {
+    return leaders.callLeader(
+        groupId,
+        new AdminRequest.InspectOwnership(groupId, name.value()),
+        OwnershipView.class,
+        view -> !view.location().isMoving());
   }
 
   /** Waits for a move that is in progress. */

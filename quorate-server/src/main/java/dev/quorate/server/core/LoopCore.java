@@ -625,8 +625,10 @@ public final class LoopCore {
     return result;
   }
 
+  /** Omits an unfinished group, because no command waits for a quorum of it (G1). */
   private List<VoterSet> listLedGroups() {
     return groups.stream()
+        .filter(group -> group.getGroupId() < getGroupCount())
         .map(HostedGroup::getReplica)
         .filter(replica -> replica.getLeaderNodeId() == config.nodeId())
         .map(replica -> replica.getStatus().membership().getVoters().stream().map(Member::nodeId))

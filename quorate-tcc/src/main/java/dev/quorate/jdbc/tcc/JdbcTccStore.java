@@ -192,6 +192,7 @@ public final class JdbcTccStore implements TccStore {
                       client,
                       resourceName,
                       "quorate_tcc_branch",
+                      "quorate_tcc_resource",
                       dialect,
                       connection.getMetaData(),
                       unused -> {});

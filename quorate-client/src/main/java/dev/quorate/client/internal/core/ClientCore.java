@@ -220,6 +220,8 @@ public final class ClientCore implements QuorateClient {
 
   public CompletableFuture<?> claimDatabaseAsync(ResourceName name, DatabaseIdentity identity) {
     ResourceRoute route = dispatcher.getRoute(name);
+    dispatcher.submit(
+        (ignored, nowNanos) -> dispatcher.getMoveFollower().witnessTerm(route, identity.term()));
     return new ClaimDatabaseCall(dispatcher, route, identity).submitTo(dispatcher);
   }
 

@@ -43,7 +43,10 @@ final class MoveFollower {
 
   /** Records a database's term, which is evidence only against the owner of its epoch. */
   void witnessTerm(ResourceRoute resource, long term) {
-    resource.view().storedTerm = Math.max(resource.view().storedTerm, term);
+    if (term <= resource.view().storedTerm) {
+      return;
+    }
+    resource.view().storedTerm = term;
     if (ResourceEpochs.getEpoch(term) > resource.view().owner.getEpoch()) {
       // The next attach presents the epoch.
       dispatcher.getSession(resource.groupId()).getTracker().disconnect();

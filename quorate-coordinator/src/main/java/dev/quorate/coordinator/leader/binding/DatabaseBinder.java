@@ -9,6 +9,7 @@ import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.Checkpoints;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.AttachRequest;
@@ -34,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  * settled order.
  *
  * <p>The log may have been restored too. So a leader sends no order until a claim has shown that
- * the database has no checkpoint beyond the entries that this leader inherited.
+ * the database has no checkpoint beyond the entries that this leader inherited. A claim also
+ * presents the database's epoch (G3). After a forced recovery, which can lose a move, a leader
+ * serves no branch or query before such a claim either (G6).
  */
 public final class DatabaseBinder {
 
@@ -75,6 +78,9 @@ public final class DatabaseBinder {
 
   private boolean hasBecomeVerified;
 
+  /** Whether an instance has presented an epoch that this log lacks, before any accepted claim. */
+  private boolean lacksMove;
+
   public DatabaseBinder(LeaderContext context, Resource resource, Attachments attachments) {
     this.context = context;
     this.attachments = attachments;
@@ -94,6 +100,33 @@ public final class DatabaseBinder {
   /** Returns whether a claim has shown that the database has no checkpoint beyond this log. */
   public boolean isVerified() {
     return isVerified;
+  }
+
+  /** Returns whether another group may own the resource, until a claim is accepted here (G6). */
+  public boolean isOwnershipUnconfirmed() {
+    return !isVerified
+        && (lacksMove
+            || computeLogIndex(binding.getCheckpoint()) < context.state.getRecoveryIndex());
+  }
+
+  /** Follows the attach of an instance that knows a later epoch than this group. */
+  public void recordLostMove() {
+    lacksMove = !isVerified;
+  }
+
+  /** Returns why no instance can use the resource until an operator acts, or null. */
+  public @Nullable String findObstacle() {
+    return lacksMove && !isVerified ? describeLostMove(context.groupId) : lostEntriesRefusal;
+  }
+
+  public static String describeLostMove(int groupId) {
+    return "Group %d lacks the resource's latest move; after a forced recovery, repeat `quorate resources move`"
+        .formatted(groupId);
+  }
+
+  /** Precedes the freeze of an outdated copy, whose indexes mean nothing in the next group. */
+  public void clearUnverifiedIndex() {
+    logBinding(binding.toBuilder().clearUnverifiedIndex());
   }
 
   public boolean hasSession(ClientSession session) {
@@ -123,6 +156,8 @@ public final class DatabaseBinder {
       request.refuse(
           Status.WRONG_DATABASE,
           describeBinding() + (hasServer ? "" : ". This client has claimed no database"));
+    } else if (!checkOwnership(request)) {
+      return false;
     } else if (getServerId() != NO_SERVER) {
       request.session().putMinCheckpoint(resource.getId(), binding.getCheckpoint());
     }
@@ -131,7 +166,23 @@ public final class DatabaseBinder {
 
   /** Like {@link #checkServer}, for a check of locks and reads, which leads to no order. */
   public boolean checkReadServer(Request request) {
-    return attachments.getServerId(request.session()) == NO_SERVER || checkServer(request);
+    return attachments.getServerId(request.session()) == NO_SERVER
+        ? checkOwnership(request)
+        : checkServer(request);
+  }
+
+  /** A client repeats a request that gets MOVED. */
+  private boolean checkOwnership(Request request) {
+    if (isOwnershipUnconfirmed()) {
+      request.refuse(
+          Status.MOVED,
+          lacksMove
+              ? describeLostMove(context.groupId)
+              : "Group %d was recovered by force, and no instance has presented the database since"
+                  .formatted(context.groupId));
+      return false;
+    }
+    return true;
   }
 
   public void removeSession(ClientSession session) {
@@ -339,13 +390,24 @@ public final class DatabaseBinder {
     } else if (attach.getClaim().getRole() == Role.READ_ONLY) {
       return "it is read-only";
     } else if (getServerId() == NO_SERVER) {
-      return attach.getClaim().getRole() == Role.PRIMARY ? null : "it is a replica";
+      return attach.getClaim().getRole() != Role.PRIMARY
+          ? "it is a replica"
+          : isFromEarlierEpoch(attach)
+              ? "it was last used before the resource's latest move"
+              : null;
     } else if (binding.getRebindId() != 0 && binding.getCheckpoint() == 0) {
       return "an operator has chosen the bound server, which has not stored a checkpoint yet";
     }
     return hasEndpoint(attach)
         ? null
         : "it is another server at another address, such as a replica or a copy";
+  }
+
+  /** A repeated move has no binding, so only the epoch shows that a database was replaced (G6). */
+  private boolean isFromEarlierEpoch(AttachRequest attach) {
+    return context.runtime.getClusterFormatVersion() >= FormatVersions.V5
+        && attach.getClaim().getCheckpoint() > 0
+        && attach.getStoredEpoch() < attach.getEpoch();
   }
 
   private boolean hasEndpoint(AttachRequest attach) {

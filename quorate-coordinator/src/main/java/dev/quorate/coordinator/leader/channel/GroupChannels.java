@@ -3,24 +3,41 @@ package dev.quorate.coordinator.leader.channel;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.protocol.Limits;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.IntFunction;
 
 /** A leader's channel to every group. A flush visits only those that have something to do. */
 public final class GroupChannels {
-  /** How long an outcome waits before it is repeated to the group that has frozen its resource. */
-  private static final long MOVE_RETRY_DELAY_MS = 10;
+  /**
+   * An outcome is repeated to the group that has frozen its resource after an eighth of the time
+   * since its first refusal, within these bounds. That group logs every repetition.
+   */
+  private static final long MIN_MOVE_RETRY_DELAY_MS = 10;
+
+  private static final long MAX_MOVE_RETRY_DELAY_MS = 5_000;
+
+  /** The callback of an outcome that a frozen resource has refused since {@code startMs}. */
+  private record RefusedOutcome(Runnable onLogged, long startMs) implements Runnable {
+    @Override
+    public void run() {
+      onLogged.run();
+    }
+  }
+
+  private record Repetition(long dueMs, int groupId, Resolve outcome, RefusedOutcome refusal) {}
 
   private final IntFunction<GroupChannel> channelFactory;
   private final List<GroupChannel> channels = new ArrayList<>();
-  private final Queue<Runnable> delayedResolves = new ArrayDeque<>();
+  private final Queue<Repetition> repetitions =
+      new PriorityQueue<>(Comparator.comparingLong(Repetition::dueMs));
   private final List<GroupChannel> active = new ArrayList<>();
 
-  private long nextRetryMs;
+  private long lastFlushMs;
 
   public GroupChannels(int groupId, int groupCount, long term, GroupRuntime runtime) {
     channelFactory =
@@ -50,10 +67,10 @@ public final class GroupChannels {
   }
 
   public void flush(long nowMs, int targetDelayMs) {
-    if (!delayedResolves.isEmpty() && nowMs >= nextRetryMs) {
-      nextRetryMs = nowMs + MOVE_RETRY_DELAY_MS;
-      delayedResolves.forEach(Runnable::run);
-      delayedResolves.clear();
+    lastFlushMs = nowMs;
+    while (repetitions.peek() instanceof Repetition due && due.dueMs <= nowMs) {
+      repetitions.remove();
+      get(due.groupId).sendResolve(due.outcome, due.refusal);
     }
     active.removeIf(channel -> channel.flush(nowMs, targetDelayMs));
   }
@@ -66,7 +83,16 @@ public final class GroupChannels {
 
   private void repeatResolve(Resolve outcome, Runnable onLogged, int lastGroupId, int nextGroupId) {
     if (nextGroupId == lastGroupId) {
-      delayedResolves.add(() -> get(nextGroupId).sendResolve(outcome, onLogged));
+      RefusedOutcome refusal =
+          onLogged instanceof RefusedOutcome earlier
+              ? earlier
+              : new RefusedOutcome(onLogged, lastFlushMs);
+      long delayMs =
+          Math.clamp(
+              (lastFlushMs - refusal.startMs) / 8,
+              MIN_MOVE_RETRY_DELAY_MS,
+              MAX_MOVE_RETRY_DELAY_MS);
+      repetitions.add(new Repetition(lastFlushMs + delayMs, nextGroupId, outcome, refusal));
     } else {
       get(nextGroupId).sendResolve(outcome, onLogged);
     }

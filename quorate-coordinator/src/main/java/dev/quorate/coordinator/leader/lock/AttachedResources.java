@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.leader.lock;
 
 import dev.quorate.coordinator.format.ResourceLocation;
+import dev.quorate.coordinator.leader.binding.DatabaseBinder;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
@@ -11,6 +12,7 @@ import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ResourceOwner;
 import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
@@ -36,6 +38,7 @@ public final class AttachedResources {
   private final List<AttachedResource> activeResources = new ArrayList<>();
   private long lastScanMs = Long.MIN_VALUE;
   private final LongSet transitionIds = new LongArraySet();
+  private final Long2IntLinkedOpenHashMap presentedEpochs = new Long2IntLinkedOpenHashMap();
 
   public AttachedResources(LeaderContext context) {
     this.context = context;
@@ -141,6 +144,7 @@ public final class AttachedResources {
     } else if (!session.connection.isAuthorized(name)) {
       request.refuse(Status.PERMISSION_DENIED, "The client's certificate does not cover " + name);
     } else if (findRedirection(id, attach) instanceof Reply.Builder redirection) {
+      recordPresentedEpoch(id, attach);
       session.redirections.put(id, redirection.build());
       if (redirection.getOwner().getEpoch() > attach.getEpoch()) {
         session.putTopology(context.runtime.getTopology());
@@ -200,11 +204,28 @@ public final class AttachedResources {
       return reply.setOwner(ResourceOwner.newBuilder().setGroupId(ownerGroupId).setEpoch(epoch));
     } else if (locations.hasLeft(resourceId)
         || epoch < Math.max(attach.getEpoch(), attach.getStoredEpoch())) {
-      return reply.setDetail(
-          "Group %d lacks the resource's latest move; after a forced recovery, repeat `quorate resources move`"
-              .formatted(context.groupId));
+      return reply.setDetail(DatabaseBinder.describeLostMove(context.groupId));
     }
     return null;
+  }
+
+  /** Returns the highest epoch that an instance has presented and this group lacks, or 0. */
+  public int getPresentedEpoch(long resourceId) {
+    int epoch = presentedEpochs.get(resourceId);
+    return epoch > context.state.getLocations().getEpoch(resourceId) ? epoch : 0;
+  }
+
+  private void recordPresentedEpoch(long resourceId, AttachRequest attach) {
+    int epoch = Math.max(attach.getEpoch(), attach.getStoredEpoch());
+    if (epoch > context.state.getLocations().getEpoch(resourceId) && !isInTransition(resourceId)) {
+      presentedEpochs.putAndMoveToLast(resourceId, Math.max(epoch, getPresentedEpoch(resourceId)));
+      if (presentedEpochs.size() > MAX_RESOURCE_COUNT) {
+        presentedEpochs.removeFirstInt();
+      }
+      if (find(resourceId) instanceof AttachedResource resource) {
+        resource.binder.recordLostMove();
+      }
+    }
   }
 
   private void attachResource(Request request, ResourceName name, AttachRequest attach) {

@@ -79,12 +79,23 @@ public final class VoteRelay {
           context.nowMs);
     }
     BranchVote relayed =
-        new BranchVote(vote.getTransactionId(), vote.getBranchId(), convertVote(vote.getVote()));
+        createVote(
+            vote.getResourceId(),
+            vote.getTransactionId(),
+            vote.getBranchId(),
+            convertVote(vote.getVote()));
     if (relayed.vote() == Vote.COVERED) {
       endBranch(request, vote.getResourceId(), relayed);
     } else if (relayed.vote() != Vote.PREPARED_IMPLIED || !tryHoldVote(request, branch)) {
       relayVote(request, vote.getResourceId(), relayed);
     }
+  }
+
+  /** A vote names its resource only once every group can read that. */
+  private BranchVote createVote(long resourceId, long transactionId, long branchId, Vote vote) {
+    boolean namesResource = context.runtime.getClusterFormatVersion() >= FormatVersions.V5;
+    return new BranchVote(
+        transactionId, branchId, vote, namesResource ? resourceId : BranchVote.ANY_RESOURCE);
   }
 
   /** A forced recovery can leave a cluster at version 3, while its clients remember version 4. */
@@ -114,7 +125,8 @@ public final class VoteRelay {
       relayVote(
           request,
           branch.resourceId,
-          new BranchVote(branch.transactionId, branch.branchId, Vote.PREPARED_IMPLIED));
+          createVote(
+              branch.resourceId, branch.transactionId, branch.branchId, Vote.PREPARED_IMPLIED));
     }
   }
 

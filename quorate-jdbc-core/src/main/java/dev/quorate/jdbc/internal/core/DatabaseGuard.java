@@ -12,6 +12,7 @@ import dev.quorate.client.internal.participant.FailureDescriptions;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.product.ServerInspector;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -74,6 +75,7 @@ public final class DatabaseGuard {
   private final QuorateClient client;
   private final ResourceName resourceName;
   private final String contentName;
+  private final String termSql;
   private final boolean isReplica;
   private final boolean routesReadsToReplica;
   private final ServerChangeListener serverChangeListener;
@@ -90,11 +92,17 @@ public final class DatabaseGuard {
   private volatile long claimedCheckpoint;
   private volatile long nextIdentificationNanos = System.nanoTime();
 
-  /** {@code tableName} holds the resource's branches, and so tells two kinds of resource apart. */
+  /**
+   * Creates the guard of a primary.
+   *
+   * @param tableName holds the resource's branches, and so tells two kinds of resource apart
+   * @param termTableName has the columns {@code resource_name}, {@code cluster_id} and {@code term}
+   */
   public DatabaseGuard(
       QuorateClient client,
       ResourceName resourceName,
       String tableName,
+      String termTableName,
       CoreDialect dialect,
       DatabaseMetaData database,
       ServerChangeListener serverChangeListener)
@@ -104,6 +112,9 @@ public final class DatabaseGuard {
     isReplica = false;
     routesReadsToReplica = hasReplicationUrl(database);
     contentName = dialect.getHomeSchema() + "." + tableName + " in ";
+    termSql =
+        "SELECT COALESCE(MAX(term), 0) FROM %s WHERE resource_name IN (?, ?) AND cluster_id = ?"
+            .formatted(dialect.quoteTable(new TableName(dialect.getHomeSchema(), termTableName)));
 
     inspector = DatabaseProduct.findProduct(database).getServerInspector();
     this.serverChangeListener = serverChangeListener;
@@ -116,6 +127,7 @@ public final class DatabaseGuard {
     isReplica = true;
     routesReadsToReplica = false;
     contentName = primary.contentName;
+    termSql = primary.termSql;
     inspector = primary.inspector;
     serverChangeListener = primary.serverChangeListener;
     checkpoints = primary.checkpoints;
@@ -413,6 +425,15 @@ public final class DatabaseGuard {
     return route;
   }
 
+  private long readTerm(CoreSession session) throws SQLException {
+    return session.queryRows(
+        termSql,
+        rows -> rows.next() ? rows.getLong(1) : 0L,
+        resourceName.value(),
+        ResourceTable.PREPARED_PREFIX + resourceName.value(),
+        client.getClusterId());
+  }
+
   private void claimDatabase(Connection connection) throws SQLException {
     if (isReplica) {
       return;
@@ -425,7 +446,8 @@ public final class DatabaseGuard {
               route.endpoint,
               checkpoints.readCheckpoint(connection),
               inspector.readRole(connection),
-              checkpoints.readPosition(connection));
+              checkpoints.readPosition(connection),
+              readTerm(() -> connection));
       try {
         client.claimDatabase(resourceName, identity);
         if (!route.server.equals(acceptedServer)) {

@@ -65,6 +65,7 @@ public final class PreparedDatabase {
             client,
             name,
             WitnessTable.NAME,
+            ResourceTable.NAME,
             core,
             connection.getMetaData(),
             this::recordServerChange);

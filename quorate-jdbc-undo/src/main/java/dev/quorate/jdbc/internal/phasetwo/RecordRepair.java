@@ -3,9 +3,11 @@ package dev.quorate.jdbc.internal.phasetwo;
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
 import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.internal.catalog.Agreement;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Declarations;
 import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.catalog.SharedDeclarations;
 import dev.quorate.jdbc.internal.core.BranchRepair;
 import dev.quorate.jdbc.internal.core.CheckpointTable;
 import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
@@ -29,6 +31,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,8 @@ public final class RecordRepair implements BranchRepair {
 
   /** Null for a database of release 0.1. */
   private final @Nullable CheckpointTable checkpoints;
+
+  private SharedDeclarations logged = SharedDeclarations.decodeText("");
 
   /** Fails unless {@code database} is that of {@code resourceName}. */
   public RecordRepair(DataSource database, String resourceName) throws SQLException {
@@ -69,6 +74,11 @@ public final class RecordRepair implements BranchRepair {
             new SessionSource(database, dialect, TIMEOUT),
             /* retainsConnection= */ true,
             /* setsNetworkTimeout= */ false);
+  }
+
+  /** Supplies the bounds and modification times that the resource's group has logged. */
+  public void setDeclarations(String content) {
+    logged = SharedDeclarations.decodeText(content);
   }
 
   @Override
@@ -110,6 +120,7 @@ public final class RecordRepair implements BranchRepair {
                     .report();
             List<String> lines = new ArrayList<>(report.formatDetails());
             lines.addAll(report.formatSkippedCounters());
+            lines.addAll(listBoundViolations(session, records));
             return lines;
           } catch (UndoConflictException conflict) {
             return List.of(ConflictReport.describeFailure(conflict));
@@ -147,6 +158,12 @@ public final class RecordRepair implements BranchRepair {
           } else if (resolution == Resolution.DISCARD) {
             EventRows.discardEvents(session, transactionId, payloads);
           } else {
+            List<String> violations = listBoundViolations(session, records);
+            if (!violations.isEmpty()) {
+              throw new UndoConflictException(
+                  String.join(". ", violations)
+                      + ". Correct that value first, or choose discard to keep the changes");
+            }
             applier.undoChanges(
                 transactionId, records, resolution == Resolution.RESTORE, /* fingerprint= */ null);
           }
@@ -179,10 +196,17 @@ public final class RecordRepair implements BranchRepair {
     return payloads;
   }
 
-  /**
-   * The service's declarations are unknown here, but only a reservable column has counter changes.
-   */
-  private static Schema loadSchema(Session session, List<UndoRecord> records) throws SQLException {
+  private List<String> listBoundViolations(Session session, List<UndoRecord> records)
+      throws SQLException {
+    return OrphanBounds.listViolations(
+        session,
+        loadSchema(session, records),
+        UndoRecord.combineRecords(records),
+        logged.counters());
+  }
+
+  /** The logged declarations may be missing, but only a reservable column has counter changes. */
+  private Schema loadSchema(Session session, List<UndoRecord> records) throws SQLException {
     List<Declarations.Counter> counters =
         UndoRecord.combineRecords(records).listChanges(Change.CounterChange.class).stream()
             .map(Change::layout)
@@ -197,11 +221,16 @@ public final class RecordRepair implements BranchRepair {
     Declarations declarations =
         new Declarations(
             counters,
-            List.of(),
-            List.of(),
+            /* versions= */ List.of(),
+            /* unversionedTables= */ null,
+            /* excludedTables= */ List.of(),
             RecordedTypes.listTablesWithSafeTriggers(UndoRecord.combineRecords(records)),
-            List.of(),
-            null);
+            /* safeFunctions= */ List.of(),
+            /* safeChecks= */ List.of(),
+            logged.modificationTimes(),
+            /* phaseTwoDataSource= */ null,
+            Set.of(),
+            Agreement.NONE);
     Schema schema = new Catalog(session.getDialect(), declarations).getVerifiedSchema(session);
     for (TableName name : FormerSchemas.listTables(records)) {
       // The commands reach MySQL through MariaDB's driver, which cannot decode the type VECTOR.

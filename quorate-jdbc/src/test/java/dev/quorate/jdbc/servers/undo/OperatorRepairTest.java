@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.servers.undo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
@@ -9,8 +10,10 @@ import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.servers.WrappedDatabase;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The {@code recover} commands use a connection without the settings of the service. */
@@ -54,6 +57,37 @@ final class OperatorRepairTest {
       repair.resolveRecords(transaction.getId(), Resolution.ROLLBACK);
 
       assertThat(database.dumpTable("item")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"+ 100, 20", "- 30, 190"})
+  void rollbackOfAnOrphanedAdditionKeepsTheBounds(String addition, int laterQuantity)
+      throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.SQLITE);
+    database.execute(
+        "CREATE TABLE item (id INTEGER PRIMARY KEY, quantity INT)",
+        "INSERT INTO item VALUES (1, 50)");
+    try (WrappedDatabase wrapped =
+            new WrappedDatabase(
+                database,
+                pool -> {},
+                DataSourceOptions.builder().addReservableColumn("item", "quantity", 0));
+        RecordRepair repair = new RecordRepair(database.createDataSource(""), database.getName())) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(
+          transaction, "UPDATE item SET quantity = quantity " + addition + " WHERE id = 1");
+      database.execute("UPDATE item SET quantity = " + laterQuantity);
+      repair.setDeclarations("reservable item quantity 0 upper-bound 200");
+
+      assertThat(repair.describeConflicts(transaction.getId()))
+          .anyMatch(line -> line.contains("beyond its declared bound"));
+      for (Resolution resolution : List.of(Resolution.ROLLBACK, Resolution.RESTORE)) {
+        assertThatThrownBy(() -> repair.resolveRecords(transaction.getId(), resolution))
+            .hasMessageContaining("beyond its declared bound");
+      }
+      assertThat(database.queryRows("SELECT quantity FROM item"))
+          .containsExactly(String.valueOf(laterQuantity));
     }
   }
 
