@@ -75,11 +75,11 @@ final class ResourceMover {
 
   OwnershipView inspectOwnership(ResourceName name) {
     int presentedEpoch = resources.getPresentedEpoch(name.computeId());
-    boolean isUnconfirmed =
-        resources.find(name.computeId()) instanceof AttachedResource resource
-                && resource.binder.getServerId() != 0
-            ? resource.binder.isOwnershipUnconfirmed()
-            : presentedEpoch > 0 || context.state.getRecoveryIndex() > 0;
+    AttachedResource resource = resources.find(name.computeId());
+    boolean isUnconfirmed = presentedEpoch > 0 || context.state.getRecoveryIndex() > 0;
+    if (resource != null && resource.binder.getServerId() != 0) {
+      isUnconfirmed = resource.binder.isOwnershipUnconfirmed();
+    }
     return new OwnershipView(locateResource(name), presentedEpoch, isUnconfirmed);
   }
 
