@@ -70,7 +70,10 @@ final class TransactionEndpoints {
   private CompletableFuture<JsonNode> commitTransaction(JsonNode body) {
     Json.checkFields(body, "header", "commitToken", "calls");
     String token = Json.getText(body, "commitToken");
-    if (token.length() != TOKEN_LENGTH || !token.chars().allMatch(HexFormat::isHexDigit)) {
+    // For the token 0, the client would send its own.
+    if (token.length() != TOKEN_LENGTH
+        || !token.chars().allMatch(HexFormat::isHexDigit)
+        || HexFormat.fromHexDigitsToLong(token) == 0) {
       throw new IllegalArgumentException(
           "The field commitToken must be that of the begin's response");
     }

@@ -214,6 +214,7 @@ final class GatewayTest {
       begin            | {'timeoutMs':5,'key':''}     | 400 | key
       join             | {'header':'x'}               | 400 | has the form
       commit           | {'commitToken':'x'}          | 400 | commitToken
+      commit           | {'commitToken':'0000000000000000'} | 400 | commitToken
       actions/post/try | {}                           | 404 | /v1/actions/ship/try
       """)
   void badRequestNamesItsCause(String path, String body, int expectedStatus, String expectedText)

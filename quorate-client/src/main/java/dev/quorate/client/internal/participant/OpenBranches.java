@@ -4,6 +4,7 @@ import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,8 @@ public final class OpenBranches {
 
   private final Map<Resource, OpenBranch> branchesByResource = new ConcurrentHashMap<>();
 
+  private final AtomicInteger localCommitCount = new AtomicInteger();
+
   private OpenBranches() {}
 
   /** Returns the branch of {@code context} in {@code resource}, which is created once. */
@@ -40,6 +43,17 @@ public final class OpenBranches {
         .getAttachment(OpenBranches.class, OpenBranches::new)
         .branchesByResource
         .computeIfAbsent(resource, unused -> factory.get());
+  }
+
+  /** Notes that a local transaction that may have written has committed within its branch. */
+  public static void recordLocalCommit(TransactionContext context) {
+    context.getAttachment(OpenBranches.class, OpenBranches::new).localCommitCount.incrementAndGet();
+  }
+
+  /** Returns the number of {@link #recordLocalCommit} calls for {@code context}. */
+  public static int countLocalCommits(TransactionContext context) {
+    OpenBranches branches = context.findAttachment(OpenBranches.class);
+    return branches == null ? 0 : branches.localCommitCount.get();
   }
 
   /** Returns whether {@link #prepareBranches} may block. */

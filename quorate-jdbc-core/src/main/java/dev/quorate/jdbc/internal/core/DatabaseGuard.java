@@ -88,6 +88,7 @@ public final class DatabaseGuard {
   private volatile @Nullable DurabilityMonitor durabilityMonitor;
   private volatile @Nullable String acceptedServer;
   private volatile @Nullable StoredCheckpoint storedCheckpoint;
+  private volatile boolean hasLostAcceptance;
   private volatile long verifiedCheckpoint;
   private volatile long claimedCheckpoint;
   private volatile long nextIdentificationNanos = System.nanoTime();
@@ -154,6 +155,11 @@ public final class DatabaseGuard {
     Route route = findRoute(connection);
     String server = acceptedServer;
     return server != null && route != null && !route.server.equals(server);
+  }
+
+  /** Returns whether the server of {@code connection} may be a previous one. It runs no SQL. */
+  public boolean isRefused(Connection connection) throws SQLException {
+    return (hasLostAcceptance && acceptedServer == null) || isOnFormerServer(connection);
   }
 
   /** Like {@link #verifyConnection}, before a write of {@code session}. */
@@ -327,6 +333,13 @@ public final class DatabaseGuard {
             && isIdentified(binding));
   }
 
+  /** Returns whether the database has applied a later batch than that of {@code binding}. */
+  public boolean isSuperseded(Connection connection, PhaseTwoBatch.Binding binding)
+      throws SQLException {
+    return binding.finalCheckpoint() != 0
+        && checkpoints.readCheckpoint(connection) > binding.finalCheckpoint();
+  }
+
   private boolean isIdentified(PhaseTwoBatch.Binding binding) {
     String server = acceptedServer;
     return server != null
@@ -465,6 +478,7 @@ public final class DatabaseGuard {
             || checkpoints.readCheckpoint(connection) == identity.checkpoint()) {
           if (identity.server().equals(acceptedServer)) {
             acceptedServer = null;
+            hasLostAcceptance = true;
           }
           throw new SQLNonTransientException(failure.getMessage(), "55000", failure);
         }

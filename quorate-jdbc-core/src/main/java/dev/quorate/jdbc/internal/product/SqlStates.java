@@ -2,6 +2,8 @@ package dev.quorate.jdbc.internal.product;
 
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLTransactionRollbackException;
+import org.jspecify.annotations.Nullable;
 
 /** The classes of SQLSTATE that the SQL standard defines. */
 public final class SqlStates {
@@ -10,6 +12,13 @@ public final class SqlStates {
   /** Refuses {@code construct} with SQLSTATE 0A000. */
   public static SQLFeatureNotSupportedException createRefusal(String construct) {
     return new SQLFeatureNotSupportedException("Quorate refuses " + construct, "0A000");
+  }
+
+  /** Reports a rollback after which a retry may succeed, with SQLSTATE 40001. */
+  public static SQLTransactionRollbackException createSerializationFailure(
+      String reason, @Nullable Throwable cause) {
+    return new SQLTransactionRollbackException(
+        "The transaction was rolled back and may be retried: " + reason, "40001", cause);
   }
 
   /** Classifies by the first two characters. A pool reports a closed connection with no state. */

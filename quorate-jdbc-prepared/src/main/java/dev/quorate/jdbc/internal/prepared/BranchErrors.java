@@ -10,10 +10,15 @@ import org.jspecify.annotations.Nullable;
 final class BranchErrors {
   private BranchErrors() {}
 
-  /** Reports, with SQLSTATE 40001, that the global transaction rolls back and may be retried. */
+  /** Reports, with SQLSTATE 40000, that the global transaction rolls back. */
   static SQLTransactionRollbackException createRollback(String reason, @Nullable Throwable cause) {
     return new SQLTransactionRollbackException(
-        "The transaction was rolled back and may be retried: " + reason, "40001", cause);
+        "The transaction was rolled back: " + reason, "40000", cause);
+  }
+
+  /** Reports, with SQLSTATE 40001, a wait that has timed out. */
+  static SQLTransactionRollbackException createConflict(String reason) {
+    return SqlStates.createSerializationFailure(reason, null);
   }
 
   static SQLFeatureNotSupportedException createSecondExecutionRefusal(ResourceName name) {

@@ -5,6 +5,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.jdbc.internal.core.BatchRunner;
+import dev.quorate.jdbc.internal.prepared.StatementEffects.Access;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.SqlStates;
@@ -18,15 +19,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One context's branch, whose database transaction all its local transactions share (P1). A local
- * commit does nothing, and a local rollback returns to a savepoint. It keeps its connection until
- * it is prepared, aborted, or past the transaction's deadline. Thread-safe.
+ * One context's branch, whose database transaction its local transactions use one at a time (P1). A
+ * local commit only passes the session on, and a write that is not committed fails the branch. It
+ * keeps its connection until it is prepared, aborted, or past the transaction's deadline.
+ * Thread-safe. See journal/decisions/jdbc/prepared-sessions.md.
  */
 final class BranchTarget implements Target, OpenBranches.OpenBranch {
   private static final Logger LOGGER = LoggerFactory.getLogger(BranchTarget.class);
@@ -36,30 +39,28 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   private final PreparedDatabase database;
   private final TransactionContext context;
   private final ReentrantLock lock = new ReentrantLock();
+  private final Condition sessionRelease = lock.newCondition();
   private final Set<LocalTransaction> openTransactions = new HashSet<>();
 
   /** Precedes every statement of the branch. */
   private final long startNanos = System.nanoTime();
 
-  private @Nullable Connection connection;
-  private Map<String, DriverCall> appliedSettings = Map.of();
+  private @Nullable BranchSession session;
   private @Nullable Registration registration;
   private @Nullable Future<?> expiry;
+
+  /** The one open transaction that may have locks, savepoints and uncommitted writes. */
+  private @Nullable LocalTransaction owner;
+
   private long transactionId;
   private int isolation;
 
-  /** Whether the database transaction is open. */
-  private boolean isBegun;
-
-  /** Whether a begin may have changed the session's settings. */
-  private boolean needsReset;
-
-  /** Whether the latest local transaction began at the savepoint, and not with the branch. */
+  /** Whether the owner began at the savepoint, and not with the branch. */
   private boolean hasSavepoint;
 
-  private boolean hasUpdateCount;
+  private boolean hasWrite;
   private boolean isPrepared;
-  private boolean isEnded;
+  private volatile boolean isEnded;
 
   BranchTarget(PreparedResource resource, TransactionContext context) {
     this.resource = resource;
@@ -73,11 +74,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     lock.lock();
     try {
       checkOpen();
-      if (connection == null) {
-        borrowConnection(settings);
-      } else if (!hasSameNamespace(settings)) {
-        throw refuse("connections with different schemas or catalogs in one prepared branch");
-      }
+      prepareSession(settings);
       return call.invokeOn(getConnection());
     } finally {
       lock.unlock();
@@ -86,25 +83,27 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
 
   @Override
   public @Nullable Object executeStatement(
-      LocalTransaction transaction, @Nullable Statement statement, Execution execution)
+      LocalTransaction transaction,
+      StatementEffects effects,
+      @Nullable Statement statement,
+      Execution execution)
       throws SQLException {
     lock.lock();
     try {
       checkOpen();
       verifyBinding();
-      enterTransaction(transaction);
+      awaitSession(transaction);
+      prepareSession(transaction.connection.getSettings());
+      enterTransaction(transaction, effects);
       try {
-        Object result = execution.runStatement();
-        hasUpdateCount |=
-            statement != null && !(result instanceof ResultSet) && !Boolean.TRUE.equals(result);
-        return result;
-      } catch (SQLException failure) {
-        handleStatementFailure(transaction, failure);
-        throw failure;
-      } finally {
+        Object result = runStatement(transaction, effects, statement, execution);
         if (transaction.isAutoCommit) {
-          openTransactions.remove(transaction);
+          recordCommit(transaction);
         }
+        return result;
+      } catch (SQLException | RuntimeException failure) {
+        handleStatementFailure(transaction, effects, failure);
+        throw failure;
       }
     } finally {
       lock.unlock();
@@ -116,15 +115,15 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     lock.lock();
     try {
       checkOpen();
-      if (transaction.hasFailedStatement && database.dialect.abortsOnFailure()) {
+      if (transaction.equals(owner)) {
         try {
-          Queries.executeSql(getConnection(), "SELECT 1");
+          checkCommit(transaction);
         } catch (SQLException aborted) {
           rollBackTransaction(transaction);
           throw aborted;
         }
       }
-      openTransactions.remove(transaction);
+      recordCommit(transaction);
     } finally {
       lock.unlock();
     }
@@ -134,57 +133,64 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   public void rollBackTransaction(LocalTransaction transaction) throws SQLException {
     lock.lock();
     try {
-      if (!openTransactions.remove(transaction) || isEnded) {
+      if (!openTransactions.contains(transaction) || isEnded) {
         return;
-      } else if (transaction.isInterleaved) {
-        failBranch("a local rollback would also undo another connection's work");
-      } else if (hasSavepoint) {
+      } else if (losesWrite(transaction)) {
+        failBranch("a local transaction that tried to write did not commit");
+      } else if (transaction.equals(owner) && hasSavepoint) {
         Queries.executeSql(getConnection(), "ROLLBACK TO SAVEPOINT " + SAVEPOINT_NAME);
-      } else {
-        database.dialect.rollBackBranch(getConnection(), transactionId);
-        resetSession();
-        isBegun = false;
-        hasUpdateCount = false;
+        getSession().settings.recordRollback();
+      } else if (transaction.equals(owner)) {
+        getSession().rollBackTransaction();
+        hasWrite = false;
       }
     } catch (SQLException failure) {
       failBranch("a local rollback failed");
       throw failure;
+    } finally {
+      releaseSession(transaction);
+      lock.unlock();
+    }
+  }
+
+  /** The savepoint of an ended local transaction can still exist, and precedes committed writes. */
+  @Override
+  public void checkSavepointRollback(@Nullable LocalTransaction transaction, Object savepoint)
+      throws SQLException {
+    if (transaction == null || !transaction.savepoints.containsKey(savepoint)) {
+      throw refuse("a rollback to a savepoint that its local transaction has not set");
+    }
+  }
+
+  @Override
+  public void recordSavepointRollback() {
+    lock.lock();
+    try {
+      getSession().settings.recordRollback();
     } finally {
       lock.unlock();
     }
   }
 
   @Override
-  public void checkSavepointRollback(LocalTransaction transaction) throws SQLException {
+  public void recordExposure(LogicalConnection connection) {
     lock.lock();
     try {
-      if (transaction.isInterleaved) {
-        throw refuse(
-            "a rollback to a savepoint after another connection has used the prepared branch");
-      }
+      getSession().recordExposure(connection);
     } finally {
       lock.unlock();
     }
   }
 
-  boolean isOpen() {
-    lock.lock();
-    try {
-      return !isEnded && !context.isRollbackOnly();
-    } finally {
-      lock.unlock();
-    }
+  @Override
+  public boolean isOpen() {
+    return !isEnded && !context.isRollbackOnly();
   }
 
   /** Fails the branch, because its caller may ignore the refusal. */
   SQLException refuse(String construct) {
-    lock.lock();
-    try {
-      failBranch("a statement was refused in prepared mode");
-      return SqlStates.createRefusal(construct);
-    } finally {
-      lock.unlock();
-    }
+    abortWithReason("a statement was refused in prepared mode");
+    return SqlStates.createRefusal(construct);
   }
 
   @Override
@@ -204,7 +210,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         current.awaitAcceptance();
         voteOnWork(current);
       }
-      endBranch();
+      endBranch(/* isFailed= */ false);
     } catch (SQLException | RuntimeException failure) {
       failBranch("a branch could not be prepared");
       throw failure;
@@ -219,17 +225,18 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   }
 
   private void voteOnWork(Registration current) throws SQLException {
-    if (!isBegun) {
+    if (!getSession().isBegun()) {
       current.voteReadOnly();
       return;
     }
     Connection branchConnection = getConnection();
-    boolean isReadOnly = !hasUpdateCount && database.dialect.tryEndReadOnlyBranch(branchConnection);
+    database.guard.verifySession(() -> branchConnection);
+    boolean isReadOnly = !hasWrite && database.dialect.tryEndReadOnlyBranch(branchConnection);
     if (!isReadOnly) {
       prepareTransaction(current, branchConnection);
     }
-    isBegun = false;
     try {
+      getSession().recordTransactionEnd();
       // Outside the branch, whose snapshot may be older than the checkpoint.
       database.guard.verifyCheckpointSince(
           branchConnection, resource.handle().getMinCheckpoint(), startNanos);
@@ -256,8 +263,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     } catch (SQLException failure) {
       // The server has refused it only if the session still answers.
       isResultKnown =
-          database.core.classifyFailure(failure) != FailureKind.CONNECTION
-              && tryRollBack(branchConnection);
+          database.core.classifyFailure(failure) != FailureKind.CONNECTION && tryRollBack();
       throw failure;
     } finally {
       if (!isResultKnown) {
@@ -281,7 +287,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       throw BranchErrors.createRollback(
           "transaction %s is rollback-only (%s)".formatted(context, context.getRollbackReason()),
           null);
-    } else if (isEnded || (connection == null && CallReceipts.forContext(context).isClosed())) {
+    } else if (isEnded || (session == null && CallReceipts.forContext(context).isClosed())) {
       // The caller may have a receipt already, which no flag of this context can take back.
       context.markRollbackOnly("a statement after the end of a prepared branch");
       var unused = resource.client().abortTransactionAsync(context);
@@ -300,50 +306,103 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     }
   }
 
-  private boolean hasSameNamespace(Map<String, DriverCall> settings) {
-    return Objects.equals(settings.get("setSchema"), appliedSettings.get("setSchema"))
-        && Objects.equals(settings.get("setCatalog"), appliedSettings.get("setCatalog"));
-  }
-
-  private void borrowConnection(Map<String, DriverCall> settings) throws SQLException {
+  /** Borrows the connection at the first call. */
+  private void prepareSession(Map<String, DriverCall> settings) throws SQLException {
     try {
-      database.guard.checkDurability(null);
-      Connection borrowed = resource.pool().getConnection();
-      connection = borrowed;
-      expiry =
-          Timers.scheduleTask(
-              context.getRemainingTime(), () -> abortWithReason("the transaction's timeout"));
-      PooledConnections.changeAutoCommit(borrowed, /* isAutoCommit= */ true);
-      for (DriverCall setting : settings.values()) {
-        setting.invokeOn(borrowed);
+      if (session == null) {
+        database.guard.checkDurability(null);
+        session = new BranchSession(database, resource.pool().getConnection());
+        expiry =
+            Timers.scheduleTask(
+                context.getRemainingTime(), () -> abortWithReason("the transaction's timeout"));
+        PooledConnections.changeAutoCommit(getConnection(), /* isAutoCommit= */ true);
       }
-      appliedSettings = Map.copyOf(settings);
+      getSession().settings.applySettings(settings);
     } catch (SQLException | RuntimeException failure) {
-      failBranch("a branch got no connection");
+      failBranch("a branch got no connection with its settings");
       throw failure;
     }
   }
 
-  private void enterTransaction(LocalTransaction transaction) throws SQLException {
-    for (LocalTransaction other : openTransactions) {
-      other.isInterleaved |= !other.equals(transaction);
-    }
-    if (!openTransactions.add(transaction)) {
-      return;
-    }
-    try {
-      if (!isBegun) {
-        beginTransaction(transaction.isolation);
-      } else if (transaction.isolation > isolation) {
-        throw SqlStates.createRefusal(
-            "a local transaction with a stricter isolation level than the first one of its prepared branch");
+  /** Returns once the session has no other owner than {@code transaction}. */
+  private void awaitSession(LocalTransaction transaction) throws SQLException {
+    long remainingNanos = resource.options().lockWaitTimeout().toNanos();
+    while (owner != null && !owner.equals(transaction)) {
+      if (canInterrupt(owner)) {
+        owner = null;
+      } else if (Thread.currentThread().equals(owner.thread)) {
+        throw refuse(
+            "a second local transaction in a prepared branch while the first one of the same thread has written or locked, because they would share their locks. Commit the first one, or use its connection");
+      } else if (remainingNanos <= 0) {
+        failBranch("a local transaction timed out waiting for another one of its branch");
+        throw BranchErrors.createConflict(
+            "another local transaction of the prepared branch has stayed open for lockWaitTimeout. Commit it before waiting for a task that uses the database");
       } else {
-        database.dialect.moveSavepoint(getConnection(), SAVEPOINT_NAME, hasSavepoint);
-        hasSavepoint = true;
+        try {
+          remainingNanos = sessionRelease.awaitNanos(remainingNanos);
+        } catch (InterruptedException interruption) {
+          failBranch("a thread was interrupted");
+          Thread.currentThread().interrupt();
+          throw BranchErrors.createRollback("the thread was interrupted", interruption);
+        }
+        checkOpen();
+      }
+    }
+  }
+
+  /** Returns whether {@code transaction} has nothing in the session that another could share. */
+  private boolean canInterrupt(LocalTransaction transaction) {
+    if (transaction.isImplicit) {
+      if (!database.dialect.detectsWrites()) {
+        return true;
+      } else if (database.dialect.mayHaveWritten(getConnection(), hasSavepoint)) {
+        return false;
+      }
+      transaction.access = Access.READ;
+    }
+    return transaction.access == Access.READ
+        && !(transaction.hasFailedStatement && database.dialect.abortsOnFailure())
+        && !database.dialect.protectsReads(transaction.isolation);
+  }
+
+  private void enterTransaction(LocalTransaction transaction, StatementEffects effects)
+      throws SQLException {
+    try {
+      if (!getSession().tryRecordStatement(transaction.connection, effects)) {
+        throw SqlStates.createRefusal(
+            "reading the generated key or the diagnostics of a statement after another connection has used the prepared branch. Use getGeneratedKeys, or run both statements in one local transaction");
+      }
+      if (!transaction.equals(owner)) {
+        startTransaction(transaction, effects);
+        openTransactions.add(transaction);
+        owner = transaction;
+      }
+      transaction.thread = Thread.currentThread();
+      if (effects.access().mayWrite()) {
+        database.guard.verifySession(this::getConnection);
+      }
+      if (effects.access() != Access.READ) {
+        database.recoveredBranches.awaitBranches(getConnection());
       }
     } catch (SQLException | RuntimeException failure) {
-      failBranch("a prepared branch could not begin");
+      failBranch("a prepared branch could not run a statement");
       throw failure;
+    }
+  }
+
+  private void startTransaction(LocalTransaction transaction, StatementEffects effects)
+      throws SQLException {
+    if (!getSession().isBegun()) {
+      beginTransaction(transaction.isolation);
+      hasSavepoint = false;
+    } else if (transaction.isolation > isolation) {
+      throw SqlStates.createRefusal(
+          "a local transaction with a stricter isolation level than the first one of its prepared branch");
+    } else if (!transaction.isAutoCommit
+        || (database.dialect.abortsOnFailure() && !effects.access().mayWrite())) {
+      // Any other statement is never rolled back alone, and keeps its predecessor's diagnostics.
+      database.dialect.moveSavepoint(getConnection(), SAVEPOINT_NAME, hasSavepoint);
+      hasSavepoint = true;
     }
   }
 
@@ -360,31 +419,103 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     boolean isIdentifiedFirst = database.dialect.losesLocksInCrash();
     if (isIdentifiedFirst) {
       database.guard.verifyConnection(branchConnection);
-      database.recoveredBranches.awaitBranches(branchConnection);
     }
-    isBegun = true;
-    needsReset = true;
-    if (!database.dialect.beginBranch(branchConnection, start)) {
+    if (!getSession().beginTransaction(start)) {
       throw BranchErrors.createSecondExecutionRefusal(resource.handle().getName());
     }
     // A pooler chooses the server for each transaction.
     database.guard.verifyConnection(branchConnection);
   }
 
-  private void handleStatementFailure(LocalTransaction transaction, SQLException failure) {
+  private @Nullable Object runStatement(
+      LocalTransaction transaction,
+      StatementEffects effects,
+      @Nullable Statement statement,
+      Execution execution)
+      throws SQLException {
+    boolean isInTransactionMode = database.dialect.refusesWritesOnlyInTransaction();
+    boolean isReadOnly =
+        transaction.isReadOnly && !(transaction.isAutoCommit && isInTransactionMode);
+    if (isReadOnly && effects.access() == Access.UNKNOWN && statement != null) {
+      transaction.access = transaction.access.selectMax(Access.LOCK);
+      return database.dialect.runReadOnly(getConnection(), execution);
+    }
+    transaction.access = transaction.access.selectMax(effects.access());
+    if (isReadOnly && effects.access() == Access.WRITE) {
+      throw new SQLNonTransientException("A read-only local transaction cannot write", "25006");
+    }
+    hasWrite |= effects.access() == Access.WRITE;
+    Object result =
+        transaction.isAutoCommit && isInTransactionMode
+            ? execution.runWithoutCursor(statement)
+            : execution.runStatement();
+    hasWrite |= statement != null && !(result instanceof ResultSet) && !Boolean.TRUE.equals(result);
+    return result;
+  }
+
+  private void handleStatementFailure(
+      LocalTransaction transaction, StatementEffects effects, Exception failure) {
     transaction.hasFailedStatement = true;
-    FailureKind kind = database.core.classifyFailure(failure);
-    if (kind == FailureKind.CONNECTION
-        || kind == FailureKind.LOCK_TIMEOUT
-        || (kind == FailureKind.TRANSACTION_ROLLBACK && !"25P02".equals(failure.getSQLState()))
-        || (connection != null && database.dialect.hasTransactionEnded(connection))) {
-      failBranch("a statement failed with SQLSTATE " + failure.getSQLState());
+    transaction.hasPartialWrite |= effects.isCompound() && effects.access().mayWrite();
+    if (failure instanceof SQLException sqlFailure && endsBranch(sqlFailure)) {
+      failBranch("a statement failed with SQLSTATE " + sqlFailure.getSQLState());
+    } else if (transaction.isAutoCommit && effects.access().mayWrite()) {
+      failBranch("a write in autocommit mode failed");
     } else if (transaction.isAutoCommit && database.dialect.abortsOnFailure()) {
       try {
         rollBackTransaction(transaction);
       } catch (SQLException rollbackFailure) {
         failure.addSuppressed(rollbackFailure);
       }
+    } else if (transaction.isAutoCommit) {
+      releaseSession(transaction);
+    }
+  }
+
+  private boolean endsBranch(SQLException failure) {
+    FailureKind kind = database.core.classifyFailure(failure);
+    return kind == FailureKind.CONNECTION
+        || kind == FailureKind.LOCK_TIMEOUT
+        || (kind == FailureKind.TRANSACTION_ROLLBACK && !"25P02".equals(failure.getSQLState()))
+        || isEnded
+        || database.dialect.hasTransactionEnded(getConnection());
+  }
+
+  private void checkCommit(LocalTransaction transaction) throws SQLException {
+    if (transaction.hasFailedStatement && database.dialect.abortsOnFailure()) {
+      Queries.executeSql(getConnection(), "SELECT 1");
+    }
+    if (transaction.hasPartialWrite) {
+      throw BranchErrors.createRollback(
+          "a failed batch, script or routine has aborted the local transaction, and no rollback to a savepoint covers it",
+          null);
+    }
+  }
+
+  /** Returns whether the rollback of {@code transaction} drops a write, or the attempt of one. */
+  private boolean losesWrite(LocalTransaction transaction) {
+    if (transaction.access == Access.WRITE || !transaction.equals(owner)) {
+      return transaction.access.mayWrite();
+    }
+    boolean isUnknown = transaction.access == Access.UNKNOWN;
+    return database.dialect.detectsWrites()
+        ? (isUnknown || getSession().isExposed())
+            && database.dialect.mayHaveWritten(getConnection(), hasSavepoint)
+        : isUnknown && !transaction.isImplicit;
+  }
+
+  private void recordCommit(LocalTransaction transaction) {
+    if (transaction.access.mayWrite()) {
+      OpenBranches.recordLocalCommit(context);
+    }
+    releaseSession(transaction);
+  }
+
+  private void releaseSession(LocalTransaction transaction) {
+    openTransactions.remove(transaction);
+    if (transaction.equals(owner)) {
+      owner = null;
+      sessionRelease.signalAll();
     }
   }
 
@@ -392,60 +523,43 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   private void failBranch(String reason) {
     if (!isEnded) {
       context.markRollbackOnly(reason);
-      endBranch();
+      endBranch(/* isFailed= */ true);
       if (registration != null) {
         registration.voteFailed();
       }
     }
   }
 
-  private void endBranch() {
+  private void endBranch(boolean isFailed) {
     isEnded = true;
+    sessionRelease.signalAll();
     if (expiry != null) {
       expiry.cancel(/* mayInterruptIfRunning= */ false);
     }
-    Connection borrowed = connection;
-    if (borrowed == null) {
-      return;
-    }
-    try (borrowed) {
-      try {
-        if (isBegun) {
-          database.dialect.rollBackBranch(borrowed, transactionId);
-        }
-        resetSession();
-        PooledConnections.changeAutoCommit(borrowed, database.isAutoCommitDefault);
-      } catch (SQLException | RuntimeException failure) {
-        PooledConnections.evictConnection(borrowed);
-        throw failure;
-      }
-      if (database.guard.isOnFormerServer(borrowed)) {
-        PooledConnections.evictConnection(borrowed);
+    try {
+      if (session != null) {
+        session.closeSession(isFailed);
       }
     } catch (SQLException | RuntimeException failure) {
       LOGGER.debug("Returning the connection of transaction {} failed", context, failure);
     }
   }
 
-  private boolean tryRollBack(Connection branchConnection) {
+  private boolean tryRollBack() {
     try {
-      database.dialect.rollBackBranch(branchConnection, transactionId);
-      isBegun = false;
+      getSession().rollBackTransaction();
       return true;
     } catch (SQLException failure) {
       return false;
     }
   }
 
-  private void resetSession() throws SQLException {
-    if (needsReset) {
-      needsReset = false;
-      database.dialect.resetSession(getConnection());
-    }
+  private BranchSession getSession() {
+    return Objects.requireNonNull(session);
   }
 
   private Connection getConnection() {
-    return Objects.requireNonNull(connection);
+    return getSession().connection;
   }
 
   private static String formatIsolation(int level) {

@@ -21,8 +21,10 @@ record CommandApplier(PreparedDatabase database, CoreSession session) {
     PhaseTwoReport.Applied applyCommand() throws SQLException;
   }
 
-  PhaseTwoReport.Applied applyCommit(PhaseTwoBatch.Confirm confirm) throws SQLException {
-    return reportFailureAsBlocked(confirm.transactionId(), () -> commitBranch(confirm));
+  /** {@code binding} is that of the command's batch. */
+  PhaseTwoReport.Applied applyCommit(PhaseTwoBatch.Confirm confirm, PhaseTwoBatch.Binding binding)
+      throws SQLException {
+    return reportFailureAsBlocked(confirm.transactionId(), () -> commitBranch(confirm, binding));
   }
 
   PhaseTwoReport.Applied applyRollback(PhaseTwoBatch.Undo undo) throws SQLException {
@@ -33,20 +35,27 @@ record CommandApplier(PreparedDatabase database, CoreSession session) {
     return new PhaseTwoReport.Applied(List.of(transactionId), List.of(), List.of());
   }
 
-  private PhaseTwoReport.Applied commitBranch(PhaseTwoBatch.Confirm confirm) throws SQLException {
+  private PhaseTwoReport.Applied commitBranch(
+      PhaseTwoBatch.Confirm confirm, PhaseTwoBatch.Binding binding) throws SQLException {
     long id = confirm.transactionId();
     Connection connection = session.getConnection();
     boolean wasPrepared = database.dialect.finishPrepared(connection, id, /* commits= */ true);
-    if (!wasPrepared || confirm.preparedBranchCount() > 1) {
-      // In this order, a concurrent commit by another instance shows in one of the two.
-      if (database.dialect.listPrepared(connection).containsKey(id)) {
+    // In this order, a concurrent commit by another instance shows in one of the two.
+    if ((!wasPrepared || confirm.preparedBranchCount() > 1)
+        && database.dialect.listPrepared(connection).containsKey(id)) {
+      return createBlockedReport(id);
+    }
+    // Identifiers are global to the server, so the branch may have been that of a previous schema.
+    if (database.witnesses.countWitnesses(session, id) < confirm.preparedBranchCount()) {
+      // A later batch may have committed the branch and deleted its witness. If not, the leader
+      // repeats the command with a new checkpoint.
+      if (database.guard.isSuperseded(connection, binding)) {
         return createBlockedReport(id);
-      } else if (database.witnesses.countWitnesses(session, id) < confirm.preparedBranchCount()) {
-        return createConflictReport(
-            id,
-            "The transaction has committed, but its branch is neither prepared nor committed in the database. It was rolled back there by hand, or the database has lost data",
-            List.of(id));
       }
+      return createConflictReport(
+          id,
+          "The transaction has committed, but its branch is neither prepared nor committed in the database. It was rolled back there by hand, or the database has lost data",
+          List.of(id));
     }
     return createAppliedReport(id, confirm.preparedBranchIds());
   }

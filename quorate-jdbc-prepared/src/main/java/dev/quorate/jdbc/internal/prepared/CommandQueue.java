@@ -36,7 +36,7 @@ final class CommandQueue {
       try {
         if (index < confirmCount) {
           PhaseTwoBatch.Confirm confirm = batch.confirms().get(index);
-          addResult(confirm.transactionId(), applier.applyCommit(confirm));
+          addResult(confirm.transactionId(), applier.applyCommit(confirm, batch.binding()));
         } else {
           PhaseTwoBatch.Undo undo = batch.undos().get(index - confirmCount);
           addResult(undo.transactionId(), applier.applyRollback(undo));

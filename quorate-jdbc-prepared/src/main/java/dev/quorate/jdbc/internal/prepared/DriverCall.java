@@ -4,7 +4,6 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -41,17 +40,5 @@ record DriverCall(Method method, @Nullable Object[] arguments) {
 
   Object getArgument(int index) {
     return Objects.requireNonNull(arguments[index]);
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof DriverCall call
-        && method.equals(call.method)
-        && Arrays.equals(arguments, call.arguments);
-  }
-
-  @Override
-  public int hashCode() {
-    return method.hashCode();
   }
 }

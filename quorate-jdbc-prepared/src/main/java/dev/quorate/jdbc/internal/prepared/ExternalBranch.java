@@ -81,7 +81,7 @@ public final class ExternalBranch {
               dialect.formatBeginSql(
                   registration.createStart(null), resource.database().serverDescription),
               PostgresqlPreparedDialect.HAS_WRITTEN_SQL,
-              PostgresqlPreparedDialect.READ_ONLY_END_SQL,
+              PostgresqlPreparedDialect.EXTERNAL_READ_ONLY_END_SQL,
               dialect.formatPrepareSql(context.getTransactionId(), registration.getBranchId()));
       return new ExternalBranch(resource, context, registration, scripts, expiryListener);
     } catch (SQLException | RuntimeException failure) {
@@ -110,7 +110,9 @@ public final class ExternalBranch {
             case READ_ONLY ->
                 verifyDatabase(/* expectsPrepared= */ false) && registration.voteReadOnly();
             case FAILED -> {
-              registration.voteFailed();
+              if (isBranchAbsent()) {
+                registration.voteFailed();
+              }
               yield false;
             }
             case UNKNOWN -> false;
@@ -121,8 +123,18 @@ public final class ExternalBranch {
     }
   }
 
+  /** Without that proof, only a rollback command ends a prepared branch or bars a late one. */
+  private boolean isBranchAbsent() {
+    try {
+      return verifyDatabase(/* expectsPrepared= */ false);
+    } catch (SQLException unknown) {
+      return false;
+    }
+  }
+
   /**
-   * Returns false if the transaction is expected to be prepared in the bound database, and is not.
+   * Returns whether the bound database has the prepared branch, or without {@code expectsPrepared}
+   * neither an open nor a prepared one.
    */
   private boolean verifyDatabase(boolean expectsPrepared) throws SQLException {
     PreparedDatabase database = resource.database();
@@ -133,6 +145,10 @@ public final class ExternalBranch {
       if (expectsPrepared
           && !database.dialect.listPrepared(connection).containsKey(context.getTransactionId())) {
         context.markRollbackOnly("a branch that was reported as prepared is not prepared");
+        return false;
+      } else if (!expectsPrepared
+          && getDialect(resource).hasBranch(connection, context.getTransactionId())) {
+        context.markRollbackOnly("a branch that was reported as ended is open or prepared");
         return false;
       }
       return true;

@@ -1,15 +1,13 @@
 package dev.quorate.jdbc.internal.prepared;
 
-import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
-import dev.quorate.client.internal.participant.HeaderVerification;
-import dev.quorate.client.internal.participant.IndependentWork;
+import dev.quorate.jdbc.internal.core.WriteScopes;
+import dev.quorate.jdbc.internal.prepared.StatementEffects.Access;
 import dev.quorate.jdbc.internal.product.SqlStates;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +21,27 @@ final class LocalTarget implements Target, AutoCloseable {
   private final Resource handle;
   private final boolean isStrict;
   private final Connection connection;
-  private final Map<String, DriverCall> appliedSettings = new HashMap<>();
+  private final SessionSettings settings;
   private @Nullable LocalTransaction current;
   private int isolation;
+
+  /** What the driver was told. Some drivers report what SQL has set since. */
+  private boolean isAutoCommit = true;
+
   private boolean isWriteRefused;
+  private boolean isSessionReadOnly;
   private boolean isUndeclared;
+  private boolean isExposed;
+  private boolean isClosed;
+
+  /** Whether SQL may have begun a transaction, or turned autocommit off. */
+  private boolean hasSqlTransaction;
+
+  /** Older than the snapshot of the current transaction. */
+  private long minCheckpoint;
+
+  /** Whether the current transaction has verified the server and its checkpoint. */
+  private boolean isVerified;
 
   /** After a switchover, the pool would lend such a connection again and again. */
   private boolean isOnWrongServer;
@@ -38,6 +52,7 @@ final class LocalTarget implements Target, AutoCloseable {
     isStrict = resource.options().isStrict();
     isolation = database.defaultIsolation;
     connection = resource.pool().getConnection();
+    settings = new SessionSettings(connection, database.dialect);
     try {
       connection.setAutoCommit(true);
     } catch (SQLException failure) {
@@ -48,37 +63,34 @@ final class LocalTarget implements Target, AutoCloseable {
   }
 
   @Override
-  public @Nullable Object callConnection(DriverCall call, Map<String, DriverCall> settings)
+  public @Nullable Object callConnection(DriverCall call, Map<String, DriverCall> callsBySetter)
       throws SQLException {
-    for (Map.Entry<String, DriverCall> setting : settings.entrySet()) {
-      if (!setting.getValue().equals(appliedSettings.put(setting.getKey(), setting.getValue()))) {
-        setting.getValue().invokeOn(connection);
-      }
-    }
+    settings.applySettings(callsBySetter);
     return call.invokeOn(connection);
   }
 
   @Override
   public @Nullable Object executeStatement(
-      LocalTransaction transaction, @Nullable Statement statement, Execution execution)
+      LocalTransaction transaction,
+      StatementEffects effects,
+      @Nullable Statement statement,
+      Execution execution)
       throws SQLException {
-    if (!transaction.equals(current)) {
-      beginTransaction(transaction);
-    }
-    boolean emulatesAutoCommit = transaction.isAutoCommit && !connection.getAutoCommit();
+    settings.applySettings(transaction.connection.getSettings());
     try {
-      if (emulatesAutoCommit && statement != null) {
-        statement.setFetchSize(0); // As in autocommit mode; the commit would close a cursor.
+      admitStatement(transaction, effects, /* isDriverCall= */ statement == null);
+      if (!transaction.isAutoCommit || isAutoCommit) {
+        return execution.runStatement();
       }
-      Object result = execution.runStatement();
-      if (emulatesAutoCommit) {
-        commitTransaction(transaction);
-      }
+      Object result = execution.runWithoutCursor(statement);
+      connection.commit();
+      changeAutoCommit(true);
       return result;
     } catch (SQLException failure) {
-      if (emulatesAutoCommit) {
+      if (transaction.isAutoCommit && !isAutoCommit) {
         try {
-          rollBackTransaction(transaction);
+          connection.rollback();
+          changeAutoCommit(true);
         } catch (SQLException rollbackFailure) {
           failure.addSuppressed(rollbackFailure);
         }
@@ -89,27 +101,74 @@ final class LocalTarget implements Target, AutoCloseable {
 
   @Override
   public void commitTransaction(LocalTransaction transaction) throws SQLException {
-    if (!connection.getAutoCommit()) {
-      connection.commit();
+    if (isAutoCommit) {
+      return;
     }
+    if (!isWriteRefused && transaction.access.mayWrite()) {
+      try {
+        verifyServer(() -> database.guard.verifyTransaction(() -> connection));
+      } catch (SQLException refusal) {
+        connection.rollback();
+        throw refusal;
+      }
+    }
+    connection.commit();
   }
 
   @Override
   public void rollBackTransaction(LocalTransaction transaction) throws SQLException {
-    if (!connection.getAutoCommit()) {
+    if (!isAutoCommit) {
       connection.rollback();
     }
   }
 
   @Override
+  public void recordExposure(LogicalConnection user) {
+    isExposed = true;
+  }
+
+  @Override
+  public boolean isOpen() {
+    return !isClosed;
+  }
+
+  /** Precedes SQL that begins a transaction or sets autocommit. */
+  void recordSqlTransaction() throws SQLException {
+    if (!hasSqlTransaction && isAutoCommit && !isUndeclaredScope()) {
+      minCheckpoint = handle.getMinCheckpoint();
+      verifyDatabase();
+    }
+    hasSqlTransaction = true;
+  }
+
+  /** Passes the application's {@code setAutoCommit(true)} on, if SQL may have turned it off. */
+  void enableAutoCommit() throws SQLException {
+    if (hasSqlTransaction) {
+      connection.setAutoCommit(true);
+      isAutoCommit = true;
+    }
+  }
+
+  /** Returns whether the server has rolled back the whole transaction at {@code failure}. */
+  boolean hasRolledBack(SQLException failure) {
+    return database.dialect.hasRolledBack(connection, failure);
+  }
+
+  @Override
   public void close() throws SQLException {
+    isClosed = true;
     try (connection) {
       try {
         if (!connection.getAutoCommit()) {
           connection.rollback();
         }
+        PooledConnections.changeAutoCommit(connection, /* isAutoCommit= */ true);
+        if (hasSqlTransaction) {
+          database.dialect.rollBackSqlTransaction(connection);
+        }
         applyMode(/* refusesWrites= */ false, database.defaultIsolation);
-        connection.setAutoCommit(database.isAutoCommitDefault);
+        settings.restoreSettings();
+        PooledConnections.changeAutoCommit(connection, database.isAutoCommitDefault);
         if (isOnWrongServer) {
           PooledConnections.evictConnection(connection);
         }
@@ -119,48 +178,122 @@ final class LocalTarget implements Target, AutoCloseable {
     }
   }
 
-  private void beginTransaction(LocalTransaction transaction) throws SQLException {
-    isUndeclared =
-        isStrict
-            ? !TransactionContext.isInLocalScope()
-            : TransactionContext.isInUnscopedCoroutine();
-    connection.setAutoCommit(true);
-    if (!isUndeclared && !transaction.isReadOnly) {
-      try {
-        prepareWrite();
-      } catch (SQLException failure) {
-        isOnWrongServer = database.guard.isOnFormerServer(connection);
-        throw failure;
-      }
+  private void admitStatement(
+      LocalTransaction transaction, StatementEffects effects, boolean isDriverCall)
+      throws SQLException {
+    Access access = effects.access();
+    if (!transaction.equals(current)) {
+      beginTransaction(transaction, effects);
     }
-    applyMode(isUndeclared || transaction.isReadOnly, transaction.isolation);
-    connection.setAutoCommit(
-        transaction.isAutoCommit
-            && !(isUndeclared && database.dialect.refusesWritesOnlyInTransaction()));
+    boolean isUnknownWrite = access == Access.UNKNOWN && (!isWriteRefused || hasSqlTransaction);
+    if (!transaction.isCommitting && (access == Access.WRITE || isUnknownWrite)) {
+      WriteScopes.checkLocalWrite(isStrict, () -> "a statement that may write");
+    }
+    if (isWriteRefused) {
+      if (isDriverCall && access.mayWrite()) {
+        refuseDriverWrites(transaction);
+      }
+    } else if (access.mayWrite() && !isVerified) {
+      verifyDatabase();
+    } else if (access.mayWrite()) {
+      verifyServer(() -> database.guard.verifySession(() -> connection));
+    }
+    if (!isWriteRefused && access != Access.READ) {
+      database.recoveredBranches.awaitBranches(connection);
+    }
+    transaction.access = transaction.access.selectMax(access);
+  }
+
+  private void beginTransaction(LocalTransaction transaction, StatementEffects effects)
+      throws SQLException {
+    isUndeclared = isUndeclaredScope();
+    changeAutoCommit(true);
+    minCheckpoint = handle.getMinCheckpoint();
+    // A query would replace the diagnostics, and could read an old snapshot.
+    isVerified &= effects.readsDiagnostics() || hasSqlTransaction;
+    boolean refusesWrites = isUndeclared || transaction.isReadOnly;
+    if (!refusesWrites && !isVerified && needsEarlyVerification(transaction, effects.access())) {
+      verifyDatabase();
+    } else if (database.guard.isRefused(connection)) {
+      verifyServer(() -> database.guard.verifyConnection(connection));
+    }
+    applyMode(refusesWrites, transaction.isolation);
+    boolean needsTransaction = isUndeclared && database.dialect.refusesWritesOnlyInTransaction();
+    if (needsTransaction && transaction.isAutoCommit && isExposed) {
+      refuseDriverWrites(transaction);
+    }
+    changeAutoCommit(transaction.isAutoCommit && !needsTransaction);
+    if (needsTransaction && !database.appliesReadOnlyHint) {
+      database.dialect.makeTransactionReadOnly(connection);
+    }
     current = transaction;
   }
 
-  private void prepareWrite() throws SQLException {
+  /**
+   * Above READ COMMITTED, a later query of the checkpoint would take the transaction's snapshot or
+   * lock the row.
+   */
+  private boolean needsEarlyVerification(LocalTransaction transaction, Access access) {
+    return access.mayWrite()
+        || (access == Access.LOCK && database.dialect.losesLocksInCrash())
+        || (!transaction.isAutoCommit
+            && (transaction.isolation > Connection.TRANSACTION_READ_COMMITTED
+                || TransactionContext.isInLocalScope()));
+  }
+
+  private boolean isUndeclaredScope() {
+    return isStrict
+        ? !TransactionContext.isInLocalScope()
+        : TransactionContext.isInUnscopedCoroutine();
+  }
+
+  /** For COPY and large objects, pgJDBC begins a transaction without its read-only hint. */
+  private void refuseDriverWrites(LocalTransaction transaction) throws SQLException {
+    if (!database.dialect.refusesWritesOnlyInTransaction()) {
+      return;
+    } else if (!transaction.isAutoCommit) {
+      database.dialect.makeTransactionReadOnly(connection);
+    } else if (isUndeclared && !isSessionReadOnly) {
+      database.dialect.setSessionReadOnly(connection, /* isReadOnly= */ true);
+      isSessionReadOnly = true;
+    }
+  }
+
+  private void verifyDatabase() throws SQLException {
+    verifyServer(
+        () -> {
+          database.guard.verifyConnection(connection);
+          database.guard.verifyCheckpoint(connection, minCheckpoint);
+        });
+    isVerified = true;
+  }
+
+  private void verifyServer(Verification verification) throws SQLException {
     try {
-      HeaderVerification.verifyBoundHeaders();
-    } catch (QuorateException refusal) {
-      throw new SQLException(
-          "The header of the suspended global transaction is not verified: " + refusal.getMessage(),
-          refusal);
+      verification.runVerification();
+    } catch (SQLException failure) {
+      isOnWrongServer = !connection.isClosed() && database.guard.isOnFormerServer(connection);
+      throw failure;
     }
-    IndependentWork.recordStart();
-    // Without strict mode and a scope, most transactions only read, which any server may serve.
-    boolean isDeclared = TransactionContext.isInLocalScope();
-    if (isDeclared || database.dialect.losesLocksInCrash()) {
-      database.guard.verifyConnection(connection);
-      database.recoveredBranches.awaitBranches(connection);
-    }
-    if (isDeclared) {
-      database.guard.verifyCheckpoint(connection, handle.getMinCheckpoint());
+  }
+
+  @FunctionalInterface
+  private interface Verification {
+    void runVerification() throws SQLException;
+  }
+
+  private void changeAutoCommit(boolean newValue) throws SQLException {
+    if (newValue != isAutoCommit) {
+      connection.setAutoCommit(newValue);
+      isAutoCommit = newValue;
     }
   }
 
   private void applyMode(boolean refusesWrites, int newIsolation) throws SQLException {
+    if (isSessionReadOnly && !refusesWrites) {
+      database.dialect.setSessionReadOnly(connection, /* isReadOnly= */ false);
+      isSessionReadOnly = false;
+    }
     if (refusesWrites != isWriteRefused) {
       database.dialect.setWritesRefused(connection, refusesWrites);
       isWriteRefused = refusesWrites;

@@ -1,21 +1,45 @@
 package dev.quorate.jdbc.internal.prepared;
 
+import dev.quorate.jdbc.internal.prepared.StatementEffects.Access;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** A transaction as the application sees it. One statement in autocommit mode is one too. */
 final class LocalTransaction {
+  final LogicalConnection connection;
   final Target target;
   final boolean isAutoCommit;
   final int isolation;
   final boolean isReadOnly;
 
-  /** Whether another local transaction has used the branch since this one began. */
-  boolean isInterleaved;
+  /** For each of its savepoints, {@link #hasPartialWrite} at that point. */
+  final Map<Object, Boolean> savepoints = new HashMap<>(0);
+
+  /** The highest of its statements. */
+  Access access = Access.READ;
+
+  /** That of its latest statement. */
+  @Nullable Thread thread;
 
   boolean hasFailedStatement;
+
+  /** Whether a batch, a script or a routine has failed, and may have left some of its writes. */
+  boolean hasPartialWrite;
+
+  /** Whether its remaining statements are Quorate's own. */
+  boolean isCommitting;
 
   /** It has no statement, and exists only in case the application uses the driver's own API. */
   volatile boolean isImplicit;
 
-  LocalTransaction(Target target, boolean isAutoCommit, int isolation, boolean isReadOnly) {
+  LocalTransaction(
+      LogicalConnection connection,
+      Target target,
+      boolean isAutoCommit,
+      int isolation,
+      boolean isReadOnly) {
+    this.connection = connection;
     this.target = target;
     this.isAutoCommit = isAutoCommit;
     this.isolation = isolation;

@@ -15,6 +15,7 @@ import java.sql.Statement;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -37,7 +38,7 @@ public final class LogicalConnection implements InvocationHandler {
   private boolean isAutoCommit;
   private boolean isReadOnly;
   private int isolation;
-  private boolean isClosed;
+  private volatile boolean isClosed;
 
   /** Whose driver connection the application has unwrapped, and may use at any time. */
   private @Nullable Target exposedTarget;
@@ -95,7 +96,8 @@ public final class LogicalConnection implements InvocationHandler {
   void addEvent(EventRow row) throws SQLException {
     checkOpen();
     if (!isAutoCommit) {
-      executeCall(DriverCall.BORROW); // It begins the local transaction in the caller's scope.
+      // It begins the local transaction in the caller's scope.
+      executeCall(DriverCall.BORROW, StatementEffects.WRITE);
     }
     events.addEvent(row);
     if (isAutoCommit) {
@@ -103,15 +105,50 @@ public final class LogicalConnection implements InvocationHandler {
     }
   }
 
-  /** Precedes each execution of {@code sql}. */
-  void checkExecution(String sql) throws SQLException {
-    if (!events.isEmpty() && TransactionStatements.controlsTransaction(sql)) {
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Returns the latest call of each setter of a session's setting, by the setter's name. */
+  Map<String, DriverCall> getSettings() {
+    return settings;
+  }
+
+  StatementEffects scanSql(String sql) {
+    return resource.database().dialect.scanSql(sql);
+  }
+
+  /** Precedes each execution of {@code sql}, or its addition to a batch. */
+  void checkExecution(Target target, String sql) throws SQLException {
+    if (!events.isEmpty()
+        && (TransactionStatements.controlsTransaction(sql)
+            || (!resource.database().dialect.abortsOnFailure()
+                && TransactionStatements.commitsImplicitly(sql)))) {
       throw SqlStates.createRefusal(
-          "a savepoint, commit or rollback as SQL in a local transaction that has published an event; publish it afterwards");
+          "a savepoint, commit or rollback as SQL, or a statement that commits implicitly, in a local transaction that has published an event; publish it afterwards");
     }
-    if (transaction != null && TransactionStatements.returnsToSavepoint(sql)) {
-      transaction.target.checkSavepointRollback(transaction);
+    String savepoint = TransactionStatements.findRollbackSavepoint(sql);
+    if (savepoint != null && !savepoint.equals(TransactionStatements.findNewSavepoint(sql))) {
+      target.checkSavepointRollback(transaction, savepoint);
     }
+    if (target instanceof LocalTarget local && TransactionStatements.beginsTransaction(sql)) {
+      local.recordSqlTransaction();
+    }
+  }
+
+  /** Like {@link #executeStatement}, for one whose text is {@code sql}. */
+  @Nullable Object executeSql(
+      Target target,
+      String sql,
+      StatementEffects effects,
+      Statement statement,
+      Target.Execution execution)
+      throws SQLException {
+    checkExecution(target, sql);
+    Object result = executeStatement(target, effects, statement, execution);
+    recordSavepoint(TransactionStatements.findNewSavepoint(sql));
+    recordSavepointRollback(TransactionStatements.findRollbackSavepoint(sql));
+    return result;
   }
 
   Connection getProxy() {
@@ -124,7 +161,10 @@ public final class LogicalConnection implements InvocationHandler {
 
   /** Runs a statement that was created on {@code target}. */
   @Nullable Object executeStatement(
-      Target target, @Nullable Statement statement, Target.Execution execution)
+      Target target,
+      StatementEffects effects,
+      @Nullable Statement statement,
+      Target.Execution execution)
       throws SQLException {
     BranchTarget branch = findBranch();
     if (transaction != null && transaction.isImplicit && !transaction.target.equals(target)) {
@@ -138,11 +178,20 @@ public final class LogicalConnection implements InvocationHandler {
       throw branch != null ? branch.refuse(construct) : SqlStates.createRefusal(construct);
     }
     if (current == null) {
-      current = new LocalTransaction(target, isAutoCommit, isolation, isReadOnly);
+      current = new LocalTransaction(this, target, isAutoCommit, isolation, isReadOnly);
       transaction = isAutoCommit ? null : current;
     }
     current.isImplicit = false;
-    return target.executeStatement(current, statement, execution);
+    try {
+      return target.executeStatement(current, effects, statement, execution);
+    } catch (SQLException failure) {
+      if (!events.isEmpty()
+          && target instanceof LocalTarget local
+          && local.hasRolledBack(failure)) {
+        events.clearEvents();
+      }
+      throw failure;
+    }
   }
 
   private @Nullable Object invokeOpen(DriverCall call) throws SQLException {
@@ -158,9 +207,13 @@ public final class LogicalConnection implements InvocationHandler {
       case "getMetaData" -> wrapMetadata(Objects.requireNonNull(callTarget(call)));
       case "isWrapperFor" -> isWrapperFor(call);
       case "unwrap" -> unwrapConnection(call);
-      case "releaseSavepoint" -> executeCall(call);
+      case "releaseSavepoint" -> executeCall(call, StatementEffects.SAVEPOINT);
       case "setSavepoint" -> {
-        Object savepoint = Objects.requireNonNull(executeCall(call));
+        Object savepoint = Objects.requireNonNull(executeCall(call, StatementEffects.SAVEPOINT));
+        recordSavepoint(savepoint);
+        if (call.arguments().length > 0 && call.arguments()[0] instanceof String savepointName) {
+          recordSavepoint(savepointName.toLowerCase(Locale.ROOT));
+        }
         events.recordSavepoint(savepoint);
         yield savepoint;
       }
@@ -170,7 +223,7 @@ public final class LogicalConnection implements InvocationHandler {
         yield null;
       }
       case "setSchema", "setCatalog", "setNetworkTimeout", "setHoldability", "setTypeMap" -> {
-        settings.put(name, call);
+        changeSetting(name, call);
         yield null;
       }
       default -> callTarget(call);
@@ -185,11 +238,15 @@ public final class LogicalConnection implements InvocationHandler {
           endTransaction(/* commits= */ true);
         }
         isAutoCommit = newValue;
+        if (newValue && localTarget != null) {
+          localTarget.enableAutoCommit();
+        }
         if (newValue
             && exposedTarget != null
             && exposedTarget.equals(localTarget)
             && findBranch() == null) {
-          executeCall(DriverCall.BORROW); // It passes the mode on to the driver.
+          // It passes the mode on to the driver.
+          executeCall(DriverCall.BORROW, StatementEffects.NONE);
         }
       }
       case "setReadOnly" -> isReadOnly = (Boolean) call.getArgument(0);
@@ -200,13 +257,41 @@ public final class LogicalConnection implements InvocationHandler {
         } else if (call.arguments().length == 0) {
           endTransaction(call.method().getName().equals("commit"));
         } else {
-          if (transaction != null) {
-            transaction.target.checkSavepointRollback(transaction);
-          }
-          executeCall(call);
+          selectTarget().checkSavepointRollback(transaction, call.getArgument(0));
+          executeCall(call, StatementEffects.SAVEPOINT);
+          recordSavepointRollback(call.getArgument(0));
           events.rollBackTo(call.getArgument(0));
         }
       }
+    }
+  }
+
+  /** A setting takes effect before the next call, or at once if the driver may be used directly. */
+  private void changeSetting(String setter, DriverCall call) throws SQLException {
+    DriverCall previous = settings.put(setter, call);
+    BranchTarget branch = findBranch();
+    try {
+      if (branch == null && localTarget != null) {
+        localTarget.callConnection(DriverCall.BORROW, settings);
+      } else if (branch != null && branch.equals(exposedTarget) && branch.isOpen()) {
+        branch.callConnection(DriverCall.BORROW, settings);
+      }
+    } catch (SQLException failure) {
+      settings.compute(setter, (unusedSetter, unusedCall) -> previous);
+      throw failure;
+    }
+  }
+
+  private void recordSavepoint(@Nullable Object savepoint) {
+    if (savepoint != null && transaction != null) {
+      transaction.savepoints.put(savepoint, transaction.hasPartialWrite);
+    }
+  }
+
+  private void recordSavepointRollback(@Nullable Object savepoint) {
+    if (savepoint != null && transaction != null) {
+      transaction.hasPartialWrite &= transaction.savepoints.getOrDefault(savepoint, true);
+      transaction.target.recordSavepointRollback();
     }
   }
 
@@ -223,6 +308,9 @@ public final class LogicalConnection implements InvocationHandler {
 
   private void endTransaction(boolean commits) throws SQLException {
     if (commits && !events.isEmpty()) {
+      if (transaction != null) {
+        transaction.isCommitting = true;
+      }
       try {
         insertEvents();
       } catch (SQLException failure) {
@@ -283,9 +371,16 @@ public final class LogicalConnection implements InvocationHandler {
     if (((Class<?>) call.getArgument(0)).isInstance(proxy)) {
       return proxy;
     }
-    Object driverConnection = executeCall(call);
-    exposedTarget = selectTarget();
-    return driverConnection;
+    Target target = selectTarget();
+    return exposeDriver(target, () -> target.callConnection(call, settings));
+  }
+
+  /** Returns the result of {@code unwrapping}, which is one of the driver's own objects. */
+  @Nullable Object exposeDriver(Target target, Target.Execution unwrapping) throws SQLException {
+    Object driverObject = executeStatement(target, StatementEffects.DRIVER_CALL, null, unwrapping);
+    target.recordExposure(this);
+    exposedTarget = target;
+    return driverObject;
   }
 
   /** Makes the next commit or rollback cover what the application does through the driver. */
@@ -296,7 +391,7 @@ public final class LogicalConnection implements InvocationHandler {
     BranchTarget branch = findBranch();
     if (exposedTarget.equals(branch != null ? branch : localTarget)
         && (branch == null || branch.isOpen())) {
-      executeCall(DriverCall.BORROW);
+      executeCall(DriverCall.BORROW, StatementEffects.DRIVER_CALL);
       Objects.requireNonNull(transaction).isImplicit = true;
     }
   }
@@ -304,18 +399,18 @@ public final class LogicalConnection implements InvocationHandler {
   /** Precedes a call that writes without an execution. */
   void beginUnlessAutoCommit(Target target) throws SQLException {
     if (!isAutoCommit) {
-      executeStatement(target, null, () -> null);
+      executeStatement(target, StatementEffects.DRIVER_CALL, null, () -> null);
     }
   }
 
   /** Runs a call of the connection as a statement of the local transaction. */
-  private @Nullable Object executeCall(DriverCall call) throws SQLException {
+  private @Nullable Object executeCall(DriverCall call, StatementEffects effects)
+      throws SQLException {
     if (isAutoCommit && call.method().getName().endsWith("Savepoint")) {
       throw new SQLException("A savepoint needs a connection without autocommit", "25000");
     }
     Target target = selectTarget();
-    target.callConnection(DriverCall.BORROW, settings);
-    return executeStatement(target, null, () -> target.callConnection(call, settings));
+    return executeStatement(target, effects, null, () -> target.callConnection(call, settings));
   }
 
   private @Nullable Object callTarget(DriverCall call) throws SQLException {

@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.product.Drivers;
+import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.SqlStates;
 import java.nio.charset.StandardCharsets;
@@ -42,6 +43,9 @@ final class MysqlPreparedDialect implements PreparedDialect {
   /** The errors of {@code XA END} and {@code XA ROLLBACK} for a branch that is past that step. */
   private static final Set<Integer> ENDED_ERRORS =
       Set.of(XAER_NOTA, XAER_RMFAIL, XA_RBROLLBACK, XA_RBTIMEOUT, XA_RBDEADLOCK);
+
+  /** With another {@code completion_type}, a plain one begins a transaction or disconnects. */
+  private static final String ROLLBACK_SQL = "ROLLBACK AND NO CHAIN NO RELEASE";
 
   /** The driver does not notice if the application turns autocommit off with SQL. */
   private static final String RESET_SQL =
@@ -164,10 +168,10 @@ final class MysqlPreparedDialect implements PreparedDialect {
    */
   @Override
   public void rollBackBranch(Connection connection, long transactionId) throws SQLException {
-    if (!tryExecute(connection, "ROLLBACK")) {
+    if (!tryExecute(connection, ROLLBACK_SQL)) {
       tryExecute(connection, "XA END " + ids.formatLiteral(transactionId));
       tryExecute(connection, "XA ROLLBACK " + ids.formatLiteral(transactionId));
-      Queries.executeSql(connection, "ROLLBACK");
+      Queries.executeSql(connection, ROLLBACK_SQL);
     }
   }
 
@@ -191,6 +195,35 @@ final class MysqlPreparedDialect implements PreparedDialect {
   @Override
   public boolean refusesWritesOnlyInTransaction() {
     return false;
+  }
+
+  @Override
+  public void rollBackSqlTransaction(Connection connection) throws SQLException {
+    Queries.executeSql(connection, ROLLBACK_SQL);
+    Queries.executeSql(connection, "SET autocommit = 1");
+  }
+
+  @Override
+  public boolean hasRolledBack(Connection connection, SQLException failure) {
+    FailureKind kind = core.classifyFailure(failure);
+    try {
+      return kind == FailureKind.TRANSACTION_ROLLBACK
+          || (kind == FailureKind.LOCK_TIMEOUT
+              && Queries.queryString(connection, "SELECT @@innodb_rollback_on_timeout")
+                  .equals("1"));
+    } catch (SQLException lostConnection) {
+      return true;
+    }
+  }
+
+  @Override
+  public StatementEffects scanSql(String sql) {
+    return StatementScanner.scanSql(sql, /* isPostgresql= */ false);
+  }
+
+  @Override
+  public boolean protectsReads(int isolation) {
+    return isolation == Connection.TRANSACTION_SERIALIZABLE;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.prepared;
 
+import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,7 +12,7 @@ final class PooledConnections {
   /** Closes the driver's connection. The failure of the next call makes the pool evict it. */
   static void evictConnection(Connection connection) {
     try {
-      connection.unwrap(Connection.class).close();
+      ConnectionLease.findPhysicalConnection(connection).close();
       Queries.executeSql(connection, "SELECT 1");
     } catch (SQLException expected) {
       // The pool has seen it.

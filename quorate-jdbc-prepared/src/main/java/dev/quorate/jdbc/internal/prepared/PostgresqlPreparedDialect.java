@@ -17,11 +17,15 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** {@code PREPARE TRANSACTION}. See journal/decisions/jdbc/prepared-branches.md. */
 final class PostgresqlPreparedDialect implements PreparedDialect {
   private static final String UNDEFINED_OBJECT = "42704";
+  private static final String OTHER_DATABASE = "0A000";
   private static final String ABORTED_TRANSACTION = "25P02";
 
   /**
@@ -41,10 +45,30 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
 
   private static final String BEGIN_SQL = GUARD_SQL + "; " + START_SQL.formatted("?", "?", "?");
 
-  static final String HAS_WRITTEN_SQL =
-      "SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL AS has_written";
+  /** A write to a foreign table assigns no transaction id, but it locks that table. */
+  private static final String WRITE_CONDITION =
+      "pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
+          + " OR EXISTS (SELECT FROM pg_catalog.pg_foreign_table)"
+          + " AND EXISTS (SELECT FROM pg_catalog.pg_lock_status()"
+          + " WHERE pid = pg_catalog.pg_backend_pid() AND mode <> 'AccessShareLock'"
+          + " AND relation = ANY (ARRAY(SELECT ftrelid FROM pg_catalog.pg_foreign_table)))";
 
-  static final String READ_ONLY_END_SQL = "CLOSE quorate_guard; COMMIT";
+  static final String HAS_WRITTEN_SQL = "SELECT " + WRITE_CONDITION + " AS has_written";
+
+  private static final String READ_ONLY_END_SQL = "CLOSE quorate_guard; COMMIT";
+
+  /** Fails, and commits nothing, if the other process runs it after a write. */
+  static final String EXTERNAL_READ_ONLY_END_SQL =
+      "SELECT CAST(pg_catalog.concat('Quorate refuses readOnlyEndSql after a write') AS integer)"
+          + " FROM (SELECT WHERE "
+          + WRITE_CONDITION
+          + ") AS written; "
+          + READ_ONLY_END_SQL;
+
+  /** The transaction and each open subtransaction lock their ids, once they have any. */
+  private static final String ID_COUNT_SQL =
+      "SELECT pg_catalog.count(*) FROM pg_catalog.pg_lock_status()"
+          + " WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'transactionid'";
 
   private static final String PHASE_TWO_SETTINGS_SQL =
       """
@@ -58,6 +82,12 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   private final String ownerName;
   private final String witnessPrefix;
 
+  /**
+   * The branches that a rebind has left in the previous database of the same server. HikariCP
+   * closes a connection after their error, so only the repeated command can proceed.
+   */
+  private final Set<Long> idsInOtherDatabase = ConcurrentHashMap.newKeySet();
+
   /** {@code connection} has the role that is to own the prepared transactions. */
   PostgresqlPreparedDialect(Connection connection, CoreDialect core, GlobalIds ids)
       throws SQLException {
@@ -65,8 +95,9 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
     this.ids = ids;
     ownerName = Queries.queryString(connection, "SELECT current_user");
     // Only its owner can finish a transaction, and the application may have set another role.
+    // Deferred triggers run first, because they need the application's role.
     witnessPrefix =
-        "CLOSE quorate_guard; SET LOCAL ROLE %s; INSERT INTO %s VALUES ("
+        "CLOSE quorate_guard; SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL ROLE %s; INSERT INTO %s VALUES ("
             .formatted(core.quoteIdentifier(ownerName), WitnessTable.quoteName(core));
   }
 
@@ -138,7 +169,6 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
       return false;
     }
     Queries.executeSql(connection, READ_ONLY_END_SQL);
-    connection.setAutoCommit(true);
     return true;
   }
 
@@ -146,7 +176,6 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   public void prepareBranch(Connection connection, long transactionId, long branchId)
       throws SQLException {
     Queries.executeSql(connection, formatPrepareSql(transactionId, branchId));
-    connection.setAutoCommit(true);
   }
 
   String formatPrepareSql(long transactionId, long branchId) {
@@ -196,6 +225,90 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   }
 
   @Override
+  public boolean appliesReadOnlyHint(Connection connection) throws SQLException {
+    boolean wasReadOnly = connection.isReadOnly();
+    connection.setAutoCommit(false);
+    connection.setReadOnly(true);
+    String setting = Queries.queryString(connection, "SHOW transaction_read_only");
+    connection.rollback();
+    connection.setReadOnly(wasReadOnly);
+    connection.setAutoCommit(true);
+    return setting.equals("on");
+  }
+
+  @Override
+  public void setSessionReadOnly(Connection connection, boolean isReadOnly) throws SQLException {
+    if (isReadOnly && !DatabaseProduct.POSTGRESQL.getServerInspector().keepsServer(connection)) {
+      throw SqlStates.createRefusal(
+          "the driver's own API in autocommit mode without a declared scope, behind a pooler such as PgBouncer. Turn autocommit off, or use TransactionContext.runLocal");
+    }
+    Queries.executeSql(
+        connection, "SET default_transaction_read_only = " + (isReadOnly ? "on" : "DEFAULT"));
+  }
+
+  /** The end of a subtransaction restores its parent's access mode. */
+  @Override
+  public @Nullable Object runReadOnly(Connection connection, Target.Execution execution)
+      throws SQLException {
+    Queries.executeSql(connection, "SAVEPOINT quorate_read_only; SET TRANSACTION READ ONLY");
+    Object result = execution.runStatement();
+    Queries.executeSql(connection, "RELEASE quorate_read_only");
+    return result;
+  }
+
+  @Override
+  public void rollBackSqlTransaction(Connection connection) throws SQLException {
+    Queries.executeSql(connection, "ROLLBACK");
+  }
+
+  /** {@link Connection#getSchema} returns only the first entry of the search path. */
+  @Override
+  public SessionSettings.Reset saveSchema(Connection connection) throws SQLException {
+    String searchPath = Queries.queryString(connection, "SHOW search_path");
+    return () -> {
+      // pgJDBC discards its server-side statements when it sees such a SET.
+      try (PreparedStatement statement =
+          connection.prepareStatement(
+              "SET search_path = DEFAULT; SELECT pg_catalog.set_config('search_path', ?, false)")) {
+        statement.setString(1, searchPath);
+        statement.execute();
+      }
+    };
+  }
+
+  @Override
+  public StatementEffects scanSql(String sql) {
+    return StatementScanner.scanSql(sql, /* isPostgresql= */ true);
+  }
+
+  @Override
+  public boolean detectsWrites() {
+    return true;
+  }
+
+  @Override
+  public boolean mayHaveWritten(Connection connection, boolean hasSavepoint) {
+    try {
+      return Integer.parseInt(Queries.queryString(connection, ID_COUNT_SQL))
+          > (hasSavepoint ? 1 : 0);
+    } catch (SQLException aborted) {
+      return true;
+    }
+  }
+
+  @Override
+  public boolean protectsReads(int isolation) {
+    return isolation >= Connection.TRANSACTION_REPEATABLE_READ;
+  }
+
+  /** Returns whether a branch of the transaction is open or prepared, in autocommit mode. */
+  boolean hasBranch(Connection connection, long transactionId) throws SQLException {
+    String sql = "SELECT pg_catalog.pg_try_advisory_xact_lock(CAST(? AS bigint))";
+    String lockKey = Long.toString(computeLockKey(transactionId));
+    return !Queries.queryRows(connection, sql, row -> row.getBoolean(1), lockKey).get(0);
+  }
+
+  @Override
   public boolean abortsOnFailure() {
     return true;
   }
@@ -208,6 +321,10 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   @Override
   public boolean finishPrepared(Connection connection, long transactionId, boolean commits)
       throws SQLException {
+    if (idsInOtherDatabase.contains(transactionId)
+        && !listPrepared(connection).containsKey(transactionId)) {
+      return false;
+    }
     try {
       Queries.executeSql(
           connection,
@@ -216,6 +333,8 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
     } catch (SQLException failure) {
       if (UNDEFINED_OBJECT.equals(failure.getSQLState())) {
         return false;
+      } else if (OTHER_DATABASE.equals(failure.getSQLState())) {
+        idsInOtherDatabase.add(transactionId);
       }
       throw failure;
     }

@@ -40,6 +40,7 @@ public final class PreparedDatabase {
   final DatabaseGuard guard;
   final boolean isAutoCommitDefault;
   final boolean isReadOnlyDefault;
+  final boolean appliesReadOnlyHint;
   final int defaultIsolation;
 
   /** That of the latest server that the coordinator has accepted. */
@@ -56,6 +57,7 @@ public final class PreparedDatabase {
     dialect =
         PreparedDialect.createDialect(
             connection, core, GlobalIds.forResource(client.getClusterId(), name.value()));
+    appliesReadOnlyHint = dialect.appliesReadOnlyHint(connection);
     witnesses = new WitnessTable(core);
     resourceTable =
         new ResourceTable(core, ResourceTable.PREPARED_PREFIX + name, client.getClusterId());

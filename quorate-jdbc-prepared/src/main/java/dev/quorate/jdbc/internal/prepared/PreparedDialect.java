@@ -4,12 +4,14 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.SqlStates;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The two-phase commit of one database product, for one resource. Thread-safe. */
 interface PreparedDialect {
@@ -58,7 +60,7 @@ interface PreparedDialect {
    */
   void prepareBranch(Connection connection, long transactionId, long branchId) throws SQLException;
 
-  /** Rolls back an open branch, if any. Like the other two ends, it leaves autocommit mode on. */
+  /** Rolls back an open branch, if any, and turns autocommit mode on. */
   void rollBackBranch(Connection connection, long transactionId) throws SQLException;
 
   /**
@@ -80,6 +82,64 @@ interface PreparedDialect {
 
   /** Returns whether {@link #setWritesRefused} has no effect on a statement in autocommit mode. */
   boolean refusesWritesOnlyInTransaction();
+
+  /**
+   * Returns whether {@link #setWritesRefused} has an effect, which a driver's option can remove.
+   */
+  default boolean appliesReadOnlyHint(Connection connection) throws SQLException {
+    return true;
+  }
+
+  /** Makes the server refuse writes until the current transaction ends. */
+  default void makeTransactionReadOnly(Connection connection) throws SQLException {
+    Queries.executeSql(connection, "SET TRANSACTION READ ONLY");
+  }
+
+  /** Like {@link #setWritesRefused}, also for what bypasses the driver's statements. */
+  default void setSessionReadOnly(Connection connection, boolean isReadOnly) throws SQLException {
+    setWritesRefused(connection, isReadOnly);
+  }
+
+  /** Runs a statement of a branch, and makes the server refuse its writes if it can. */
+  default @Nullable Object runReadOnly(Connection connection, Target.Execution execution)
+      throws SQLException {
+    return execution.runStatement();
+  }
+
+  /** Rolls back a transaction that SQL may have begun, and restores autocommit mode. */
+  void rollBackSqlTransaction(Connection connection) throws SQLException;
+
+  /** Returns whether {@code failure} has ended a local transaction, so that the next one begins. */
+  default boolean hasRolledBack(Connection connection, SQLException failure) {
+    return false;
+  }
+
+  /** Returns what restores the schema that {@link Connection#setSchema} replaces. */
+  default SessionSettings.Reset saveSchema(Connection connection) throws SQLException {
+    String schema = connection.getSchema();
+    return () -> connection.setSchema(schema);
+  }
+
+  StatementEffects scanSql(String sql);
+
+  /** Returns whether {@link #mayHaveWritten} can return false. */
+  default boolean detectsWrites() {
+    return false;
+  }
+
+  /**
+   * Returns false if the branch has certainly neither written nor locked a row since the latest
+   * {@link #moveSavepoint}, or without {@code hasSavepoint} since its begin.
+   */
+  default boolean mayHaveWritten(Connection connection, boolean hasSavepoint) {
+    return true;
+  }
+
+  /**
+   * Returns whether a transaction at {@code isolation} cannot overwrite a row that changed since
+   * its query.
+   */
+  boolean protectsReads(int isolation);
 
   /** Returns whether a failed statement aborts its transaction. */
   boolean abortsOnFailure();

@@ -40,10 +40,9 @@ final class RecoveredBranches {
       if (transactionIds.isEmpty()) {
         return;
       } else if (System.nanoTime() - startNanos > MAX_WAIT_NANOS) {
-        throw BranchErrors.createRollback(
+        throw BranchErrors.createConflict(
             "%d transactions that were prepared before the server or this instance started await their phase two"
-                .formatted(transactionIds.size()),
-            null);
+                .formatted(transactionIds.size()));
       }
       try {
         Thread.sleep(POLL_INTERVAL_MS);

@@ -7,6 +7,7 @@ import dev.quorate.client.LockRequest;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.jdbc.internal.core.CoordinatorErrors;
 import dev.quorate.jdbc.internal.product.SqlStates;
 import dev.quorate.protocol.FormatVersions;
 import java.sql.SQLException;
@@ -46,7 +47,7 @@ final class Registration {
     try {
       branch = resource.handle().openBranch(context);
     } catch (QuorateException refusal) {
-      throw BranchErrors.createRollback(String.valueOf(refusal.getMessage()), refusal);
+      throw CoordinatorErrors.translateRefusal(refusal);
     }
     acceptance = branch.acquireAsync(NO_KEYS, resource.options().lockWaitTimeout());
   }
@@ -76,7 +77,9 @@ final class Registration {
       }
     } catch (ExecutionException failure) {
       Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-      throw BranchErrors.createRollback(String.valueOf(cause.getMessage()), cause);
+      throw cause instanceof QuorateException refusal
+          ? CoordinatorErrors.translateRefusal(refusal)
+          : BranchErrors.createRollback(String.valueOf(cause.getMessage()), cause);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw BranchErrors.createRollback("the thread was interrupted", interruption);

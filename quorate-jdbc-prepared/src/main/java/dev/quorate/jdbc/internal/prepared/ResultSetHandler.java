@@ -46,17 +46,23 @@ final class ResultSetHandler implements InvocationHandler {
       case "equals" -> self == call.arguments()[0];
       case "hashCode" -> System.identityHashCode(self);
       case "getStatement" -> statementProxy;
-      case "unwrap" ->
-          ((Class<?>) call.getArgument(0)).isInstance(self) ? self : call.invokeOn(rows);
+      case "unwrap" -> {
+        if (((Class<?>) call.getArgument(0)).isInstance(self)) {
+          yield self;
+        }
+        target.recordExposure(connection);
+        yield call.invokeOn(rows);
+      }
       case "insertRow", "updateRow", "deleteRow" ->
-          connection.executeStatement(target, null, () -> call.invokeOn(rows));
+          connection.executeStatement(
+              target, StatementEffects.WRITE, null, () -> call.invokeOn(rows));
       default -> wrapResult(connection, target, statementProxy, call.invokeOn(rows));
     };
   }
 
   /**
-   * Wraps {@code result} if it is a result set, as a cursor is. That of metadata has no {@code
-   * statementProxy}.
+   * Wraps {@code result} if it is a large object, or a result set, as a cursor is. That of metadata
+   * has no {@code statementProxy}.
    */
   static @Nullable Object wrapResult(
       LogicalConnection connection,
@@ -65,6 +71,6 @@ final class ResultSetHandler implements InvocationHandler {
       @Nullable Object result) {
     return result instanceof ResultSet rows
         ? new ResultSetHandler(connection, target, statementProxy, rows).createProxy()
-        : result;
+        : LargeObjectHandler.wrapValue(connection, target, result);
   }
 }

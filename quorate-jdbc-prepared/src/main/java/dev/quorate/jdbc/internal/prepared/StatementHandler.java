@@ -17,13 +17,16 @@ final class StatementHandler implements InvocationHandler {
   private final LogicalConnection connection;
   private final Target target;
   private final String preparedSql;
+  private final StatementEffects preparedEffects;
   private final Statement statement;
+  private StatementEffects batchEffects = StatementEffects.NONE;
 
   StatementHandler(
       LogicalConnection connection, Target target, String preparedSql, Statement statement) {
     this.connection = connection;
     this.target = target;
     this.preparedSql = preparedSql;
+    preparedEffects = connection.scanSql(preparedSql);
     this.statement = statement;
   }
 
@@ -45,15 +48,23 @@ final class StatementHandler implements InvocationHandler {
   private @Nullable Object invokeStatement(Object self, DriverCall call) throws SQLException {
     String name = call.method().getName();
     boolean isExecution = name.startsWith("execute");
-    if ((isExecution || name.equals("addBatch"))
-        && call.arguments().length > 0
-        && call.arguments()[0] instanceof String sql) {
-      TransactionStatements.checkStatement(target, sql);
-      connection.checkExecution(sql);
-    }
-    if (isExecution) {
-      connection.checkExecution(preparedSql);
-      return connection.executeStatement(target, statement, () -> call.invokeOn(statement));
+    if (isExecution || name.equals("addBatch")) {
+      String sql = preparedSql;
+      StatementEffects effects = preparedEffects;
+      if (call.arguments().length > 0 && call.arguments()[0] instanceof String text) {
+        TransactionStatements.checkStatement(target, text);
+        sql = text;
+        effects = connection.scanSql(text);
+      }
+      if (!isExecution) {
+        connection.checkExecution(target, sql);
+        batchEffects = batchEffects.combineWith(effects);
+        return call.invokeOn(statement);
+      } else if (name.endsWith("Batch")) {
+        effects = batchEffects;
+        batchEffects = StatementEffects.NONE;
+      }
+      return connection.executeSql(target, sql, effects, statement, () -> call.invokeOn(statement));
     }
     if (createsLargeObject(call)) {
       connection.beginUnlessAutoCommit(target);
@@ -63,7 +74,13 @@ final class StatementHandler implements InvocationHandler {
       case "hashCode" -> System.identityHashCode(self);
       case "getConnection" -> connection.getProxy();
       case "unwrap" ->
-          ((Class<?>) call.getArgument(0)).isInstance(self) ? self : call.invokeOn(statement);
+          ((Class<?>) call.getArgument(0)).isInstance(self)
+              ? self
+              : connection.exposeDriver(target, () -> call.invokeOn(statement));
+      case "clearBatch" -> {
+        batchEffects = StatementEffects.NONE;
+        yield call.invokeOn(statement);
+      }
       case "close" -> {
         closeStatement();
         yield null;

@@ -11,6 +11,25 @@ interface Target {
   @FunctionalInterface
   interface Execution {
     @Nullable Object runStatement() throws SQLException;
+
+    /**
+     * Runs as in pgJDBC's autocommit mode, which ignores the fetch size. With a cursor, the server
+     * would run {@code statement} only for the rows that are read.
+     */
+    default @Nullable Object runWithoutCursor(@Nullable Statement statement) throws SQLException {
+      int fetchSize = statement == null ? 0 : statement.getFetchSize();
+      if (statement == null || fetchSize == 0) {
+        return runStatement();
+      }
+      statement.setFetchSize(0);
+      try {
+        return runStatement();
+      } finally {
+        if (!statement.isClosed()) {
+          statement.setFetchSize(fetchSize);
+        }
+      }
+    }
   }
 
   /**
@@ -23,13 +42,26 @@ interface Target {
 
   /** Runs a statement in {@code transaction}, which begins with its first one. */
   @Nullable Object executeStatement(
-      LocalTransaction transaction, @Nullable Statement statement, Execution execution)
+      LocalTransaction transaction,
+      StatementEffects effects,
+      @Nullable Statement statement,
+      Execution execution)
       throws SQLException;
 
   void commitTransaction(LocalTransaction transaction) throws SQLException;
 
   void rollBackTransaction(LocalTransaction transaction) throws SQLException;
 
-  /** Precedes a rollback to one of the application's savepoints. */
-  default void checkSavepointRollback(LocalTransaction transaction) throws SQLException {}
+  /** Precedes a rollback to {@code savepoint}, which is the driver's object or a name. */
+  default void checkSavepointRollback(@Nullable LocalTransaction transaction, Object savepoint)
+      throws SQLException {}
+
+  /** Follows a rollback to one of the application's savepoints. */
+  default void recordSavepointRollback() {}
+
+  /** Notes that the user of {@code connection} has received one of the driver's own objects. */
+  default void recordExposure(LogicalConnection connection) {}
+
+  /** Returns false once it takes no more statements. */
+  boolean isOpen();
 }

@@ -29,12 +29,44 @@ final class TransactionStatements {
 
   private static final Pattern ROLLBACK_TO_SAVEPOINT =
       Pattern.compile(
-          "(ROLLBACK)\\s++(?:(?:WORK|TRANSACTION)\\s++)?TO\\b", Pattern.CASE_INSENSITIVE);
+          "ROLLBACK\\s++(?:(?:WORK|TRANSACTION)\\s++)?TO\\b\\s*+(?:SAVEPOINT\\s++)?[\"`]?([^\\s;\"`]*+)",
+          Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern SAVEPOINT =
+      Pattern.compile("SAVEPOINT\\s++[\"`]?([^\\s;\"`]++)", Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern BEGIN =
+      Pattern.compile(
+          "(BEGIN|START|XA|SET\\s[^;]{0,200}?\\bAUTOCOMMIT)\\b", Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern IMPLICIT_COMMIT =
+      Pattern.compile(
+          "((?:CREATE|DROP)(?!\\s++TEMPORARY)|ALTER|RENAME|TRUNCATE|LOCK|UNLOCK|GRANT|REVOKE"
+              + "|ANALYZE|OPTIMIZE|REPAIR|FLUSH|SET\\s[^;]{0,200}?\\bAUTOCOMMIT)\\b",
+          Pattern.CASE_INSENSITIVE);
 
   private TransactionStatements() {}
 
-  static boolean returnsToSavepoint(String sql) {
-    return findInScript(ROLLBACK_TO_SAVEPOINT, sql) != null;
+  /** Returns the lower-case name of the first savepoint that {@code sql} sets, or null. */
+  static @Nullable String findNewSavepoint(String sql) {
+    String name = findInScript(SAVEPOINT, sql);
+    return name == null ? null : name.toLowerCase(Locale.ROOT);
+  }
+
+  /** Like {@link #findNewSavepoint}, for one to which {@code sql} rolls back. */
+  static @Nullable String findRollbackSavepoint(String sql) {
+    String name = findInScript(ROLLBACK_TO_SAVEPOINT, sql);
+    return name == null ? null : name.toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns whether {@code sql} may leave a transaction open although autocommit is on. */
+  static boolean beginsTransaction(String sql) {
+    return findInScript(BEGIN, sql) != null;
+  }
+
+  /** Returns whether MySQL commits before it runs {@code sql}. */
+  static boolean commitsImplicitly(String sql) {
+    return findKeyword(IMPLICIT_COMMIT, sql, 0) != null;
   }
 
   /** Returns whether {@code sql} may end a transaction, or set or return to a savepoint. */

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.proxy;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.core.WriteScopes;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;

@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.capture.Plan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.catalog.CallInspector;
 import dev.quorate.jdbc.internal.catalog.UsedNames;
+import dev.quorate.jdbc.internal.core.WriteScopes;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Session;

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.proxy;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.core.OutboxDatabase;
+import dev.quorate.jdbc.internal.core.WriteScopes;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;

@@ -19,8 +19,7 @@ public final class SqlErrors {
   /** Reports a rollback after which a retry may succeed, with SQLSTATE 40001. */
   public static SQLTransactionRollbackException createSerializationFailure(
       String reason, @Nullable Throwable cause) {
-    return new SQLTransactionRollbackException(
-        "The transaction was rolled back and may be retried: " + reason, "40001", cause);
+    return SqlStates.createSerializationFailure(reason, cause);
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadValidator;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.core.CoordinatorErrors;
 import dev.quorate.jdbc.internal.product.TableName;
 import java.sql.SQLException;
 import java.util.List;

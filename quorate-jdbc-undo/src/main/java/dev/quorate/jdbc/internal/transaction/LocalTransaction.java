@@ -4,6 +4,7 @@ import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.core.CoordinatorErrors;
 import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.session.ReplanException;

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.transaction;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.core.CoordinatorErrors;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import java.sql.SQLException;

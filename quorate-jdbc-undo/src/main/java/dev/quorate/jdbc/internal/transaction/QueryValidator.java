@@ -11,6 +11,7 @@ import dev.quorate.client.ReadStatus;
 import dev.quorate.client.Resource;
 import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.jdbc.internal.core.CatalogReader;
+import dev.quorate.jdbc.internal.core.CoordinatorErrors;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.PoolServers.Routing;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.testdatabases.DatabaseProduct;
 import dev.quorate.testdatabases.DatabaseServer;
 import java.sql.Connection;
@@ -15,6 +16,8 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -86,6 +89,75 @@ class MysqlPreparedTest {
       assertThat(Queries.queryStrings(connection, "SELECT quantity FROM stock ORDER BY id"))
           .containsExactly("0", "19");
     }
+  }
+
+  @Test
+  void startingInstanceAnswersQueriesBesideUndecidedBranch() throws Exception {
+    String query = "SELECT quantity FROM stock WHERE id = 2";
+    try (PreparedInstance first = new PreparedInstance(url, name)) {
+      GlobalTransaction holder = first.beginTransaction();
+      first.serveCall(holder, "UPDATE stock SET quantity = 0 WHERE id = 1");
+      try (PreparedInstance second = new PreparedInstance(url, name);
+          TransactionContext.Scope ignored = TransactionContext.openLocalScope();
+          Connection connection = second.dataSource.getConnection()) {
+        assertThat(Queries.queryString(connection, query)).isEqualTo("20");
+        GlobalTransaction reader = second.beginTransaction();
+        second.serveCall(reader, query);
+        reader.commit();
+        holder.commit();
+      }
+    }
+  }
+
+  @Test
+  void rollbackLeavesNoChainedTransaction() throws Exception {
+    String chainUrl = url + "&sessionVariables=completion_type=1";
+    try (PreparedInstance instance = new PreparedInstance(chainUrl, name)) {
+      GlobalTransaction transaction = instance.beginTransaction();
+      assertThatThrownBy(
+              () -> instance.execute(transaction.getContext(), "INSERT INTO stock VALUES (1, 0)"))
+          .isInstanceOf(SQLException.class);
+      transaction.rollback();
+      try (Connection connection = instance.dataSource.getConnection()) {
+        TransactionContext.runLocal(() -> Queries.executeSql(connection, "DELETE FROM stock"));
+      }
+      try (Connection connection = DriverManager.getConnection(url)) {
+        assertThat(Queries.queryStrings(connection, "SELECT id FROM stock")).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void eventEndsWithTransactionThatServerHasRolledBack() throws Exception {
+    List<String> topics = new CopyOnWriteArrayList<>();
+    try (PreparedInstance instance = new PreparedInstance(url, name);
+        Outbox outbox = Outbox.open(instance.dataSource);
+        TransactionContext.Scope ignored = TransactionContext.openLocalScope();
+        Connection connection = instance.dataSource.getConnection();
+        Connection other = DriverManager.getConnection(url)) {
+      outbox.addListener("mail", event -> topics.add(event.topic()));
+      other.setAutoCommit(false);
+      // InnoDB rolls back the smaller transaction.
+      Queries.executeSql(other, "INSERT INTO stock VALUES (3, 0), (4, 0), (5, 0), (6, 0), (7, 0)");
+      Queries.executeSql(other, "UPDATE stock SET quantity = 0 WHERE id = 2");
+      connection.setAutoCommit(false);
+      Queries.executeSql(connection, "UPDATE stock SET quantity = 0 WHERE id = 1");
+      outbox.publishEvent(connection, "mail", "rolled-back", "key", new byte[1]);
+      assertThatThrownBy(() -> Queries.executeSql(connection, "CREATE TABLE other (id INT)"))
+          .hasMessageContaining("commits implicitly");
+      FutureTask<List<String>> waiter =
+          new FutureTask<>(
+              () -> Queries.queryStrings(other, "SELECT id FROM stock WHERE id = 1 FOR UPDATE"));
+      new Thread(waiter).start();
+      assertThatThrownBy(() -> Queries.executeSql(connection, "DELETE FROM stock WHERE id = 2"))
+          .hasMessageContaining("Deadlock");
+      waiter.get();
+      other.rollback();
+      outbox.publishEvent(connection, "mail", "committed", "key", new byte[1]);
+      connection.commit();
+      createWait().until(() -> topics.contains("committed"));
+    }
+    assertThat(topics).containsExactly("committed");
   }
 
   @Test

@@ -8,24 +8,30 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.prepared.ExternalBranch;
+import dev.quorate.jdbc.internal.prepared.PreparedResource;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.prepared.PreparedDataSource;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.servers.TestCluster;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.testdatabases.DatabaseProduct;
 import dev.quorate.testdatabases.DatabaseServer;
 import java.io.StringReader;
 import java.nio.file.Path;
+import java.sql.Blob;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -182,8 +188,13 @@ class PostgresqlPreparedTest {
       }
       CopyManager copier = connection.unwrap(PgConnection.class).getCopyAPI();
       connection.commit();
+      Savepoint savepoint = isGlobal ? connection.setSavepoint() : null;
       copier.copyIn("COPY stock FROM STDIN", new StringReader("3\t0"));
-      connection.rollback();
+      if (isGlobal) {
+        connection.rollback(savepoint);
+      } else {
+        connection.rollback();
+      }
       copier.copyIn("COPY stock FROM STDIN", new StringReader("4\t0"));
       connection.commit();
       connection.setAutoCommit(true);
@@ -208,8 +219,139 @@ class PostgresqlPreparedTest {
               .isInstanceOf(SQLException.class);
           assertThatThrownBy(connection::commit).hasMessageContaining("aborted");
         });
+    assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    assertThat(readQuantity()).isEqualTo("10");
+  }
+
+  @Test
+  void localRollbackOfCopyRollsBack() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          CopyManager copier = connection.unwrap(PgConnection.class).getCopyAPI();
+          connection.commit();
+          copier.copyIn("COPY stock FROM STDIN", new StringReader("3\t0"));
+          connection.rollback();
+        });
+    assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void copyNeedsDeclaredScope(boolean isAutoCommit) throws Exception {
+    try (Connection connection = instance.dataSource.getConnection()) {
+      connection.setAutoCommit(isAutoCommit);
+      CopyManager copier = connection.unwrap(PgConnection.class).getCopyAPI();
+      assertThatThrownBy(() -> copier.copyIn("COPY stock FROM STDIN", new StringReader("3\t0")))
+          .hasMessageContaining("read-only transaction");
+    }
+    try (Connection connection = instance.dataSource.getConnection()) {
+      TransactionContext.runLocal(() -> Queries.executeSql(connection, DEBIT_SQL));
+    }
+    assertThat(queryStrings("SELECT quantity FROM stock ORDER BY id")).containsExactly("9", "20");
+  }
+
+  @Test
+  void largeObjectEndsWithItsBranch() throws Exception {
+    execute("CREATE TABLE picture AS SELECT lo_from_bytea(0, 'abc') AS content");
+    GlobalTransaction transaction = instance.beginTransaction();
+    List<Blob> blobs = new ArrayList<>();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          blobs.addAll(Queries.queryRows(connection, "TABLE picture", row -> row.getBlob(1)));
+          blobs.get(0).setBytes(1, new byte[] {7});
+          connection.commit();
+        });
     transaction.commit();
-    assertThat(readQuantity()).isEqualTo("9");
+    assertThatThrownBy(() -> blobs.get(0).setBytes(1, new byte[] {8}))
+        .hasMessageContaining("has ended");
+    assertThat(queryStrings("SELECT lo_get(content) FROM picture")).containsExactly("\\x076263");
+  }
+
+  @Test
+  void strictModeDoesNotNeedDriversHint() throws Exception {
+    instance.close();
+    instance = new PreparedInstance(url + "&readOnlyMode=ignore", name);
+    execute("CREATE FUNCTION debit() RETURNS void LANGUAGE sql AS '" + DEBIT_SQL + "'");
+    try (Connection connection = instance.dataSource.getConnection()) {
+      assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT debit()"))
+          .hasMessageContaining("without a declared scope");
+    }
+    assertThat(readQuantity()).isEqualTo("10");
+  }
+
+  @Test
+  void queryThatWritesForeignTableIsNotCommitted() throws Exception {
+    execute(
+        """
+        CREATE EXTENSION postgres_fdw; CREATE TABLE entry (id INT);
+        CREATE SERVER archive FOREIGN DATA WRAPPER postgres_fdw
+          OPTIONS (host '127.0.0.1', port '%d', dbname '%s');
+        CREATE USER MAPPING FOR PUBLIC SERVER archive OPTIONS (user '%s', password '%s');
+        CREATE FOREIGN TABLE remote_entry (id INT) SERVER archive OPTIONS (table_name 'entry');
+        CREATE FUNCTION add_entry() RETURNS void LANGUAGE sql AS 'INSERT INTO remote_entry VALUES (1)'
+        """
+            .formatted(
+                server.getPort(),
+                name,
+                url.replaceFirst(".*user=(\\w+).*", "$1"),
+                url.replaceFirst(".*password=(\\w+).*", "$1")));
+    GlobalTransaction reader = instance.beginTransaction();
+    instance.serveCall(reader, "SELECT * FROM remote_entry");
+    reader.commit();
+    GlobalTransaction writer = instance.beginTransaction();
+    instance.serveCall(writer, "SELECT add_entry()");
+    assertThatThrownBy(writer::commit).isInstanceOf(TransactionRolledBackException.class);
+    assertThat(queryStrings("SELECT id FROM entry")).isEmpty();
+  }
+
+  @Test
+  void deferredTriggerRunsWithRoleOfItsStatement() throws Exception {
+    execute(
+        """
+        CREATE ROLE merchant; CREATE TABLE audit (role_name TEXT); GRANT ALL ON stock, audit TO merchant;
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO audit VALUES (current_user); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER audit AFTER UPDATE ON stock INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION audit()
+        """);
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.serveCall(transaction, "SET LOCAL ROLE merchant", DEBIT_SQL);
+    transaction.commit();
+    assertThat(queryStrings("SELECT role_name FROM audit")).containsExactly("merchant");
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = ExternalBranch.Result.class,
+      names = {"READ_ONLY", "FAILED"})
+  void preparedBranchOfOtherProcessIsRolledBackAfterWrongReport(ExternalBranch.Result result)
+      throws Exception {
+    instance.dataSource.close();
+    GlobalTransaction transaction = instance.beginTransaction();
+    try (PreparedResource resource =
+            PreparedResource.openResource(
+                instance.client,
+                new ResourceName(name),
+                instance.pool,
+                DataSourceOptions.DEFAULTS);
+        OutgoingCall call = transaction.getContext().beginCall()) {
+      ExternalBranch branch =
+          ExternalBranch.beginBranch(
+              resource, TransactionContext.fromHeader(call.getHeaderValue()), () -> {});
+      String writeSql = branch.getScripts().beginSql() + "; " + DEBIT_SQL + "; ";
+      assertThatThrownBy(() -> execute(writeSql + branch.getScripts().readOnlyEndSql()))
+          .hasMessageContaining("refuses readOnlyEndSql");
+      execute(writeSql + branch.getScripts().prepareSql());
+      assertThat(branch.endBranch(result)).isEqualTo("failed");
+      transaction.rollback();
+      waitUntilSettled();
+    }
+    assertThat(readQuantity()).isEqualTo("10");
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
@@ -13,6 +14,7 @@ import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.outbox.Outbox;
@@ -29,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -201,10 +204,11 @@ class PreparedBranchTest extends PreparedEngineTest {
             connection -> {
               outbox.publishEvent(connection, "mail", "first-" + commits, "key", new byte[1]);
               connection.setAutoCommit(false);
+              Savepoint start = connection.setSavepoint();
               outbox.publishEvent(connection, "mail", "rolled-back", "key", new byte[1]);
               assertThatThrownBy(() -> Queries.executeSql(connection, "SAVEPOINT other"))
                   .hasMessageContaining("has published an event");
-              connection.rollback();
+              connection.rollback(start);
               outbox.publishEvent(connection, "mail", "second-" + commits, "key", new byte[1]);
               Savepoint savepoint = connection.setSavepoint();
               outbox.publishEvent(connection, "mail", "after-savepoint", "key", new byte[1]);
@@ -227,14 +231,15 @@ class PreparedBranchTest extends PreparedEngineTest {
   }
 
   @Test
-  void localRollbackKeepsOtherLocalTransactions() throws Exception {
+  void rollbackOfLockingReadKeepsOtherLocalTransactions() throws Exception {
+    String lockSql = "SELECT * FROM stock WHERE id = 2 FOR UPDATE";
     GlobalTransaction transaction = instance.beginTransaction();
     instance.runBound(
         transaction.getContext(),
         connection -> {
           connection.setAutoCommit(false);
           for (int index = 0; index < 2; index++) {
-            Queries.executeSql(connection, OTHER_DEBIT_SQL);
+            Queries.executeSql(connection, lockSql);
             connection.rollback();
             Queries.executeSql(connection, DEBIT_SQL);
             Savepoint savepoint = connection.setSavepoint();
@@ -242,54 +247,175 @@ class PreparedBranchTest extends PreparedEngineTest {
             connection.rollback(savepoint);
             connection.commit();
           }
-          Queries.executeSql(connection, OTHER_DEBIT_SQL); // The close rolls it back.
+          Queries.executeSql(connection, lockSql); // The close rolls it back.
         });
     transaction.commit();
     assertThat(readQuantities()).containsExactly("8", "20");
   }
 
-  @Test
-  void failedAutocommitStatementHasNoEffect() throws Exception {
+  /** Only PostgreSQL can tell that a function has not written. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rollbackAfterUnknownFunctionRollsBackUnlessItHasOnlyRead(boolean writes) throws Exception {
+    createFunction(writes ? OTHER_DEBIT_SQL + ";" : "");
     GlobalTransaction transaction = instance.beginTransaction();
-    for (int index = 0; index < 2; index++) {
-      assertThatThrownBy(
-              () ->
-                  instance.execute(
-                      transaction.getContext(), "INSERT INTO stock VALUES (3, 0), (1, 0)"))
-          .matches(WrappedDatabase::isConstraintViolation);
-      instance.execute(transaction.getContext(), DEBIT_SQL);
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          Queries.executeSql(connection, DEBIT_SQL);
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, "SELECT run_task()");
+          connection.rollback();
+        });
+    if (writes || engine.isMysql()) {
+      assertRollsBack(transaction);
+    } else {
+      transaction.commit();
+      assertThat(readQuantities()).containsExactly("9", "20");
     }
-    transaction.commit();
-    assertThat(readQuantities()).containsExactly("8", "20");
   }
 
   @Test
-  void rollbackAroundOtherConnectionsWorkFailsTransaction() throws Exception {
+  void functionCannotWriteInReadOnlyTransaction() throws Exception {
+    assumeTrue(!engine.isMysql());
+    createFunction(OTHER_DEBIT_SQL + ";");
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          connection.setReadOnly(true);
+          assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT run_task()"))
+              .hasMessageContaining("read-only transaction");
+          connection.rollback();
+          Queries.executeSql(connection, "SELECT cbrt(8)");
+          connection.commit();
+          connection.setReadOnly(false);
+          Queries.executeSql(connection, DEBIT_SQL);
+          connection.commit();
+        });
+    transaction.commit();
+    assertThat(readQuantities()).containsExactly("9", "20");
+  }
+
+  private void createFunction(String statements) throws SQLException {
+    database.execute(
+        chooseSql(
+                "CREATE FUNCTION run_task() RETURNS INT LANGUAGE plpgsql AS 'BEGIN %s RETURN 1; END'",
+                "CREATE FUNCTION run_task() RETURNS INT BEGIN %s RETURN 1; END")
+            .formatted(statements));
+  }
+
+  @Test
+  void secondLocalTransactionOfSameThreadIsRefused() throws Exception {
     GlobalTransaction transaction = instance.beginTransaction();
     instance.runBound(
         transaction.getContext(),
         outer -> {
           outer.setAutoCommit(false);
           Queries.executeSql(outer, DEBIT_SQL);
-          instance.execute(transaction.getContext(), OTHER_DEBIT_SQL);
-          outer.rollback();
+          assertThatThrownBy(() -> instance.execute(transaction.getContext(), OTHER_DEBIT_SQL))
+              .hasMessageContaining("a second local transaction");
         });
     assertRollsBack(transaction);
   }
 
   @Test
-  void savepointRollbackAsSqlAroundOtherConnectionsWorkFailsTransaction() throws Exception {
+  void waitForOtherLocalTransactionTimesOut() throws Exception {
+    instance.close();
+    instance =
+        new PreparedInstance(
+            database.getUrl(),
+            database.getName(),
+            DataSourceOptions.builder().setLockWaitTimeout(Duration.ofMillis(100)).build());
     GlobalTransaction transaction = instance.beginTransaction();
     instance.runBound(
         transaction.getContext(),
         outer -> {
           outer.setAutoCommit(false);
-          for (String sql : List.of("SAVEPOINT nested", DEBIT_SQL, "ROLLBACK TO nested")) {
-            Queries.executeSql(outer, sql);
+          Queries.executeSql(outer, DEBIT_SQL);
+          FutureTask<Throwable> task =
+              new FutureTask<>(
+                  () ->
+                      catchThrowable(
+                          () -> instance.execute(transaction.getContext(), OTHER_DEBIT_SQL)));
+          new Thread(task).start();
+          assertThat(task.get()).hasMessageContaining("has stayed open");
+        });
+    assertRollsBack(transaction);
+  }
+
+  @Test
+  void generatedKeyOfOtherConnectionIsNotReturned() throws Exception {
+    database.execute("CREATE TABLE line (id SERIAL, name TEXT)");
+    String insertSql = "INSERT INTO line (name) VALUES ('item')";
+    String keySql = chooseSql("SELECT lastval()", "SELECT LAST_INSERT_ID()");
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          Queries.executeSql(connection, insertSql);
+          assertThat(Queries.queryString(connection, keySql)).isEqualTo("1");
+          instance.execute(transaction.getContext(), insertSql);
+          assertThatThrownBy(() -> Queries.queryString(connection, keySql))
+              .hasMessageContaining("after another connection has used");
+        });
+    assertRollsBack(transaction);
+  }
+
+  @Test
+  void failedBranchLeavesNoLockInItsSession() throws Exception {
+    String lockSql =
+        chooseSql("SELECT pg_try_advisory_lock(4711)::int", "SELECT GET_LOCK('prepared', 0)");
+    GlobalTransaction transaction = instance.beginTransaction();
+    assertThatThrownBy(
+            () ->
+                instance.execute(
+                    transaction.getContext(), lockSql, "INSERT INTO stock VALUES (1, 0)"))
+        .matches(WrappedDatabase::isConstraintViolation);
+    assertRollsBack(transaction);
+    createWait().until(() -> database.queryRows(lockSql), List.of("1")::equals);
+  }
+
+  @Test
+  void driverConnectionEndsWithFailedBranch() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          Connection driverConnection = connection.unwrap(database.getConnection().getClass());
+          Queries.executeSql(driverConnection, DEBIT_SQL);
+          transaction.rollback();
+          createWait().until(() -> instance.pool.getHikariPoolMXBean().getActiveConnections() == 1);
+          assertThatThrownBy(() -> Queries.executeSql(driverConnection, OTHER_DEBIT_SQL))
+              .isInstanceOf(SQLException.class);
+        });
+    assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id FOR UPDATE"))
+        .containsExactly("10", "20");
+  }
+
+  @Test
+  void localCommitsAreCountedForSavepointsOfOtherDatabases() throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.execute(transaction.getContext(), "SELECT * FROM stock", DEBIT_SQL);
+      assertThat(OpenBranches.countLocalCommits(transaction.getContext())).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void rollbackToSavepointOfEndedLocalTransactionFailsTransaction() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          for (String sql :
+              List.of("SAVEPOINT nested", DEBIT_SQL, "ROLLBACK TO nested", OTHER_DEBIT_SQL)) {
+            Queries.executeSql(connection, sql);
           }
-          instance.execute(transaction.getContext(), OTHER_DEBIT_SQL);
-          var unused = catchThrowable(() -> Queries.executeSql(outer, "ROLLBACK TO nested"));
-          unused = catchThrowable(outer::commit);
+          connection.commit();
+          var unused = catchThrowable(() -> Queries.executeSql(connection, "ROLLBACK TO nested"));
+          unused = catchThrowable(connection::commit);
         });
     assertRollsBack(transaction);
     assertThat(transaction.getContext().getRollbackReason()).contains("refused");
@@ -348,8 +474,7 @@ class PreparedBranchTest extends PreparedEngineTest {
           rows.updateRow();
           connection.rollback();
         });
-    transaction.commit();
-    assertThat(readQuantities()).containsExactly("1", "20");
+    assertRollsBack(transaction);
   }
 
   @Test

@@ -42,6 +42,8 @@ final class PreparedInstance implements AutoCloseable {
   /** Gets the SQL of each prepared statement, on the thread that creates it. */
   volatile Consumer<String> preparationListener = sql -> {};
 
+  volatile PhaseTwoBatch lastBatchWithCommit;
+
   private volatile PhaseTwoHandler handler;
   private CompletableFuture<Void> deliveryGate = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> lastDelivery = deliveryGate;
@@ -128,6 +130,9 @@ final class PreparedInstance implements AutoCloseable {
   }
 
   private synchronized CompletableFuture<PhaseTwoReport> receiveBatch(PhaseTwoBatch batch) {
+    if (!batch.confirms().isEmpty()) {
+      lastBatchWithCommit = batch;
+    }
     CompletableFuture<PhaseTwoReport> delivery =
         deliveryGate
             .thenCompose(open -> handler.applyBatch(batch))

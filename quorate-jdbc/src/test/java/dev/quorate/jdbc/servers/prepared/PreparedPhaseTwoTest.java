@@ -181,6 +181,18 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
   }
 
   @Test
+  void repeatedBatchReportsNoLossAfterWitnessIsDeleted() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.serveCall(transaction, DEBIT_SQL);
+    transaction.commit();
+    waitUntilRowsAreDeleted();
+    CompletableFuture<Void> deliveries = instance.holdDeliveries();
+    PhaseTwoReport report = instance.applyBatch(instance.lastBatchWithCommit);
+    deliveries.complete(null);
+    assertThat(((PhaseTwoReport.Applied) report).conflicts()).isEmpty();
+  }
+
+  @Test
   void batchOfEarlierTermIsRefused() throws Exception {
     GlobalTransaction transaction = instance.beginTransaction();
     instance.serveCall(transaction, DEBIT_SQL);

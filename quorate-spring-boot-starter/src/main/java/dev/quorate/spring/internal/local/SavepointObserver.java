@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.spring.LocalSynchronization;
 import dev.quorate.spring.internal.context.PendingWork;
 import java.util.IdentityHashMap;
@@ -35,6 +36,7 @@ final class SavepointObserver implements LocalSynchronization {
 
   private int countEffects() {
     return PendingWork.countBegunWork(context)
-        + CallReceipts.forContext(context).countPreparedBranches();
+        + CallReceipts.forContext(context).countPreparedBranches()
+        + OpenBranches.countLocalCommits(context);
   }
 }

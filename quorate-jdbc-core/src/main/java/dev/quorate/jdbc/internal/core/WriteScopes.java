@@ -1,17 +1,17 @@
-package dev.quorate.jdbc.internal.proxy;
+package dev.quorate.jdbc.internal.core;
 
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.client.internal.participant.IndependentWork;
-import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.product.SqlStates;
 import java.sql.SQLException;
 import java.util.function.Supplier;
 
 /**
  * Refuses a write that may have lost its global transaction. See journal/decisions/jdbc/scopes.md.
  */
-final class WriteScopes {
+public final class WriteScopes {
   private WriteScopes() {}
 
   /**
@@ -19,7 +19,8 @@ final class WriteScopes {
    *
    * @param description tells the user which write is refused
    */
-  static void checkLocalWrite(boolean isStrict, Supplier<String> description) throws SQLException {
+  public static void checkLocalWrite(boolean isStrict, Supplier<String> description)
+      throws SQLException {
     if (!TransactionContext.isInLocalScope()) {
       checkUndeclaredWrite(isStrict, description);
     }
@@ -27,7 +28,7 @@ final class WriteScopes {
   }
 
   /** Precedes a permitted write or event on a thread without a global transaction. */
-  static void prepareIndependentWrite() throws SQLException {
+  public static void prepareIndependentWrite() throws SQLException {
     try {
       HeaderVerification.verifyBoundHeaders();
     } catch (QuorateException refusal) {
@@ -42,7 +43,7 @@ final class WriteScopes {
       throws SQLException {
     checkFrameworkThread();
     if (isStrict) {
-      throw SqlErrors.createRefusal(
+      throw SqlStates.createRefusal(
           "a write without a declared scope, in strict mode ("
               + description.get()
               + "). If it belongs to a global transaction, its thread or request has lost that transaction: submit the task through TransactionContext.wrapExecutor, or pass on the "
@@ -55,11 +56,11 @@ final class WriteScopes {
   private static void checkFrameworkThread() throws SQLException {
     if (!TransactionContext.hasBinding()
         && Thread.currentThread().getName().startsWith("ShardingSphere-")) {
-      throw SqlErrors.createRefusal(
+      throw SqlStates.createRefusal(
           "a write without a declared scope on a thread of ShardingSphere. Propagation to its executor needs transmittable-thread-local 2.14 in Quorate's class loader. See docs/guides/scopes.md");
     }
     if (TransactionContext.isInUnscopedCoroutine()) {
-      throw SqlErrors.createRefusal(
+      throw SqlStates.createRefusal(
           "a write without a declared scope in a Kotlin coroutine. Add TransactionCoroutineContext.captureScope() to the coroutine's context. If the write should commit by itself, use @LocalWrites or TransactionContext.runLocal. See docs/guides/scopes.md");
     }
   }

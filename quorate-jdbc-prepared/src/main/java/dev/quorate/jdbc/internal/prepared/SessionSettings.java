@@ -1,0 +1,90 @@
+package dev.quorate.jdbc.internal.prepared;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Gives a borrowed connection the schema, catalog and other settings of the logical connection that
+ * uses it, and finally those that it had in its pool.
+ */
+final class SessionSettings {
+  /** Restores one setting to its value in the pool. */
+  @FunctionalInterface
+  interface Reset {
+    void resetSetting() throws SQLException;
+  }
+
+  private final Connection connection;
+  private final PreparedDialect dialect;
+  private final Map<String, Reset> resetsBySetter = new HashMap<>();
+
+  /** The latest {@link DriverCall} or {@link Reset}. It is absent if the value is unknown. */
+  private final Map<String, Object> appliedBySetter = new HashMap<>();
+
+  SessionSettings(Connection connection, PreparedDialect dialect) {
+    this.connection = connection;
+    this.dialect = dialect;
+  }
+
+  /**
+   * Runs each call of {@code callsBySetter} once, and resets the other settings. A call with the
+   * arguments of its predecessor runs too, because SQL may have changed the setting in between.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void applySettings(Map<String, DriverCall> callsBySetter) throws SQLException {
+    for (Map.Entry<String, DriverCall> entry : callsBySetter.entrySet()) {
+      String setter = entry.getKey();
+      if (appliedBySetter.get(setter) != entry.getValue()) {
+        if (!resetsBySetter.containsKey(setter)) {
+          resetsBySetter.put(setter, saveSetting(setter));
+        }
+        entry.getValue().invokeOn(connection);
+        appliedBySetter.put(setter, entry.getValue());
+      }
+    }
+    for (Map.Entry<String, Reset> entry : resetsBySetter.entrySet()) {
+      String setter = entry.getKey();
+      if (!callsBySetter.containsKey(setter) && appliedBySetter.get(setter) != entry.getValue()) {
+        entry.getValue().resetSetting();
+        appliedBySetter.put(setter, entry.getValue());
+      }
+    }
+  }
+
+  /** Follows a rollback, which on PostgreSQL also reverts a change of the schema. */
+  void recordRollback() {
+    appliedBySetter.remove("setSchema");
+  }
+
+  /** The connection is in autocommit mode. */
+  void restoreSettings() throws SQLException {
+    appliedBySetter.clear();
+    applySettings(Map.of());
+  }
+
+  private Reset saveSetting(String setter) throws SQLException {
+    switch (setter) {
+      case "setSchema" -> {
+        return dialect.saveSchema(connection);
+      }
+      case "setCatalog" -> {
+        String catalog = connection.getCatalog();
+        return () -> connection.setCatalog(catalog);
+      }
+      case "setHoldability" -> {
+        int holdability = connection.getHoldability();
+        return () -> connection.setHoldability(holdability);
+      }
+      case "setNetworkTimeout" -> {
+        int timeoutMs = connection.getNetworkTimeout();
+        return () -> connection.setNetworkTimeout(Runnable::run, timeoutMs);
+      }
+      default -> {
+        Map<String, Class<?>> typeMap = connection.getTypeMap();
+        return () -> connection.setTypeMap(typeMap);
+      }
+    }
+  }
+}
