@@ -1,6 +1,7 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { QuorateError } from "./errors.js";
 import type { Gateway } from "./gateway.js";
+import { guardPool } from "./pools.js";
 import { type PostgresPool, PreparedBranch } from "./prepared.js";
 import { listStatements } from "./statements.js";
 import type { OpenBranch, TransactionContext } from "./transaction.js";
@@ -34,6 +35,7 @@ export function createDatabase<Pool extends PostgresPool>(
   gateway: Gateway,
   findContext: () => TransactionContext | undefined,
 ): Database<Pool> {
+  const branchPool = guardPool(pool, findContext);
   const localScopes = new AsyncLocalStorage<boolean>();
   const checkLocalScope = () => {
     if (localScopes.getStore() !== true) {
@@ -44,11 +46,12 @@ export function createDatabase<Pool extends PostgresPool>(
     }
   };
   const getSession = (context: TransactionContext): BranchSession => {
+    context.recordWork();
     const known = context.branches.get(pool);
     const session =
       known instanceof BranchSession
         ? known
-        : new BranchSession(context, new PreparedBranch(context, pool, gateway));
+        : new BranchSession(context, new PreparedBranch(context, branchPool, gateway));
     context.branches.set(pool, session);
     return session;
   };

@@ -40,7 +40,11 @@ export function verifyTarget(request: IncomingMessage & { originalUrl?: string }
 }
 
 /** Adds the receipt of `context` to `response` when that ends. */
-export function attachReceipt(context: TransactionContext, response: ServerResponse): void {
+export function attachReceipt(
+  context: TransactionContext,
+  response: ServerResponse,
+  findContext: () => TransactionContext | undefined,
+): void {
   response.once("close", () => {
     // Without a receipt the caller cannot commit, so the branches need not keep their locks.
     if (!response.writableEnded) {
@@ -49,6 +53,12 @@ export function attachReceipt(context: TransactionContext, response: ServerRespo
     }
   });
   deferResponse(response, () => {
+    const current = findContext();
+    if (current !== context && current?.hasWorkedSinceStartOf(context) === true) {
+      const reason = "a request's callback ran in the transaction of another request";
+      context.markRollbackOnly(reason);
+      current.markRollbackOnly(reason);
+    }
     // A framework may report an exception as 4xx, after a part of the handler's work.
     const hasFailed =
       isFailureStatus(response.statusCode) ||

@@ -156,7 +156,7 @@ export class Quorate {
       }
       void this.#joinTransaction(request, header).then(
         (context) => {
-          attachReceipt(context, response);
+          attachReceipt(context, response, () => this.#contexts.getStore());
           // The socket emits the body's events, so their listeners would lose the transaction.
           const emitEvent = request.emit.bind(request);
           request.emit = (name: string | symbol, ...values: unknown[]) =>

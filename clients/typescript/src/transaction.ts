@@ -50,6 +50,9 @@ export class TransactionContext implements Transaction {
   /** Each name follows a semicolon. The commit waits until these resources have applied it. */
   #preparedResources = "";
   #isClosed = false;
+  readonly #startMs = performance.now();
+  /** The time of its latest query or call. */
+  #lastWorkMs = -Infinity;
 
   /** `requestRollback` gets the failures that follow `close`. */
   constructor(
@@ -91,6 +94,7 @@ export class TransactionContext implements Transaction {
         `This service's part in transaction ${this.id} has ended. Await each call before the response or the commit`,
       );
     }
+    this.recordWork();
     // The id 0 means no call.
     const callId = formatNumber(randomBytes(8).readBigUInt64BE() | 1n);
     const call: (typeof this.calls)[number] = { header: this.formatHeader(callId), receipt: null };
@@ -118,6 +122,20 @@ export class TransactionContext implements Transaction {
 
   getRollbackReason(): string | undefined {
     return this.#rollbackReason;
+  }
+
+  isClosed(): boolean {
+    return this.#isClosed;
+  }
+
+  /** Precedes each query or call. */
+  recordWork(): void {
+    this.#lastWorkMs = performance.now();
+  }
+
+  /** Returns whether a callback of `other` could have run a query or a call in this context. */
+  hasWorkedSinceStartOf(other: TransactionContext): boolean {
+    return this.#lastWorkMs >= other.#startMs;
   }
 
   /** Precedes `close`. */

@@ -27,6 +27,7 @@ let quorate: Quorate;
 let service: Server;
 let serviceUrl: string;
 let isAwaitingBody = false;
+const queuedCallbacks: (() => Promise<void>)[] = [];
 
 /** A restart uses the previous port. */
 async function startGateway(): Promise<void> {
@@ -128,6 +129,16 @@ before(async () => {
       yield "second";
     }
     await pipeline(Readable.from(generateBody()), response).catch(() => undefined);
+  });
+  // As a batching queue, the second request runs both callbacks in its own context.
+  application.post("/queued/:name", async (request, response) => {
+    queuedCallbacks.push(async () => {
+      await insertParcel(request.params.name);
+      response.end();
+    });
+    for (const callback of queuedCallbacks.length === 2 ? queuedCallbacks.splice(0) : []) {
+      await callback().catch(() => response.end());
+    }
   });
   [service, serviceUrl] = await startServer(application);
 });
@@ -387,6 +398,21 @@ test("a query outside a transaction needs runLocal", async () => {
   await assert.rejects(database.connect(), /runLocal/);
   await database.runLocal(() => insertParcel("local"));
   assert.deepEqual(await listParcels(), ["local"]);
+});
+
+test("the unwrapped pool cannot write in a transaction", async () => {
+  await assertRollsBack(() => assert.rejects(insertParcel("vase", pool), /wrapPool/));
+  await assertRollsBack(() => assert.rejects(pool.connect(), /wrapPool/));
+  await quorate.runTransaction(OPTIONS, () =>
+    quorate.runOutsideTransaction(() => insertParcel("independent", pool)),
+  );
+  assert.deepEqual(await listParcels(), ["independent"]);
+});
+
+test("a response that ends in another request's transaction rolls both back", async () => {
+  await Promise.all(
+    ["first", "second"].map((name) => assertRollsBack(() => callService(`/queued/${name}`))),
+  );
 });
 
 test("a pool of another database is refused", async () => {

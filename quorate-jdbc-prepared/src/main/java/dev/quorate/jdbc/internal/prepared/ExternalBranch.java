@@ -6,12 +6,16 @@ import dev.quorate.jdbc.internal.product.SqlStates;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Future;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A branch whose SQL another process runs on its own connection to PostgreSQL. This process
  * registers it, verifies its prepare, votes and applies phase two. Thread-safe.
  */
 public final class ExternalBranch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ExternalBranch.class);
+
   /** How the other process has ended its database transaction. */
   public enum Result {
     PREPARED,
@@ -110,9 +114,7 @@ public final class ExternalBranch {
             case READ_ONLY ->
                 verifyDatabase(/* expectsPrepared= */ false) && registration.voteReadOnly();
             case FAILED -> {
-              if (isBranchAbsent()) {
-                registration.voteFailed();
-              }
+              voteAfterFailure();
               yield false;
             }
             case UNKNOWN -> false;
@@ -123,13 +125,28 @@ public final class ExternalBranch {
     }
   }
 
-  /** Without that proof, only a rollback command ends a prepared branch or bars a late one. */
-  private boolean isBranchAbsent() {
-    try {
-      return verifyDatabase(/* expectsPrepared= */ false);
-    } catch (SQLException unknown) {
-      return false;
+  /**
+   * A failed branch gets no phase-two command, so one that is prepared after all votes as such, and
+   * rolls its transaction back. The prepared transaction may also be that of an earlier call.
+   */
+  private void voteAfterFailure() {
+    boolean isPrepared = false;
+    try (Connection connection = resource.pool().getConnection()) {
+      connection.setAutoCommit(true);
+      isPrepared =
+          resource
+              .database()
+              .dialect
+              .listPrepared(connection)
+              .containsKey(context.getTransactionId());
+    } catch (SQLException failure) {
+      LOGGER.debug("The failure of a branch of transaction {} is not verified", context, failure);
     }
+    if (isPrepared && registration.votePrepared()) {
+      context.markRollbackOnly("a branch has failed");
+      var unused = resource.client().abortTransactionAsync(context);
+    }
+    registration.voteFailed();
   }
 
   /**
