@@ -19,8 +19,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class CounterBounds {
   /** The coordinator's sums are in units of this many decimal places, rounded up. */
   private static final int ESCROW_SCALE = 4;
-
-  /** The operator and the constant of a constraint that {@link TablePolicy} has accepted. */
-  private static final Pattern CHECK_MINIMUM = Pattern.compile(">(=?)[\\s(']*(-?[0-9]*\\.?[0-9]+)");
 
   private final Table table;
   private final int columnIndex;
@@ -59,16 +54,10 @@ final class CounterBounds {
     BigDecimal minValue = policy.getSharedLowerBound(table.getMetadata(), columnIndex);
     minValue =
         minValue.max(Objects.requireNonNullElse(Counters.findTypeLimit(column, false), minValue));
-    for (String check : TablePolicy.listChecks(table.getMetadata(), column)) {
-      Matcher minimum = CHECK_MINIMUM.matcher(check);
-      if (minimum.find()) {
-        minValue =
-            minValue.max(
-                new BigDecimal(minimum.group(2))
-                    .add(minimum.group(1).isEmpty() ? BigDecimal.ONE : BigDecimal.ZERO));
-      }
-    }
-    floor = minValue;
+    floor =
+        minValue.max(
+            Objects.requireNonNullElse(
+                TablePolicy.findCheckMinimum(table.getMetadata(), column), minValue));
     BigDecimal maxValue = Counters.findTypeLimit(column, true);
     for (UpperBound bound : upperBounds) {
       BigDecimal constant = bound.constant();

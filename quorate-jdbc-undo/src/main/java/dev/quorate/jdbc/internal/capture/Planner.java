@@ -246,18 +246,20 @@ public final class Planner {
         SourceQuery source = SourceQuery.createQuery(insert, table, inspector);
         return action == ConflictAction.FAIL || action == ConflictAction.SKIP
             ? new InsertPlan(insert, table, dialect, source)
-            : new UpsertPlan(insert, table, dialect, source);
+            : new UpsertPlan(VersionIncrements.addIncrement(insert, table), table, dialect, source);
       } else if (statement instanceof Merge merge) {
         if (table.getMetadata().validityCondition() == null) {
           throw SqlErrors.createRefusal("MERGE, which only PostgreSQL has");
         }
         RowSets.checkKeysAreUnassigned(table, merge.assignments(), "a MERGE");
-        return new MergePlan(merge, createSelector(table, target, merge.selection()));
+        return new MergePlan(VersionIncrements.addIncrement(merge, table), createSelector(table, target, merge.selection()));
       }
       Modification modification = (Modification) statement;
       RowSelector selector = createSelector(table, target, modification.selection());
+      Modification versioned =
+          VersionIncrements.addIncrement(modification, target, table, modification.assignments());
       return table.hasKey()
-          ? ReservationPlan.createPlan(modification, selector, dialect.getSyntax())
+          ? ReservationPlan.createPlan(modification, versioned, selector, dialect.getSyntax())
           : new KeylessModificationPlan(modification, selector);
     }
 
@@ -275,6 +277,7 @@ public final class Planner {
     private Plan planSeveralTargets(
         Modification statement, Map<TableReference, List<Assignment>> targets) throws SQLException {
       List<RowSelector> selectors = new ArrayList<>();
+      Modification versioned = statement;
       for (Map.Entry<TableReference, List<Assignment>> target : targets.entrySet()) {
         Table table = resolveTable(target.getKey()).orElse(null);
         String reason = table == null ? "it is not a table" : table.getPolicy().refusalReason();
@@ -282,9 +285,12 @@ public final class Planner {
           throw SqlErrors.createRefusal("a write to " + target.getKey() + ", because " + reason);
         }
         RowSets.checkKeysAreUnassigned(table, target.getValue(), "a write to several tables");
+        VersionIncrements.checkOwnVersion(table, target.getValue());
+        versioned =
+            VersionIncrements.addIncrement(versioned, target.getKey(), table, target.getValue());
         selectors.add(createSelector(table, target.getKey(), statement.selection()));
       }
-      return new MultiTablePlan(statement, selectors);
+      return new MultiTablePlan(versioned, selectors);
     }
 
     private RowSelector createSelector(Table table, TableReference target, RowSelection selection)

@@ -15,8 +15,6 @@ import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.sql.Operand;
-import dev.quorate.jdbc.internal.sql.Operand.Delta;
-import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Equality;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -47,18 +45,21 @@ final class ReservationPlan implements Plan.Write {
   private final boolean selectsOneRow;
   private final boolean isCombinable;
   private final boolean isSummable;
+  private final boolean incrementsVersion;
 
   private final ModificationPlan exclusivePlan;
 
   /** Whether the last transaction that wrote first by this statement committed right after it. */
   volatile boolean wasLastStatement = true;
 
-  private ReservationPlan(Modification original, RowSelector selector, SqlSyntax syntax)
+  private ReservationPlan(
+      Modification original, Modification versioned, RowSelector selector, SqlSyntax syntax)
       throws SQLException {
     this.selector = selector;
     table = selector.getTable();
     shape = new ReservationShape(original, table, syntax);
-    statement = shape.addsToReservableColumn() ? addVersionIncrement(original, table) : original;
+    statement = versioned;
+    incrementsVersion = VersionIncrements.needsIncrement(table, original.assignments());
     boolean needsExactCounters =
         (shape.selectsByCounter() && !shape.namesUniqueKey())
             || !original.returningList().isEmpty();
@@ -76,12 +77,18 @@ final class ReservationPlan implements Plan.Write {
     exclusivePlan = createExclusivePlan(statement, selector);
   }
 
-  /** Returns the plan of an UPDATE or a DELETE, with reservations if its shape permits them. */
-  static Plan.Write createPlan(Modification statement, RowSelector selector, SqlSyntax syntax)
+  /**
+   * Returns the plan of an UPDATE or a DELETE, with reservations if its shape permits them. {@code
+   * versioned} is {@code statement} after {@link VersionIncrements}.
+   */
+  static Plan.Write createPlan(
+      Modification statement, Modification versioned, RowSelector selector, SqlSyntax syntax)
       throws SQLException {
-    return selector.getTable().getPolicy().lowerBounds().isEmpty()
-        ? createExclusivePlan(statement, selector)
-        : new ReservationPlan(statement, selector, syntax);
+    Table table = selector.getTable();
+    return table.getPolicy().lowerBounds().isEmpty()
+            && !VersionIncrements.needsIncrement(table, versioned.assignments())
+        ? createExclusivePlan(versioned, selector)
+        : new ReservationPlan(statement, versioned, selector, syntax);
   }
 
   @Override
@@ -154,12 +161,15 @@ final class ReservationPlan implements Plan.Write {
     }
   }
 
-  /** Returns the sign of all its amounts, or 0. */
+  /** Returns the sign of all its amounts, or 0. An amount of 0 can have a debit's guard. */
   private int findDirection(Parameters parameters) throws SQLException {
     List<Amount> amounts = shape.evaluateAmounts(parameters);
-    return amounts == null || isDebit(amounts) == hasCredit(amounts)
-        ? 0
-        : isDebit(amounts) ? -1 : 1;
+    if (amounts == null) {
+      return 0;
+    } else if (!hasCredit(amounts)) {
+      return -1;
+    }
+    return amounts.stream().allMatch(amount -> amount.value().signum() > 0) ? 1 : 0;
   }
 
   /** Returns null if the execution of a branch needs the write lock. */
@@ -214,9 +224,11 @@ final class ReservationPlan implements Plan.Write {
       throws SQLException {
     boolean isLocal = capture.getBranch() == null;
     List<Amount> amounts =
-        returnsRowAsKeys(capture, keyRequest)
-            ? null
-            : isLocal ? evaluateLocalAmounts(parameters) : evaluateBranchAmounts(parameters);
+        isLocal ? evaluateLocalAmounts(parameters) : evaluateBranchAmounts(parameters);
+    if (amounts != null && returnsRowAsKeys(capture, keyRequest)) {
+      shape.logWriteLock("it requests generated keys that include that column");
+      amounts = null;
+    }
     List<Tuple> keyImages =
         isLocal || (amounts != null && needsRowImage(amounts)) ? null : namedImages;
     Reservation reservation = null;
@@ -410,6 +422,7 @@ final class ReservationPlan implements Plan.Write {
             && !(value instanceof Long number
                 && amount.value().add(BigDecimal.valueOf(number)).toBigInteger().bitLength()
                     < Long.SIZE)) {
+          shape.logWriteLock("the stored value or the sum is not an integer of 64 bits");
           return true;
         }
       }
@@ -488,32 +501,9 @@ final class ReservationPlan implements Plan.Write {
             selector.getTable(), statement.assignments(), statement.selection().isJoin()));
   }
 
-  /** Otherwise the save of an entity that was read earlier would overwrite the amount. */
-  private static Modification addVersionIncrement(Modification update, Table table) {
-    int columnIndex = Versions.findOwnColumn(table);
-    if (columnIndex < 0
-        || update.assignments().stream()
-            .anyMatch(each -> table.findColumn(each.column().name()) == columnIndex)) {
-      return update;
-    }
-    Operand.ColumnReference column =
-        new Operand.ColumnReference(
-            null, new Identifier(table.getColumn(columnIndex).name(), true));
-    List<Assignment> assignments = new ArrayList<>(update.assignments());
-    assignments.add(new Assignment(column, new Delta(column, false, new Operand.Literal(1L))));
-    String head = update.head().text() + ", " + Versions.formatIncrement(table, columnIndex);
-    return new Modification(
-        update.kind(),
-        new SqlFragment(head, update.head().parameterIndexes()),
-        update.targets(),
-        assignments,
-        update.selection(),
-        update.returningList());
-  }
-
   private WriteResult executeExclusively(
       Capture capture, Parameters parameters, KeyRequest keyRequest) throws SQLException {
-    if (shape.addsToReservableColumn() && Versions.isSecondaryTable(table)) {
+    if (incrementsVersion && Versions.isSecondaryTable(table)) {
       for (Tuple key : table.selectKeys(selector.lockRows(capture, parameters))) {
         incrementSharedVersion(capture, key);
       }

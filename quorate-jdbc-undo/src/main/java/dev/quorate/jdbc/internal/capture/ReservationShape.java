@@ -80,13 +80,20 @@ final class ReservationShape {
             .toList();
     boolean hasJoinOrLimit =
         statement.selection().isJoin() || !statement.selection().limitClause().isEmpty();
-    selectsByCounter = hasJoinOrLimit || streamPredicateCounters().findAny().isPresent();
+    boolean usesWholeRow =
+        new ColumnUses(statement.selection().predicate().text(), syntax)
+            .usesWholeRow(
+                statement.targets().get(0).getLabel().text(), name -> table.findColumn(name) >= 0);
+    selectsByCounter =
+        hasJoinOrLimit || usesWholeRow || streamPredicateCounters().findAny().isPresent();
     changingColumnIndexes =
         IntStream.range(0, table.getColumnCount())
             .filter(index -> mayChangeColumn(index) && !table.getKey().contains(index))
             .toArray();
     if (hasJoinOrLimit) {
       exclusionReason = "it has a join or a limit";
+    } else if (usesWholeRow) {
+      exclusionReason = "its condition uses the whole row";
     } else if (!parseGuards(syntax) || mayReturnCounter(syntax)) {
       exclusionReason =
           "it returns that column, compares it other than with a minimum or a maximum, or compares"
@@ -221,7 +228,7 @@ final class ReservationShape {
   }
 
   /** Returns whether the predicate uses only guards of the values that reservations change. */
-  private boolean parseGuards(SqlSyntax syntax) {
+  private boolean parseGuards(SqlSyntax syntax) throws SQLException {
     for (int index : streamPredicateCounters().toArray()) {
       CounterGuards found =
           CounterGuards.findGuards(table, index, statement.selection().predicate(), syntax);

@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -65,6 +66,10 @@ public record TablePolicy(
   private static final Pattern VERSION_NAME =
       Pattern.compile(
           "(?i)(\\w*((?<!con)version|revision)|(\\w+_)?(ver|rev|etag)|opt(imistic)?_?lock|lock(?=_?n))(_?(no|num|number))?");
+
+  /** The operator, the sign and the digits of a constant lower bound. MySQL prints -(100). */
+  private static final Pattern CHECK_MINIMUM =
+      Pattern.compile(">(=?)[\\s(']*(-?)[\\s(]*([0-9]*\\.?[0-9]+)");
 
   static TablePolicy create(
       TableMetadata table,
@@ -360,6 +365,22 @@ public record TablePolicy(
         .toList();
   }
 
+  /**
+   * Returns a value from which on the constraints of the reservable {@code column} hold, or null if
+   * it has none. That of a strict comparison is 1 above its constant.
+   */
+  public static @Nullable BigDecimal findCheckMinimum(TableMetadata table, Column column) {
+    return listChecks(table, column).stream()
+        .map(CHECK_MINIMUM::matcher)
+        .filter(Matcher::find)
+        .map(
+            minimum ->
+                new BigDecimal(minimum.group(2) + minimum.group(3))
+                    .add(minimum.group(1).isEmpty() ? BigDecimal.ONE : BigDecimal.ZERO))
+        .max(BigDecimal::compareTo)
+        .orElse(null);
+  }
+
   /** Returns whether a generated column depends on {@code column}. */
   public static boolean isInGeneratedColumn(TableMetadata table, Column column) {
     return table.generationExpressions().values().stream()
@@ -409,7 +430,7 @@ public record TablePolicy(
         Pattern.compile(
             "(?i)(CHECK)?[\\s(\"`\\[]*"
                 + name
-                + "[\\s)\"`\\]]*>=?[\\s(']*-?[0-9.]+[\\s)']*(::\\w+[\\s)]*)*");
+                + "[\\s)\"`\\]]*>=?[\\s(']*(-[\\s(]*)?[0-9.]+[\\s)']*(::\\w+[\\s)]*)*");
     return listChecks(table, column).stream()
         .filter(check -> !lowerBound.matcher(check).matches())
         .map(check -> "the constraint " + check + " is not a constant lower bound")

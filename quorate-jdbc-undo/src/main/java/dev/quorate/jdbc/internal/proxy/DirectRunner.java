@@ -16,6 +16,7 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SessionUse;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
@@ -357,7 +358,16 @@ record DirectRunner(
     return execution;
   }
 
+  private void checkCounterWrites(ReadPlan plan) throws SQLException {
+    String refusal = plan.findCounterRefusal();
+    if (refusal != null) {
+      getConnection().getParticipant().catalog().invalidateSchema(); // A CHECK may be new.
+      throw getConnection().recordRefusal(SqlErrors.createRefusal(refusal));
+    }
+  }
+
   private Execution runWrite(ReadPlan plan) throws SQLException {
+    checkCounterWrites(plan);
     boolean needsTransaction =
         isInTransaction()
             || plan.hasUncapturedWrites()
@@ -386,6 +396,7 @@ record DirectRunner(
   }
 
   Execution runOpaqueWrite(ReadPlan plan, OpaqueStep.Kind kind) throws SQLException {
+    checkCounterWrites(plan);
     LogicalConnection connection = getConnection();
     DirectStep step = createStep(Access.WRITE, true);
     OpaqueStep write = createOpaqueStep(step, plan, kind);

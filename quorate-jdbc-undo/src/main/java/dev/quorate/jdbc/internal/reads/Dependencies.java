@@ -25,6 +25,7 @@ final class Dependencies {
   private @Nullable String unknownCause;
   private SessionEffects sessionEffects = SessionEffects.NONE;
   private boolean hasWritingCall;
+  private @Nullable String counterRefusal;
   private boolean hasIndirectRead;
   private boolean hasIndirectWrite;
   private @Nullable RoutineVersions routineVersions;
@@ -153,6 +154,15 @@ final class Dependencies {
 
   void addUnknownReads(String cause) {
     unknownCause = cause;
+  }
+
+  /** Keeps the first result of {@link UncapturedCounterCheck} that is not null. */
+  void recordCounterRefusal(@Nullable String refusal) {
+    counterRefusal = counterRefusal == null ? refusal : counterRefusal;
+  }
+
+  @Nullable String getCounterRefusal() {
+    return counterRefusal;
   }
 
   void recordWritingCall() {

@@ -156,6 +156,10 @@ final class IndirectAccess {
     if (collectsWrites) {
       for (RelationName name : effects.writtenRelations()) {
         addWrite(name, body.schemas());
+        for (Table table : resolver.resolveTables(name, body.schemas())) {
+          writes.recordCounterRefusal(
+              UncapturedCounterCheck.findRefusal(resolver, requireNonNull(body.text()), table));
+        }
       }
     }
     addCalls(requireNonNull(body.text()), effects, body.schemas(), collectsWrites);

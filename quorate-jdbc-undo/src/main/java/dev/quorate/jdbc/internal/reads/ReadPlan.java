@@ -131,6 +131,11 @@ public final class ReadPlan {
     return !reads.uncapturedWrites.isEmpty();
   }
 
+  /** Returns why it must not run without a capture, or null. */
+  public @Nullable String findCounterRefusal() {
+    return reads.uncapturedWrites.getCounterRefusal();
+  }
+
   /** Returns the tables in which it assigns a reservable column, other than by adding to it. */
   public Set<TableName> getAssignedCounterTables() {
     return reads.assignedCounterTables;

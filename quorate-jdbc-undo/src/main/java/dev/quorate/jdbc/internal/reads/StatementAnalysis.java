@@ -156,6 +156,14 @@ final class StatementAnalysis {
     if (effects.isDynamic() || (isUnsupported && !SqlEffects.hasOnlyKnownVerbs(sql, syntax))) {
       indirectAccess.addUnknownAccess("the statement", isUnsupported);
     }
+    for (RelationName name : effects.writtenRelations()) {
+      for (Table table : resolver.resolveTables(name, List.of())) {
+        if (isUnsupported || !isCaptured(table)) {
+          uncapturedWrites.recordCounterRefusal(
+              UncapturedCounterCheck.findRefusal(resolver, sql, table));
+        }
+      }
+    }
     List<SourceRead> lockedSources = List.of();
     if (statement instanceof Insert insert) {
       analyzeInsert(insert);

@@ -37,6 +37,28 @@ public final class ColumnUses {
         .count();
   }
 
+  /**
+   * Returns whether this expression uses the row of {@code label} other than by the names of its
+   * columns. A column takes precedence over a table of the same name.
+   */
+  public boolean usesWholeRow(String label, Predicate<Identifier> isColumn) throws SQLException {
+    for (int index = 0; index < tokens.size(); index++) {
+      if (!isName(tokens, index, label)) {
+        continue;
+      }
+      boolean isDeclaration =
+          tokens.isKeyword(index - 1, "FROM", "JOIN") && !tokens.isKeyword(index - 2, "DISTINCT");
+      if (tokens.isSymbol(index + 1, ".")
+          ? tokens.isSymbol(index + 2, "*")
+          : !isDeclaration
+              && !tokens.isSymbol(index - 1, ".")
+              && !isColumn.test(tokens.getIdentifier(index))) {
+        return true;
+      }
+    }
+    return hasComputedField(label, isColumn);
+  }
+
   /** Returns whether {@code label} qualifies a function, to which PostgreSQL passes the row. */
   public boolean hasComputedField(String label, Predicate<Identifier> isColumn)
       throws SQLException {

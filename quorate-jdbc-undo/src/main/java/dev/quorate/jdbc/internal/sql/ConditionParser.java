@@ -49,7 +49,7 @@ final class ConditionParser {
   }
 
   /** Returns the whole {@code expression} if another construct may enclose {@code operator}. */
-  private List<Tokens> splitOperands(Tokens expression, String operator) {
+  List<Tokens> splitOperands(Tokens expression, String operator) {
     String weakSymbols = syntax.hasFeature(Feature.PIPES_AS_OR) ? "|@" : "";
     List<Tokens> operands = new ArrayList<>();
     int start = 0;

@@ -5,6 +5,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What the wrapper knows about an expression without evaluating it. */
 public sealed interface Operand {
+  /** Returns whether the value is certainly independent of every stored row. */
+  default boolean isPlainValue() {
+    return this instanceof Parameter
+        || this instanceof Literal
+        || this instanceof Default
+        || this instanceof Proposed
+        || (this instanceof Expression expression && expression.isConstant());
+  }
+
   record Parameter(int index) implements Operand {}
 
   /** A {@code Long}, {@code BigDecimal} or {@code String} literal, or NULL. */

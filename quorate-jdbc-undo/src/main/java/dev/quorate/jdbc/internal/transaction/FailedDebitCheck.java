@@ -61,6 +61,10 @@ final class FailedDebitCheck {
   /** Whether a query has shown that no stored write of this transaction caused the failure. */
   private boolean isIndependentOfOwnRecords;
 
+  /** The failures of the latest attempt that hold for equal debits, as of {@code failureNanos}. */
+  private List<FailedDebit> sharedFailures = List.of();
+
+  private long failureNanos;
   private int attemptCount;
   private long position;
 
@@ -87,6 +91,7 @@ final class FailedDebitCheck {
       throws SQLException {
     List<FailedDebit> debits = capture.getFailedDebits();
     FinalFailures finalFailures = participant.hotRows().getFinalFailures();
+    sharedFailures = List.of();
     if (debits.stream()
         .allMatch(debit -> finalFailures.hasFailedSince(debit, read.getCreationNanos()))) {
       return true;
@@ -95,7 +100,7 @@ final class FailedDebitCheck {
         participant.sessions().getDialect().getSingleWriter().isPresent()
             || (!mayBeAborted
                 && (locksUnmatchedRows() || debits.stream().allMatch(FailedDebit::isRowLocked)));
-    long failureNanos = areRowsLocked ? System.nanoTime() : read.getSnapshot().timeNanos();
+    failureNanos = areRowsLocked ? System.nanoTime() : read.getSnapshot().timeNanos();
     if (!checkFailures(debits, read, mayBeAborted, areRowsLocked)) {
       return false;
     }
@@ -103,11 +108,19 @@ final class FailedDebitCheck {
         && !mayBeAborted
         && capture.getChanges().isEmpty()
         && locks instanceof BranchLocks branch) {
-      debits.stream()
-          .filter(debit -> !debit.dependsOnWrites(branch.getUndoRecord()))
-          .forEach(debit -> finalFailures.recordFailure(debit, failureNanos));
+      sharedFailures =
+          debits.stream().filter(debit -> !debit.dependsOnWrites(branch.getUndoRecord())).toList();
     }
     return true;
+  }
+
+  /**
+   * Lets equal debits skip their check. It follows the validation of the attempt's read, because an
+   * undecided holder of the row's write lock can cause a failure too.
+   */
+  void shareFailures() {
+    FinalFailures finalFailures = participant.hotRows().getFinalFailures();
+    sharedFailures.forEach(debit -> finalFailures.recordFailure(debit, failureNanos));
   }
 
   /** From REPEATABLE READ on, InnoDB keeps the lock of a row that an UPDATE has not matched. */

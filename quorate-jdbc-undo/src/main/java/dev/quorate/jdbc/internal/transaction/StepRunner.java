@@ -145,6 +145,9 @@ final class StepRunner {
                 && log.getSteps().isEmpty()
                 && !holder.isInTransaction();
         isDone = attemptStep();
+        if (isDone) {
+          shareFailedDebits();
+        }
         if (isDone && isFirstDeclaration) {
           holder.rollBackForRetry(); // Later reads must see the writers that it has waited for.
         }
@@ -354,6 +357,7 @@ final class StepRunner {
           rollBackForReplay(failure);
         }
       } else if (confirmFailure(failure)) {
+        shareFailedDebits();
         throw failure;
       }
       return false;
@@ -531,6 +535,16 @@ final class StepRunner {
     rollBackForReplay(null);
     debitCheck.awaitBlockers();
     return false;
+  }
+
+  private void shareFailedDebits() {
+    RecordedRead read = step.getRead();
+    if (debitCheck != null
+        && !capture.getFailedDebits().isEmpty()
+        && read != null
+        && read.isValid()) {
+      debitCheck.shareFailures();
+    }
   }
 
   private void verifyDeclarations(Step executed) throws SQLException {

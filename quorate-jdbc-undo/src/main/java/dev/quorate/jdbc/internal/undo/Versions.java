@@ -81,17 +81,14 @@ public final class Versions {
   /** Returns the SQL assignment of the next version. NULL stays NULL. */
   public static String formatIncrement(Table table, int columnIndex) {
     String column = table.getImageFormat().getColumnSql(columnIndex);
+    return column + " = " + formatSuccessor(table, columnIndex, column);
+  }
+
+  /** Returns the SQL expression of the version that follows the one in {@code columnSql}. */
+  public static String formatSuccessor(Table table, int columnIndex, String columnSql) {
     Range range = getRange(table.getColumn(columnIndex).codec());
-    return column
-        + " = CASE WHEN "
-        + column
-        + " >= "
-        + range.max
-        + " THEN "
-        + range.min
-        + " ELSE "
-        + column
-        + " + 1 END";
+    return "CASE WHEN %1$s >= %2$s THEN %3$s ELSE %1$s + 1 END"
+        .formatted(columnSql, range.max, range.min);
   }
 
   /** Returns the value after which {@link #formatIncrement} wraps around. */

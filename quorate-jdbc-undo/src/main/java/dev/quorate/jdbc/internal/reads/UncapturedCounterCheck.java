@@ -1,0 +1,125 @@
+package dev.quorate.jdbc.internal.reads;
+
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.TablePolicy;
+import dev.quorate.jdbc.internal.dialect.SqlBody;
+import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.internal.sql.Operand;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
+import dev.quorate.jdbc.internal.sql.SetList;
+import dev.quorate.jdbc.internal.sql.SqlEffects;
+import dev.quorate.jdbc.internal.undo.Counters;
+import dev.quorate.jdbc.internal.undo.Versions;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds an assignment of a reservable column in SQL that runs as written, where the wrapper can
+ * neither check the bounds nor increment the version.
+ */
+final class UncapturedCounterCheck {
+  private final NameResolver resolver;
+  private final String sql;
+  private final Set<TableName> visitedTables = new HashSet<>();
+
+  private UncapturedCounterCheck(NameResolver resolver, String sql) {
+    this.resolver = resolver;
+    this.sql = sql;
+  }
+
+  /** Returns why {@code sql}, which writes {@code table} or a view, must not run; or null. */
+  static @Nullable String findRefusal(NameResolver resolver, String sql, Table table)
+      throws SQLException {
+    return new UncapturedCounterCheck(resolver, sql).inspectTable(table, /* isBaseTable= */ false);
+  }
+
+  /** With {@code isBaseTable}, {@code sql} writes {@code table} through a view. */
+  private @Nullable String inspectTable(Table table, boolean isBaseTable) throws SQLException {
+    if (!visitedTables.add(table.getName()) || table.isLocalOnly()) {
+      return null;
+    }
+    for (Map.Entry<Integer, BigDecimal> bound : table.getPolicy().checkedBounds().entrySet()) {
+      String refusal = inspectColumn(table, bound.getKey(), bound.getValue(), isBaseTable);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    for (SqlBody source : table.getMetadata().readDefinition().sources()) {
+      SqlEffects effects = SqlEffects.findStaticEffects(source, resolver.dialect().getSyntax());
+      for (RelationName name :
+          effects == null ? List.<RelationName>of() : effects.readRelations()) {
+        for (Table base : resolver.resolveTables(name, source.schemas())) {
+          String refusal = inspectTable(base, /* isBaseTable= */ true);
+          if (refusal != null) {
+            return refusal;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String inspectColumn(
+      Table table, int columnIndex, BigDecimal lowerBound, boolean isBaseTable)
+      throws SQLException {
+    for (SetList list : SetList.findLists(sql, resolver.dialect().getSyntax())) {
+      for (Assignment assignment : list.assignments()) {
+        int assignedIndex = table.findColumn(assignment.column().name());
+        // A view can rename the column.
+        if (assignedIndex != columnIndex && !(isBaseTable && assignedIndex < 0)) {
+          continue;
+        }
+        String problem =
+            !keepsBounds(table, columnIndex, lowerBound, assignment)
+                ? "check its bounds. Use an UPDATE of the table itself, or, without an upper bound, add a CHECK constraint with the lower bound"
+                : omitsVersion(table, list, assignment)
+                    ? "increment the row's version. Use an UPDATE of the table itself, or assign the version too"
+                    : null;
+        if (problem != null) {
+          return "a statement that it cannot capture and that may assign the reservable column %s.%s, because it could not %s"
+              .formatted(table, table.getColumn(columnIndex).name(), problem);
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean keepsBounds(
+      Table table, int columnIndex, BigDecimal lowerBound, Assignment assignment) {
+    if (table.getPolicy().upperBounds().stream()
+        .anyMatch(bound -> bound.counterIndex() == columnIndex)) {
+      return false;
+    }
+    BigDecimal checkMinimum =
+        TablePolicy.findCheckMinimum(table.getMetadata(), table.getColumn(columnIndex));
+    if (checkMinimum != null && checkMinimum.compareTo(lowerBound) >= 0) {
+      return true;
+    } else if (assignment.value() instanceof Operand.Delta delta) {
+      return !delta.isSubtraction()
+          && delta.column().name().equals(assignment.column().name())
+          && isAtLeast(delta.amount(), BigDecimal.ZERO);
+    }
+    return isAtLeast(assignment.value(), lowerBound);
+  }
+
+  private static boolean isAtLeast(Operand operand, BigDecimal minimum) {
+    BigDecimal value =
+        operand instanceof Operand.Literal literal ? Counters.toDecimal(literal.value()) : null;
+    return value != null && value.compareTo(minimum) >= 0;
+  }
+
+  private static boolean omitsVersion(Table table, SetList list, Assignment assignment) {
+    int versionIndex = Versions.findOwnColumn(table);
+    return table.getPolicy().version() != null
+        && !assignment.value().isPlainValue()
+        && list.assignments().stream()
+            .noneMatch(
+                each -> versionIndex >= 0 && table.findColumn(each.column().name()) == versionIndex);
+  }
+}
