@@ -58,6 +58,15 @@ public final class Debit {
     return target;
   }
 
+  public TableName getTableName() {
+    return plan.getTable().getName();
+  }
+
+  /** Returns what equal debits have in common, or null if a parameter cannot be compared. */
+  public FailedDebit.@Nullable Condition findCondition() throws SQLException {
+    return plan.findCondition(parameters, /* isError= */ false);
+  }
+
   /** Returns whether the local commit is likely to follow the statement. */
   public boolean expectsCommit() {
     return plan.wasLastStatement;

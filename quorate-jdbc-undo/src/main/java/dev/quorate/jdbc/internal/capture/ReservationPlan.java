@@ -198,7 +198,7 @@ final class ReservationPlan implements Plan.Write {
     return hasCredit(amounts) && table.getMarkFormat().hasIndexMarks();
   }
 
-  private FailedDebit.@Nullable Condition findCondition(Parameters parameters, boolean isError)
+  FailedDebit.@Nullable Condition findCondition(Parameters parameters, boolean isError)
       throws SQLException {
     List<Amount> amounts = isCombinable ? shape.evaluateAmounts(parameters) : null;
     List<@Nullable Object> values = listPredicateValues(parameters);

@@ -114,6 +114,20 @@ public final class LogicalConnection {
         && participant.sessions().getDialect().getSingleWriter().isEmpty();
   }
 
+  /**
+   * Returns whether the next write sees the latest committed rows, as on any connection of the
+   * pool, and no later statement must see the same state.
+   */
+  boolean writesLatestRows() {
+    return !isReadOnly
+        && (isAutoCommit
+            || isReadCommitted()
+            || (participant.sessions().getDialect().locksBeyondSnapshot()
+                && holder.getIsolationLevel() != Connection.TRANSACTION_SERIALIZABLE))
+        && !holder.isSessionModified()
+        && !participant.hasSqlSetIsolation().get();
+  }
+
   /** Returns whether any connection of the pool would run the next write as this one does. */
   boolean isInterchangeable() {
     Session session = holder.findSession();

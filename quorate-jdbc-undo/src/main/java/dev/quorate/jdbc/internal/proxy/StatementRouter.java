@@ -20,6 +20,7 @@ import dev.quorate.jdbc.internal.sql.SessionUse;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.CallCheckingStep;
 import dev.quorate.jdbc.internal.transaction.HotDebit;
+import dev.quorate.jdbc.internal.transaction.HotRows;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.ReceivedColumns;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
@@ -315,6 +316,9 @@ record StatementRouter(
           ? createDirectRunner(commands, usedNames, isBatch).runUncapturedWrite()
           : executeSeparately(commands);
     }
+    if (step.hasAdoptedFailure()) {
+      connection.recordRowCount(0);
+    }
     if (isBatch && !connection.isAutoCommit()) {
       connection.getTransaction().getLog().countEntries(commands.size());
     }
@@ -335,11 +339,23 @@ record StatementRouter(
       WriteStep step, List<Command> commands, List<UsedNames> usedNames) throws SQLException {
     try {
       Debit debit = commands.size() == 1 ? findDebit(commands.get(0)) : null;
-      if (debit != null && connection.getParticipant().hotRows().hasDebit(debit.getTarget())) {
+      if (debit == null) {
+        return false;
+      }
+      if (connection.writesLatestRows()) {
+        step.setSharedDebit(debit);
+      }
+      HotRows hotRows = connection.getParticipant().hotRows();
+      boolean hasFailed = hotRows.hasFailed(debit);
+      boolean mayPostpone =
+          !hasFailed
+              && RecordBatch.isSupported(connection.getParticipant().sessions().getDialect())
+              && connection.isInterchangeable();
+      if (hasFailed || (mayPostpone && hotRows.hasDebit(debit.getTarget()))) {
         // Another transaction's connection may run it.
         connection.getHolder().confirmPrediction(/* releasesSession= */ true);
       }
-      if (debit == null
+      if (!mayPostpone
           || !HotDebit.tryPostponeDebit(
               connection.getParticipant(),
               connection.getTransaction(),
@@ -362,11 +378,10 @@ record StatementRouter(
   private @Nullable Debit findDebit(Command command) throws SQLException {
     Participant participant = connection.getParticipant();
     if (!participant.catalog().hasReservableColumns()
-        || !RecordBatch.isSupported(participant.sessions().getDialect())
         || context == null
         || keyRequest.isRequested()
         || options.getQueryTimeoutSeconds() > 0
-        || !connection.isInterchangeable()) {
+        || !(connection.writesLatestRows() || connection.isInterchangeable())) {
       return null;
     }
     SessionHolder holder = connection.getHolder();

@@ -98,6 +98,10 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     waitListener = listener;
   }
 
+  boolean hasWaitListener() {
+    return waitListener != null;
+  }
+
   void reportWait() {
     if (waitListener != null) {
       waitListener.run();

@@ -1,8 +1,12 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.Debit.Row;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One step's use of the {@link FailedDebitQueues}. */
@@ -13,6 +17,8 @@ final class DebitPermit {
   private final FailedDebitQueues queues;
   private @Nullable Row row;
   private @Nullable PermitQueue queue;
+  private @Nullable PermitQueue activeQueue;
+  private boolean hasRowFailed;
   private long sequence;
   private boolean isHeld;
 
@@ -20,27 +26,45 @@ final class DebitPermit {
     this.queues = queues;
   }
 
-  /** Returns false if the debit that {@code predicted} names needs {@link #awaitPermit}. */
-  boolean tryAcquire(Capture predicted) {
+  /**
+   * Returns false if the debit that {@code predicted} names needs {@link #awaitPermit}.
+   *
+   * @param permitCount how many debits of a row without a failure may run; 0 for no limit
+   */
+  boolean tryAcquire(Capture predicted, int permitCount) {
     if (row == null) {
       row = predicted.getDebitedRow();
       sequence = row == null ? 0 : queues.createSequence();
     }
     queue = row == null ? null : queues.findQueue(row);
+    hasRowFailed = queue != null;
+    if (row != null && queue == null && permitCount > 0) {
+      activeQueue = activeQueue == null ? queues.enterRow(row, permitCount) : activeQueue;
+      queue = activeQueue;
+    }
     isHeld = queue != null && queue.tryAcquire(sequence);
     return queue == null || isHeld;
   }
 
   /** No database transaction may be open. An interrupted thread continues without a permit. */
   void awaitPermit(GlobalWait wait, BranchLocks branch) throws SQLException {
+    // The transaction's other branches need time too, or each debit of a long queue is undone.
+    long deadlineNanos = System.nanoTime() + branch.getContext().getRemainingTime().toNanos() / 2;
     while (queue != null && !isHeld && !Thread.currentThread().isInterrupted()) {
       wait.checkDeadline();
       PoolQueue.checkDeadline(branch.getContext());
+      long remainingMs = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+      if (remainingMs < 0) {
+        throw SqlErrors.createSerializationFailure(
+            "earlier additions to its row of %s took half of the global transaction's remaining time"
+                .formatted(requireNonNull(row).table()),
+            null);
+      }
       PermitQueue awaited = queue;
       wait.runWait(
           () -> {
             try {
-              isHeld = awaited.tryAcquire(sequence, WAIT_INTERVAL_MS);
+              isHeld = awaited.tryAcquire(sequence, Math.min(WAIT_INTERVAL_MS, remainingMs + 1));
             } catch (InterruptedException interruption) {
               Thread.currentThread().interrupt();
             }
@@ -50,7 +74,7 @@ final class DebitPermit {
 
   /** A write that is sent with the commit would fail after the permit is released. */
   void prepareCapture(Capture capture) {
-    if (queue != null) {
+    if (hasRowFailed) {
       capture.requireImmediateWrite();
     }
   }
@@ -59,7 +83,7 @@ final class DebitPermit {
   void recordResult(boolean hasFailed) {
     if (row != null && hasFailed) {
       queues.addQueue(row);
-    } else if (row != null && queue != null) {
+    } else if (row != null && hasRowFailed) {
       queues.removeQueue(row);
     }
   }
@@ -69,5 +93,13 @@ final class DebitPermit {
       queue.releasePermit();
     }
     isHeld = false;
+  }
+
+  /** Follows the step's last attempt. */
+  void leaveRow() {
+    if (row != null && activeQueue != null) {
+      queues.leaveRow(row);
+    }
+    activeQueue = null;
   }
 }

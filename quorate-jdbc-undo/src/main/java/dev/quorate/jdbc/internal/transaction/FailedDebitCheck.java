@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one step's debit fail only if no undecided debit has taken the amount (D5).
@@ -117,10 +118,33 @@ final class FailedDebitCheck {
   /**
    * Lets equal debits skip their check. It follows the validation of the attempt's read, because an
    * undecided holder of the row's write lock can cause a failure too.
+   *
+   * @return the instant at which equal debits would have failed too, or null
    */
-  void shareFailures() {
+  @Nullable Long shareFailures() {
     FinalFailures finalFailures = participant.hotRows().getFinalFailures();
     sharedFailures.forEach(debit -> finalFailures.recordFailure(debit, failureNanos));
+    return sharedFailures.isEmpty() ? null : failureNanos;
+  }
+
+  /** Returns the known transactions that {@link #awaitBlockers} awaits; null if it does not wait. */
+  @Nullable Set<Long> findBlockerIds() {
+    return areBlockersUnknown || !blockerIds.isEmpty() ? blockerIds : null;
+  }
+
+  /** A debit that gets its amount with no time left rolls back, and so would each one after it. */
+  static long computeTimeoutNanos(GlobalLocks locks) {
+    return locks instanceof BranchLocks branch
+        ? Math.min(MAX_WAIT.toNanos(), branch.getContext().getRemainingTime().toNanos() / 2)
+        : MAX_WAIT.toNanos();
+  }
+
+  static SQLException createTimeout(long timeoutNanos) {
+    return SqlErrors.createSerializationFailure(
+        "its addition needs an amount that other transactions have reserved, and those were not decided within "
+            + Duration.ofNanos(Math.max(0, timeoutNanos)).toMillis()
+            + " ms",
+        null);
   }
 
   /** From REPEATABLE READ on, InnoDB keeps the lock of a row that an UPDATE has not matched. */
@@ -175,7 +199,8 @@ final class FailedDebitCheck {
   /** Waits until another attempt is due. No database transaction may be open. */
   void awaitBlockers() throws SQLException {
     Resource resource = participant.resource();
-    long deadlineNanos = System.nanoTime() + MAX_WAIT.toNanos();
+    long timeoutNanos = computeTimeoutNanos(locks);
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
     Duration nextInterval = MIN_POLL_INTERVAL;
     do {
       Duration interval = nextInterval;
@@ -183,11 +208,7 @@ final class FailedDebitCheck {
           interval.compareTo(MAX_POLL_INTERVAL) < 0 ? interval.multipliedBy(2) : interval;
       wait.checkDeadline();
       if (System.nanoTime() - deadlineNanos > 0) {
-        throw SqlErrors.createSerializationFailure(
-            "its addition needs an amount that other transactions have reserved, and those were not decided within "
-                + MAX_WAIT.toMillis()
-                + " ms",
-            null);
+        throw createTimeout(timeoutNanos);
       }
       if (areBlockersUnknown || !blockerIds.isEmpty()) {
         wait.runWait(

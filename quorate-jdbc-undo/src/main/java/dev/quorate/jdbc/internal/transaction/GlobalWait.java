@@ -43,6 +43,10 @@ final class GlobalWait {
     deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 
+  long getRemainingNanos() {
+    return deadlineNanos - System.nanoTime();
+  }
+
   void checkDeadline() throws SQLException {
     if (System.nanoTime() - deadlineNanos > 0) {
       throw createTimeout(null);

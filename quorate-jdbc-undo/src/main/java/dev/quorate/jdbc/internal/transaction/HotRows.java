@@ -2,7 +2,9 @@ package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.jdbc.internal.capture.Debit;
 import dev.quorate.jdbc.internal.capture.Debit.Target;
+import dev.quorate.jdbc.internal.capture.FailedDebit;
 import dev.quorate.jdbc.internal.catalog.Declarations;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,14 @@ public final class HotRows {
     return !debit.firesSafeTriggers()
         || Declarations.containsTable(
             tablesWithCombinableTriggers, debit.getTarget().plan().getTable().getName());
+  }
+
+  /** Returns whether the latest debit that equals {@code debit} has failed. */
+  public boolean hasFailed(Debit debit) throws SQLException {
+    FailedDebit.Condition condition =
+        failedDebitQueues.hasEqualDebits() ? debit.findCondition() : null;
+    return condition != null
+        && failedDebitQueues.findEqualDebits(condition, /* createsQueue= */ false) != null;
   }
 
   /** Returns whether another debit of the row would be contended. */

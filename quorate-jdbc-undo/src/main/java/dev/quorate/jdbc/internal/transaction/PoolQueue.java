@@ -54,7 +54,7 @@ public final class PoolQueue {
               .thenComparingLong(waiter -> waiter.arrivalIndex));
   private long arrivalCount;
   private int borrowedCount;
-  private int maxBorrowedCount;
+  private volatile int maxBorrowedCount;
 
   /** The borrowers inside the pool, with and without a global transaction. */
   private int globalCount;
@@ -103,6 +103,11 @@ public final class PoolQueue {
     } finally {
       leavePool(context, session != null, exhaustedCount);
     }
+  }
+
+  /** Returns the pool's size, once it has been exhausted, and otherwise a lower bound. */
+  int getMaxBorrowedCount() {
+    return maxBorrowedCount;
   }
 
   /** Returns whether a recent borrower has had to wait for the return of a connection. */
@@ -188,7 +193,9 @@ public final class PoolQueue {
         globalCount--;
       }
       borrowedCount += hasBorrowed ? 1 : 0;
-      maxBorrowedCount = Math.max(maxBorrowedCount, borrowedCount);
+      if (borrowedCount > maxBorrowedCount) {
+        maxBorrowedCount = borrowedCount;
+      }
       if (exhaustedCount > 0 && exhaustedCount == maxBorrowedCount) { // The pool had no other.
         exhaustionEndNanos = System.nanoTime() + EXHAUSTION_NANOS;
       }

@@ -43,6 +43,7 @@ final class StepRunner {
   private final boolean precedesCommit;
   private final GlobalWait wait;
   private final DebitPermit debitPermit;
+  private final @Nullable EqualDebitWait equalDebits;
   private Capture capture;
   private boolean isReplayPending;
 
@@ -90,6 +91,8 @@ final class StepRunner {
     }
     wait = new GlobalWait(participant, holder, conditions, step.getWaitLimit());
     debitPermit = new DebitPermit(participant.hotRows().getFailedDebitQueues());
+    equalDebits =
+        EqualDebitWait.createWait(participant.hotRows().getFailedDebitQueues(), branch, step);
     capture = new Capture(holder, participant.catalog().getSchema(), branch);
   }
 
@@ -131,22 +134,40 @@ final class StepRunner {
   }
 
   void runStep() throws SQLException {
+    try {
+      repeatAttempts();
+    } finally {
+      debitPermit.leaveRow();
+      if (equalDebits != null) {
+        equalDebits.releasePermit();
+      }
+    }
+  }
+
+  private void repeatAttempts() throws SQLException {
     for (boolean isDone = false; !isDone; ) {
       try {
-        if (branch != null && !isReplayPending) {
+        awaitEqualDebits();
+        if (branch != null && !isReplayPending && !hasAdoptedFailure()) {
           acquirePredictedLocks(branch);
           if (step.onlyPredictsLocks() && !isReplayPending) {
             return;
           }
         }
         awaitDebitPermit();
+        if (hasAdoptedFailure() && !(isReplayPending && !log.getSteps().isEmpty())) {
+          isReplayPending = false;
+          capture = new Capture(holder, participant.catalog().getSchema(), branch);
+          requireNonNull(step.findWrite()).reportAdoptedFailure();
+          return;
+        }
         boolean isFirstDeclaration =
             step.getAccess() == Step.Access.DECLARATION
                 && log.getSteps().isEmpty()
                 && !holder.isInTransaction();
         isDone = attemptStep();
         if (isDone) {
-          shareFailedDebits();
+          shareFailedDebits(/* violation= */ null);
         }
         if (isDone && isFirstDeclaration) {
           holder.rollBackForRetry(); // Later reads must see the writers that it has waited for.
@@ -168,16 +189,54 @@ final class StepRunner {
   }
 
   /** A transaction that cannot release its connection gains nothing by waiting. */
+  private boolean mayQueueDebit() {
+    return log.isRecording() && !holder.isPinned();
+  }
+
+  private boolean hasAdoptedFailure() {
+    WriteStep write = step.findWrite();
+    return write != null && write.hasAdoptedFailure();
+  }
+
+  /** Returns whether the step has waited, and so holds no database transaction. */
+  private boolean awaitEqualDebits() throws SQLException {
+    if (equalDebits == null
+        || hasAdoptedFailure()
+        || !mayQueueDebit()
+        || holder.hasOpenPrediction()
+        || !equalDebits.needsPermit()) {
+      return false;
+    }
+    debitPermit.releasePermit();
+    if (holder.isInTransaction()) {
+      rollBackForReplay(null);
+    }
+    equalDebits.awaitPermit(wait);
+    return true;
+  }
+
+  /** An open transaction would pay with a replay, and a {@link HotDebit} group has its own permit. */
+  private int computeDebitPermitCount(BranchLocks branchLocks) {
+    return holder.isInUse() || holder.isInTransaction() || branchLocks.hasWaitListener()
+        ? 0
+        : Math.max(1, participant.poolQueue().getMaxBorrowedCount() / 2);
+  }
+
+  /** An equal debit may have failed during each earlier wait. */
   private void awaitDebitPermit() throws SQLException {
-    if (branch != null
-        && !debitPermit.tryAcquire(capture)
-        && log.isRecording()
-        && !holder.isPinned()) {
+    do {
+      awaitEqualDebits();
+      if (branch == null
+          || hasAdoptedFailure()
+          || debitPermit.tryAcquire(capture, computeDebitPermitCount(branch))
+          || !mayQueueDebit()) {
+        return;
+      }
       if (holder.isInTransaction()) {
         rollBackForReplay(null);
       }
       debitPermit.awaitPermit(wait, branch);
-    }
+    } while (awaitEqualDebits());
   }
 
   private void acquirePredictedLocks(BranchLocks branchLocks) throws SQLException {
@@ -337,6 +396,9 @@ final class StepRunner {
     capture = new Capture(holder, schema, branch);
     capture.setReplayable(log.isRecording());
     debitPermit.prepareCapture(capture);
+    if (equalDebits != null && equalDebits.hasQueue()) {
+      capture.requireImmediateWrite();
+    }
     if (debitCheck != null && debitCheck.needsRowLocks()) {
       capture.requireDebitLocks();
     }
@@ -357,7 +419,7 @@ final class StepRunner {
           rollBackForReplay(failure);
         }
       } else if (confirmFailure(failure)) {
-        shareFailedDebits();
+        shareFailedDebits(failure);
         throw failure;
       }
       return false;
@@ -522,6 +584,9 @@ final class StepRunner {
   /** Returns false if the database transaction was rolled back and another attempt is due. */
   private boolean confirmFailedDebits(boolean mayBeAborted) throws SQLException {
     RecordedRead read = step.getRead();
+    if (hasAdoptedFailure()) {
+      return true;
+    }
     debitPermit.recordResult(!capture.getFailedDebits().isEmpty());
     if (read == null || capture.getFailedDebits().isEmpty()) {
       return true;
@@ -533,17 +598,29 @@ final class StepRunner {
       return true;
     }
     rollBackForReplay(null);
-    debitCheck.awaitBlockers();
+    if (equalDebits == null) {
+      debitCheck.awaitBlockers();
+    } else {
+      equalDebits.awaitBlockers(debitCheck, mayQueueDebit() && !holder.hasOpenPrediction());
+    }
     return false;
   }
 
-  private void shareFailedDebits() {
+  /** Follows the step's last attempt, which has thrown {@code violation} unless that is null. */
+  private void shareFailedDebits(@Nullable SQLException violation) throws SQLException {
     RecordedRead read = step.getRead();
-    if (debitCheck != null
-        && !capture.getFailedDebits().isEmpty()
+    if (capture.getFailedDebits().isEmpty()) {
+      if (equalDebits != null && violation == null && !hasAdoptedFailure()) {
+        equalDebits.recordSuccess();
+      }
+    } else if (debitCheck != null
         && read != null
-        && read.isValid()) {
-      debitCheck.shareFailures();
+        && read.isValid()
+        && (violation == null || violation instanceof SQLIntegrityConstraintViolationException)) {
+      Long failureNanos = debitCheck.shareFailures();
+      if (equalDebits != null && failureNanos != null) {
+        equalDebits.recordFailure(new EqualDebitQueue.Failure(failureNanos, violation));
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.ChildTableLocks;
 import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
+import dev.quorate.jdbc.internal.capture.Debit;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
 import dev.quorate.jdbc.internal.capture.MarkTiming;
 import dev.quorate.jdbc.internal.capture.Plan;
@@ -33,6 +34,7 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLIntegrityConstraintViolationException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -77,6 +79,10 @@ public final class WriteStep implements Step {
   private boolean mayDeferWrite;
   private boolean isRefused;
   private boolean hasRepeatableResult;
+  private @Nullable Debit sharedDebit;
+
+  /** If present, the statement never runs, and a replay gives this result too. */
+  private EqualDebitQueue.@Nullable Failure adoptedFailure;
 
   public WriteStep(
       Participant participant,
@@ -103,6 +109,37 @@ public final class WriteStep implements Step {
   /** Notes that the step is its whole transaction, whose results are read after the commit. */
   public void markAutoCommit() {
     mayDeferWrite = hasOneCommand() && queryTimeoutSeconds == 0;
+  }
+
+  /** Notes that the step is {@code debit}, whose failure does not depend on its connection. */
+  public void setSharedDebit(Debit debit) {
+    sharedDebit = debit;
+  }
+
+  @Nullable Debit findSharedDebit() {
+    return sharedDebit;
+  }
+
+  /** Makes the result of an equal debit that of this step. */
+  void adoptFailure(EqualDebitQueue.Failure failure) {
+    adoptedFailure = failure;
+    effect = null;
+    hasRepeatableResult = false;
+    read.discardKeys();
+  }
+
+  public boolean hasAdoptedFailure() {
+    return adoptedFailure != null;
+  }
+
+  /** Follows {@link #adoptFailure}, and needs no connection. */
+  void reportAdoptedFailure() throws SQLException {
+    SQLException violation = requireNonNull(adoptedFailure).violation();
+    if (violation != null) {
+      throw new SQLIntegrityConstraintViolationException(
+          violation.getMessage(), violation.getSQLState(), violation.getErrorCode());
+    }
+    results = List.of(new WriteResult(0, null));
   }
 
   boolean hasOneCommand() {
@@ -276,6 +313,10 @@ public final class WriteStep implements Step {
   }
 
   private List<WriteResult> runCommands(Capture capture, boolean isReplay) throws SQLException {
+    if (adoptedFailure != null) {
+      reportAdoptedFailure();
+      return results;
+    }
     read.beginRun(holder);
     Effect previousEffect = effect;
     effect = null;
