@@ -45,6 +45,8 @@ public final class MarkFormat {
   private final Mark debitMark;
   private final Mark incompleteDebitMark;
   private final Mark debitIndexListMark;
+  private final Mark reservableColumnsMark;
+  private final List<ReadKey> undeclaredReservationKeys;
   private final ReadKey tableKey;
   private final ReadKey incompleteTableKey;
   private final List<ReadKey> debitKeys;
@@ -95,6 +97,31 @@ public final class MarkFormat {
             legacyKey,
             incompleteLegacyKey);
     legacyDebitKeys = List.of(legacyKey, incompleteLegacyKey);
+    LockKey reservable = LockKey.inNamespace("reservable columns of " + table).build();
+    Set<Integer> debitedColumns = table.getPolicy().debitedColumns();
+    reservableColumnsMark =
+        Mark.ofTable(reservable, hashColumnNames(table, table.getPolicy().lowerBounds().keySet()));
+    undeclaredReservationKeys =
+        debitedColumns.isEmpty()
+            ? debitKeys
+            : List.of(ReadKey.ofOtherIndexLists(reservable, hashColumnNames(table, debitedColumns)));
+  }
+
+  private static long hashColumnNames(Table table, Set<Integer> columnIndexes) {
+    return columnIndexes.stream()
+        .map(index -> table.getColumn(index).name())
+        .sorted()
+        .toList()
+        .toString()
+        .hashCode();
+  }
+
+  /**
+   * Returns the keys that match the reservations which were taken while the table had other
+   * reservable columns. No other key of a read matches those (D2).
+   */
+  public List<ReadKey> getUndeclaredReservationKeys() {
+    return undeclaredReservationKeys;
   }
 
   /** Returns the indexes from the most selective one. */
@@ -167,6 +194,7 @@ public final class MarkFormat {
     }
     addReservationMark(isComplete ? debitMark : incompleteDebitMark, hasCredit, locks);
     addReservationMark(debitIndexListMark, hasCredit, locks);
+    locks.addMark(reservableColumnsMark);
   }
 
   private static void addReservationMark(Mark mark, boolean hasCredit, LockSet locks) {

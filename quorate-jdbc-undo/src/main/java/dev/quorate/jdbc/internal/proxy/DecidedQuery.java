@@ -7,6 +7,8 @@ import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.reads.ResultUsage;
 import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.ReplanException;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.CreditPause;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.Participant;
@@ -87,6 +89,7 @@ final class DecidedQuery {
     } finally {
       resumeCredits();
     }
+    checkDeclarations(run);
     if (usage != null) {
       run.getStep().getStatement().getResults().setUsage(usage);
       holder.observeUsage(usage);
@@ -95,6 +98,21 @@ final class DecidedQuery {
       transaction.getLog().recordPureQuery();
     }
     return run;
+  }
+
+  /** Follows the validation, whose keys may miss the writers under later declarations (D2). */
+  private void checkDeclarations(QueryRun run) throws SQLException {
+    if (!plan.isOutdated()) {
+      return;
+    }
+    String reason = "the resource's declarations changed during its query";
+    if (hasSideEffect) {
+      SQLException failure = SqlErrors.createSerializationFailure(reason, null);
+      run.abortQuery(failure);
+      throw failure;
+    }
+    discardRun(run);
+    throw new ReplanException("The statement must be planned again, because " + reason, null);
   }
 
   /** Returns whether others wait for the connection, and only the result may depend on it. */

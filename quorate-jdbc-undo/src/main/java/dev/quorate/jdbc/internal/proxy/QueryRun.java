@@ -9,14 +9,12 @@ import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.reads.ResultUsage;
 import dev.quorate.jdbc.internal.reads.RowKeys;
-import dev.quorate.jdbc.internal.reads.ValidationLevel;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Parameters.Argument;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.RowLimit;
-import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
@@ -344,15 +342,9 @@ final class QueryRun {
    * hasUnvalidatedKeys}.
    */
   void acceptResult(boolean hasUnvalidatedKeys) throws SQLException {
-    // Later declarations can add debits, which the keys do not match.
-    boolean isOutdated = step.getPlan().isOutdated();
-    if (isOutdated && step.getPlan().getValidationLevel() == ValidationLevel.SNAPSHOT) {
-      throw SqlErrors.createSerializationFailure(
-          "the resource's declarations changed during its query", null);
-    }
     isAccepted = true;
     if (!hasUnvalidatedKeys) {
-      isDecided = !isOutdated && keys.coverage() == QueryKeys.Coverage.ALL_WRITERS;
+      isDecided = keys.coverage() == QueryKeys.Coverage.ALL_WRITERS;
       getRead().recordDecidedKeys(keys.keys(), isDecided);
     }
     if (keys.coverage() == QueryKeys.Coverage.PARTIAL) {

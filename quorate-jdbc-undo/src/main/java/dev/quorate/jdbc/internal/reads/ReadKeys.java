@@ -95,12 +95,10 @@ public final class ReadKeys {
     debitKeys.computeIfAbsent(table, absent -> new CompactSet<>()).add(key);
   }
 
-  /**
-   * A replica may lack the undo of a debit from a time when {@code table} had a reservable column.
-   */
+  /** A replica may lack the undo of a reservation from a time with other reservable columns. */
   void addFormerDebits(Table table) {
-    if (table.getPolicy().agreement().isReplica() && table.getPolicy().debitedColumns().isEmpty()) {
-      table.getMarkFormat().getDebitKeys().forEach(this::addKey);
+    if (table.getPolicy().agreement().isReplica()) {
+      table.getMarkFormat().getUndeclaredReservationKeys().forEach(this::addKey);
     }
   }
 

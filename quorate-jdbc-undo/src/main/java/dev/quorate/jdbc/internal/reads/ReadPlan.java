@@ -92,6 +92,14 @@ public final class ReadPlan {
     return catalog.isOutdated(agreement);
   }
 
+  /** Returns the keys of the reservations in its tables that its declarations do not permit. */
+  public List<ReadKey> listUndeclaredReservationKeys() {
+    return reads.others.getReads().stream()
+        .flatMap(read -> read.table().getMarkFormat().getUndeclaredReservationKeys().stream())
+        .distinct()
+        .toList();
+  }
+
   /** Returns whether it omits the keys of an excluded table. */
   public boolean usesExcludedTable() {
     return !agreement.isReplica()

@@ -136,8 +136,7 @@ public final class QueryValidator {
    * Validates a query whose database snapshot already exists.
    *
    * @param holder ran the query, and may have released its connection since
-   * @param snapshot {@link SessionHolder#getSnapshot}, between {@link
-   *     SessionHolder#prepareSnapshot} and the query
+   * @param read the query's latest run
    * @param maxWait the timeout of the wait for undecided writers; zero in a query's first call
    * @param isRepeatable whether the caller can repeat the query on a new snapshot
    * @return VALID, STALE, or UNDECIDED once {@code maxWait} has elapsed
@@ -145,13 +144,13 @@ public final class QueryValidator {
    */
   ReadStatus validateQuery(
       SessionHolder holder,
-      Snapshot snapshot,
+      RecordedRead read,
       Collection<ReadKey> keys,
       Duration maxWait,
       boolean isRepeatable)
       throws SQLException {
     try {
-      return new Validation(holder, snapshot, keys, maxWait).computeStatus(isRepeatable);
+      return new Validation(holder, read, keys, maxWait).computeStatus(isRepeatable);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw CoordinatorErrors.translateRefusal(
@@ -163,6 +162,7 @@ public final class QueryValidator {
   /** One call of {@link #validateQuery}. */
   private final class Validation {
     private final SessionHolder holder;
+    private final RecordedRead read;
     private final Snapshot snapshot;
     private final Collection<ReadKey> keys;
     private final Duration maxWait;
@@ -171,10 +171,11 @@ public final class QueryValidator {
     private boolean hasUnansweredCheck;
 
     Validation(
-        SessionHolder holder, Snapshot snapshot, Collection<ReadKey> keys, Duration maxWait) {
+        SessionHolder holder, RecordedRead read, Collection<ReadKey> keys, Duration maxWait) {
       this.holder = holder;
-      this.snapshot = snapshot;
-      this.keys = keys;
+      this.read = read;
+      snapshot = read.getSnapshot();
+      this.keys = getRouting() == Routing.PRIMARY ? keys : read.addUndeclaredReservationKeys(keys);
       this.maxWait = maxWait;
       deadlineNanos = System.nanoTime() + maxWait.toNanos();
     }
@@ -182,7 +183,7 @@ public final class QueryValidator {
     ReadStatus computeStatus(boolean isRepeatable) throws SQLException, InterruptedException {
       ReadStatus answer = awaitCoordinator(0);
       while (answer == null) {
-        ReadStatus status = database.validateQuery(holder, snapshot, keys);
+        ReadStatus status = validateInDatabase();
         if (hasUnansweredCheck) {
           // The scan has provided the epoch for the queries that skip their check from now on.
           monitor.recordUnansweredCheck();
@@ -215,13 +216,18 @@ public final class QueryValidator {
           : answer;
     }
 
+    /** Unlike the coordinator's reply, the database does not show that declarations have changed. */
+    private ReadStatus validateInDatabase() throws InterruptedException {
+      return database.validateQuery(holder, snapshot, read.addUndeclaredReservationKeys(keys));
+    }
+
     /**
      * The coordinator also counts the writes that the replica has not received, and the undos that
      * it has applied since its checkpoint.
      */
     private ReadStatus validateOnReplica(ReadStatus answer) throws InterruptedException {
       if (maxWait.isZero()) {
-        ReadStatus status = database.validateQuery(holder, snapshot, keys);
+        ReadStatus status = validateInDatabase();
         return status == ReadStatus.STALE ? answer : status;
       }
       NANOSECONDS.sleep(Math.min(computeRemainingNanos(), REPLICA_BACKOFF_NANOS));

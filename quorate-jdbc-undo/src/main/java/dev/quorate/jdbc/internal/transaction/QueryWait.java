@@ -210,14 +210,15 @@ public final class QueryWait {
         start < keyList.size() && status == ReadStatus.VALID;
         start += MAX_CHECK_KEY_COUNT) {
       int end = Math.min(keyList.size(), start + MAX_CHECK_KEY_COUNT);
-      status = validateBatch(read.getSnapshot(), keyList.subList(start, end), endNanos);
+      status = validateBatch(read, keyList.subList(start, end), endNanos);
     }
     return status;
   }
 
   /** Ignores the transactions that the thread has suspended, which cannot end during the wait. */
-  private ReadStatus validateBatch(Snapshot snapshot, List<ReadKey> keys, long endNanos)
+  private ReadStatus validateBatch(RecordedRead read, List<ReadKey> keys, long endNanos)
       throws SQLException {
+    Snapshot snapshot = read.getSnapshot();
     boolean isPolling = !TransactionContext.listSuspended().isEmpty();
     ReadStatus status;
     do {
@@ -227,7 +228,7 @@ public final class QueryWait {
               ? Duration.ZERO
               : isPolling ? POLL_INTERVAL : Duration.ofNanos(remainingNanos).plusMillis(1);
       status =
-          participant.queryValidator().validateQuery(holder, snapshot, keys, maxWait, isRepeatable);
+          participant.queryValidator().validateQuery(holder, read, keys, maxWait, isRepeatable);
       if (isPolling && status == ReadStatus.UNDECIDED) {
         hasIgnoredWriter = true;
         try {

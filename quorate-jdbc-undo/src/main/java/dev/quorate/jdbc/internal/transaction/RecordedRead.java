@@ -13,7 +13,9 @@ import dev.quorate.jdbc.internal.session.SessionSupplier;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -175,6 +177,13 @@ public final class RecordedRead {
       }
     }
     return false;
+  }
+
+  /** Returns {@code keys}, and those that a check needs if it cannot verify the declarations. */
+  synchronized Set<ReadKey> addUndeclaredReservationKeys(Collection<ReadKey> keys) {
+    Set<ReadKey> extended = new HashSet<>(keys);
+    executions.forEach(execution -> extended.addAll(execution.plan.listUndeclaredReservationKeys()));
+    return extended;
   }
 
   synchronized void collectPlans(Set<ReadPlan> plans) {

@@ -303,6 +303,85 @@ final class FailedDebitTest extends UndecidedWriteTest {
     assertThat(checkCount).as("checks, which the queue shares").hasValueLessThan(buyerCount / 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id = 1 AND quantity >= 1", "id = 1"})
+  void buyersOfASoldOutRowShareAnAttemptAndRequestNoReservation(String predicate)
+      throws SQLException {
+    database.execute(DEBIT);
+    List<Thread> threads = new CopyOnWriteArrayList<>();
+    List<String> results = new CopyOnWriteArrayList<>();
+    ConnectionAction purchase =
+        connection -> {
+          threads.add(Thread.currentThread());
+          try {
+            results.add("count " + executeUpdate(connection, DEBIT_PREFIX + predicate));
+          } catch (SQLException failure) {
+            results.add(failure.getSQLState());
+          }
+        };
+    List<GlobalTransaction> buyers =
+        IntStream.range(0, 40).mapToObj(index -> wrapped.beginTransaction()).toList();
+    wrapped.runInTransaction(buyers.get(0), purchase);
+    AtomicInteger acquireCount = new AtomicInteger();
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (method.getName().equals("acquire") && acquireCount.incrementAndGet() == 1) {
+                resumption.join();
+              }
+              return invocation.call();
+            });
+
+    List<CompletableFuture<Void>> purchases =
+        buyers.stream().skip(1).map(buyer -> wrapped.runAsync(buyer, purchase)).toList();
+    try {
+      createWait().until(() -> threads.size() == buyers.size());
+    } finally {
+      resumption.complete(true);
+    }
+    purchases.forEach(CompletableFuture::join);
+
+    assertThat(results)
+        .hasSize(buyers.size())
+        .containsOnly(predicate.equals("id = 1") ? "23514" : "count 0");
+    assertThat(acquireCount).hasValueLessThan(buyers.size() / 2);
+    buyers.forEach(GlobalTransaction::close);
+    wrapped.waitUntilSettled();
+  }
+
+  @Test
+  void holderOfTheLastUnitDoesNotQueueBehindTheBuyersThatAwaitIt() throws SQLException {
+    GlobalTransaction first = beginWriter(DEBIT);
+    CompletableFuture<Void> second =
+        startWaiter(Scope.GLOBAL, connection -> buyItem(connection, 1));
+
+    wrapped.runInTransaction(
+        first, connection -> assertThat(executeUpdate(connection, DEBIT)).isZero());
+    first.rollback();
+    second.join();
+
+    assertThat(database.queryRows("SELECT amount FROM purchase")).containsExactly("1");
+  }
+
+  @Test
+  void queuedBuyersGetEveryUnitOfARestock() throws SQLException {
+    GlobalTransaction first = beginWriter(DEBIT);
+    List<CompletableFuture<Void>> buyers = new ArrayList<>();
+    buyers.add(startWaiter(Scope.GLOBAL, inTransaction(connection -> buyItem(connection, 0))));
+    for (int id : List.of(1, 2, 3, 4, 5)) {
+      buyers.add(startReader(Scope.GLOBAL, inTransaction(connection -> buyItem(connection, id))));
+    }
+
+    database.execute("UPDATE stock SET quantity = quantity + 3 WHERE id = 1");
+    first.rollback();
+    buyers.forEach(CompletableFuture::join);
+
+    assertThat(database.queryRows("SELECT sum(amount), count(*) FROM purchase"))
+        .containsExactly("4,6");
+  }
+
   @Test
   void refundDoesNotQueueBehindTheBuyersOfASoldOutRow() throws SQLException {
     database.execute(DEBIT);

@@ -37,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class ChangedDeclarationsTest extends UndecidedWriteTest {
   private static final String DEBIT = "UPDATE stock SET quantity = quantity - 1 WHERE id = 1";
+  private static final String CREDIT = "UPDATE stock SET quantity = quantity + 5 WHERE id = 1";
   private static final String ASSIGNMENT = "UPDATE stock SET quantity = 7 WHERE id = 1";
   private static final String QUERY = "SELECT quantity FROM stock WHERE id = 1";
 
@@ -90,6 +91,59 @@ final class ChangedDeclarationsTest extends UndecidedWriteTest {
 
       assertThat(queryString(connection, "/* quorate:snapshot */ " + QUERY)).isEqualTo("10");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void checkInTheDatabaseMatchesACreditOfAnUnknownReservableColumn(boolean hasOtherCounter)
+      throws SQLException {
+    DataSourceOptions.Builder options = createOptions();
+    if (hasOtherCounter) {
+      options.addReservableColumn("stock", "depot", 0);
+    }
+    ServiceInstance outdated = startInstance(options.setLockWaitTimeout(Duration.ofMillis(300)));
+    LoggedDeclarations known = readDeclarations(outdated);
+    outdated.setCoordinatorInterceptor(
+        (method, arguments, invocation) ->
+            switch (method.getName()) {
+              case "getDeclarations" -> known;
+              case "checkAsync", "declareAsync" -> new CompletableFuture<>();
+              default -> invocation.call();
+            });
+    GlobalTransaction writer =
+        beginWriter(startInstance(options.addReservableColumn("stock", "quantity", 0)), CREDIT);
+
+    assertSerializationFailure(() -> executeLocally(outdated, QUERY));
+
+    reconnectInstance(outdated);
+    wrapped.rollBack(writer);
+  }
+
+  @Test
+  void queryThatWasPlannedBeforeTheChangeWaitsForACredit() throws SQLException {
+    AtomicBoolean isFirstRun = new AtomicBoolean(true);
+    CompletableFuture<GlobalTransaction> writer = new CompletableFuture<>();
+    CompletableFuture<Boolean> hasPlan = new CompletableFuture<>();
+    wrapped
+        .getInstance()
+        .getPausePoint()
+        .setExecutionListener(
+            sql -> {
+              if (sql.contains(QUERY) && isFirstRun.getAndSet(false)) {
+                hasPlan.complete(true);
+                writer.join();
+              }
+            });
+    CompletableFuture<Void> reader =
+        startReader(
+            Scope.LOCAL, connection -> assertThat(queryString(connection, QUERY)).isEqualTo("10"));
+    hasPlan.join();
+    writer.complete(beginWriter(startInstance(createReservableOptions()), CREDIT));
+
+    createWait().until(() -> reader.isDone() || wrapped.readStatus().waiterCount() > 0);
+    wrapped.rollBack(writer.join());
+
+    reader.join();
   }
 
   @Test

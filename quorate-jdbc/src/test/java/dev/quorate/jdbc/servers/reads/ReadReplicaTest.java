@@ -22,6 +22,7 @@ import dev.quorate.jdbc.servers.TestCluster;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicReference;
@@ -152,7 +153,14 @@ class ReadReplicaTest {
     }
 
     try (StockService updated = startService(StockService.createOptions())) {
-      assertUnreadable(updated.dataSource.wrapReplica(replicaPool), 1);
+      DataSource updatedReplica = updated.dataSource.wrapReplica(replicaPool);
+      assertUnreadable(updatedReplica, 1);
+      try (Connection connection = updatedReplica.getConnection();
+          Statement range = connection.createStatement()) {
+        range.setQueryTimeout(1);
+        assertThatThrownBy(() -> range.executeQuery("SELECT id, quantity FROM stock WHERE id < 3"))
+            .hasMessageContainingAll("global transaction", "within");
+      }
     }
   }
 
