@@ -81,6 +81,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [A debit fails only if no undecided debit has its amount](decisions/hot-rows/failed-debits.md)
 - [Admission to the queue of a hot row](decisions/hot-rows/hot-row-admission.md)
 - [Reservable columns in the JDBC wrapper](decisions/hot-rows/reservable-columns.md) (partly superseded)
+- [One attempt answers the buyers of a sold-out row](decisions/hot-rows/sold-out-rows.md)
 
 ### Jdbc
 
