@@ -8,4 +8,4 @@
 
 **Test.** `FailedDebitTest.buyersOfASoldOutRowShareAnAttemptAndRequestNoReservation`
 
-**Cost.** An uncontended debit enters and leaves one concurrent map. It sends nothing more.
+**Cost.** An uncontended debit enters and leaves one concurrent map. It sends nothing more. A failed debit without other holders runs one more query.

@@ -175,9 +175,11 @@ final class FailedDebitCheck {
     boolean needsQuery = !ids.stream().allMatch(this::isOwnTransaction);
     // A guard that matches no row leaves no mark. Its failure is shared only after this query.
     if (locks instanceof BranchLocks branch
-        && !ids.contains(branch.getTransactionId())
         && debits.stream().anyMatch(debit -> debit.condition() != null)) {
-      needsQuery = ids.add(branch.getTransactionId());
+      needsQuery = true;
+      if (!ids.contains(branch.getTransactionId())) {
+        ids.add(branch.getTransactionId());
+      }
     }
     if (needsQuery) {
       Optional<Set<Long>> selectedIds =

@@ -59,7 +59,7 @@ final class FailedDebitQueues {
             row,
             (same, known) ->
                 known == null
-                    ? new ActiveRow(new PermitQueue(Math.max(PERMIT_COUNT, permitCount)), 1)
+                    ? new ActiveRow(new PermitQueue(permitCount), 1)
                     : new ActiveRow(known.queue, known.stepCount + 1))
         .queue;
   }

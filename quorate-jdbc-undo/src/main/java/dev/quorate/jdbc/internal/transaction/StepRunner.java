@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class StepRunner {
   static final int MAX_FAILED_ATTEMPT_COUNT = 3;
 
+  /** How many debits of one row may use a connection of a server before the pool's size is known. */
+  private static final int MIN_ROW_PERMIT_COUNT = 4;
+
   private final Participant participant;
   private final Dialect dialect;
   private final SessionHolder holder;
@@ -217,9 +220,12 @@ final class StepRunner {
 
   /** An open transaction would pay with a replay, and a {@link HotDebit} group has its own permit. */
   private int computeDebitPermitCount(BranchLocks branchLocks) {
-    return holder.isInUse() || holder.isInTransaction() || branchLocks.hasWaitListener()
-        ? 0
-        : Math.max(1, participant.poolQueue().getMaxBorrowedCount() / 2);
+    if (holder.isInUse() || holder.isInTransaction() || branchLocks.hasWaitListener()) {
+      return 0;
+    }
+    return dialect.getSingleWriter().isPresent()
+        ? FailedDebitQueues.PERMIT_COUNT
+        : Math.max(MIN_ROW_PERMIT_COUNT, participant.poolQueue().getMaxBorrowedCount() / 2);
   }
 
   /** An equal debit may have failed during each earlier wait. */
