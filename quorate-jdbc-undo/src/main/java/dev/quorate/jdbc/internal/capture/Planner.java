@@ -252,7 +252,9 @@ public final class Planner {
           throw SqlErrors.createRefusal("MERGE, which only PostgreSQL has");
         }
         RowSets.checkKeysAreUnassigned(table, merge.assignments(), "a MERGE");
-        return new MergePlan(VersionIncrements.addIncrement(merge, table), createSelector(table, target, merge.selection()));
+        return new MergePlan(
+            VersionIncrements.addIncrement(merge, table),
+            createSelector(table, target, merge.selection()));
       }
       Modification modification = (Modification) statement;
       RowSelector selector = createSelector(table, target, modification.selection());

@@ -104,7 +104,8 @@ public final class MarkFormat {
     undeclaredReservationKeys =
         debitedColumns.isEmpty()
             ? debitKeys
-            : List.of(ReadKey.ofOtherIndexLists(reservable, hashColumnNames(table, debitedColumns)));
+            : List.of(
+                ReadKey.ofOtherIndexLists(reservable, hashColumnNames(table, debitedColumns)));
   }
 
   private static long hashColumnNames(Table table, Set<Integer> columnIndexes) {

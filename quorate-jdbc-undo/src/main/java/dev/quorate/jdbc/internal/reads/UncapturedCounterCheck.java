@@ -124,6 +124,7 @@ final class UncapturedCounterCheck {
         && !assignment.value().isPlainValue()
         && list.assignments().stream()
             .noneMatch(
-                each -> versionIndex >= 0 && table.findColumn(each.column().name()) == versionIndex);
+                each ->
+                    versionIndex >= 0 && table.findColumn(each.column().name()) == versionIndex);
   }
 }

@@ -31,7 +31,9 @@ public final class GuardParser {
     this.isCounter = isCounter;
   }
 
-  /** Returns null if {@code predicate} has a name that {@code isCounter} accepts in another form. */
+  /**
+   * Returns null if {@code predicate} has a name that {@code isCounter} accepts in another form.
+   */
   public static @Nullable List<Guard> parseGuards(
       String predicate, SqlSyntax syntax, Predicate<Identifier> isCounter) throws SQLException {
     GuardParser parser = new GuardParser(syntax, isCounter);

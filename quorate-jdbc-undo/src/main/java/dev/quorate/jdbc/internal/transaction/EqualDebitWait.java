@@ -30,7 +30,9 @@ final class EqualDebitWait {
     this.debit = debit;
   }
 
-  /** Returns null unless {@code step} would fail in the same states as other transactions' debits. */
+  /**
+   * Returns null unless {@code step} would fail in the same states as other transactions' debits.
+   */
   static @Nullable EqualDebitWait createWait(
       FailedDebitQueues queues, @Nullable BranchLocks branch, Step step) {
     WriteStep write = step.findWrite();

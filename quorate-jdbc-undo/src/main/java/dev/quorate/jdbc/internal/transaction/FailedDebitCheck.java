@@ -127,7 +127,9 @@ final class FailedDebitCheck {
     return sharedFailures.isEmpty() ? null : failureNanos;
   }
 
-  /** Returns the known transactions that {@link #awaitBlockers} awaits; null if it does not wait. */
+  /**
+   * Returns the known transactions that {@link #awaitBlockers} awaits; null if it does not wait.
+   */
   @Nullable Set<Long> findBlockerIds() {
     return areBlockersUnknown || !blockerIds.isEmpty() ? blockerIds : null;
   }

@@ -216,7 +216,9 @@ public final class QueryValidator {
           : answer;
     }
 
-    /** Unlike the coordinator's reply, the database does not show that declarations have changed. */
+    /**
+     * Unlike the coordinator's reply, the database does not show that declarations have changed.
+     */
     private ReadStatus validateInDatabase() throws InterruptedException {
       return database.validateQuery(holder, snapshot, read.addUndeclaredReservationKeys(keys));
     }

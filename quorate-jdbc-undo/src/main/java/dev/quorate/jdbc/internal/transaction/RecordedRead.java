@@ -182,7 +182,8 @@ public final class RecordedRead {
   /** Returns {@code keys}, and those that a check needs if it cannot verify the declarations. */
   synchronized Set<ReadKey> addUndeclaredReservationKeys(Collection<ReadKey> keys) {
     Set<ReadKey> extended = new HashSet<>(keys);
-    executions.forEach(execution -> extended.addAll(execution.plan.listUndeclaredReservationKeys()));
+    executions.forEach(
+        execution -> extended.addAll(execution.plan.listUndeclaredReservationKeys()));
     return extended;
   }
 

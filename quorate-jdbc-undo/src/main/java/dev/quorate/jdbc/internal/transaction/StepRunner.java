@@ -32,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class StepRunner {
   static final int MAX_FAILED_ATTEMPT_COUNT = 3;
 
-  /** How many debits of one row may use a connection of a server before the pool's size is known. */
+  /**
+   * How many debits of one row may use a connection of a server before the pool's size is known.
+   */
   private static final int MIN_ROW_PERMIT_COUNT = 4;
 
   private final Participant participant;
@@ -218,7 +220,9 @@ final class StepRunner {
     return true;
   }
 
-  /** An open transaction would pay with a replay, and a {@link HotDebit} group has its own permit. */
+  /**
+   * An open transaction would pay with a replay, and a {@link HotDebit} group has its own permit.
+   */
   private int computeDebitPermitCount(BranchLocks branchLocks) {
     if (holder.isInUse() || holder.isInTransaction() || branchLocks.hasWaitListener()) {
       return 0;

@@ -105,7 +105,8 @@ final class AdditionFormTest extends UndecidedWriteTest {
         "CREATE FUNCTION spendable(account) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1.balance - 20'");
 
     for (String guard :
-        List.of("spendable(account) >= 10", "spendable(account.*) >= 10", "account.spendable > 9")) {
+        List.of(
+            "spendable(account) >= 10", "spendable(account.*) >= 10", "account.spendable > 9")) {
       runAfterUndo(
           "UPDATE account SET balance = balance + 50 WHERE id = 1",
           Scope.GLOBAL,
@@ -166,8 +167,8 @@ final class AdditionFormTest extends UndecidedWriteTest {
     List<CompletableFuture<Void>> debits = new ArrayList<>();
     for (GlobalTransaction buyer : buyers) {
       debits.add(
-          wrapped
-              .runAsync(buyer, connection -> assertThat(executeUpdate(connection, debit)).isOne()));
+          wrapped.runAsync(
+              buyer, connection -> assertThat(executeUpdate(connection, debit)).isOne()));
       createWait().until(() -> wrapped.readStatus().waiterCount() == debits.size());
     }
 

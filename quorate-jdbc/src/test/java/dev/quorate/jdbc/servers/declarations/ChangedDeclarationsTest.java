@@ -5,6 +5,7 @@ import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.LoggedDeclarations;
@@ -121,6 +122,7 @@ final class ChangedDeclarationsTest extends UndecidedWriteTest {
 
   @Test
   void queryThatWasPlannedBeforeTheChangeWaitsForACredit() throws SQLException {
+    assumeTrue(engine != Engine.SQLITE, "needs a query that passes the pause point");
     AtomicBoolean isFirstRun = new AtomicBoolean(true);
     CompletableFuture<GlobalTransaction> writer = new CompletableFuture<>();
     CompletableFuture<Boolean> hasPlan = new CompletableFuture<>();
@@ -129,7 +131,7 @@ final class ChangedDeclarationsTest extends UndecidedWriteTest {
         .getPausePoint()
         .setExecutionListener(
             sql -> {
-              if (sql.contains(QUERY) && isFirstRun.getAndSet(false)) {
+              if (sql.contains("FROM stock WHERE") && isFirstRun.getAndSet(false)) {
                 hasPlan.complete(true);
                 writer.join();
               }
@@ -137,7 +139,8 @@ final class ChangedDeclarationsTest extends UndecidedWriteTest {
     CompletableFuture<Void> reader =
         startReader(
             Scope.LOCAL, connection -> assertThat(queryString(connection, QUERY)).isEqualTo("10"));
-    hasPlan.join();
+    CompletableFuture.anyOf(hasPlan, reader).join();
+    assertThat(reader).isNotDone();
     writer.complete(beginWriter(startInstance(createReservableOptions()), CREDIT));
 
     createWait().until(() -> reader.isDone() || wrapped.readStatus().waiterCount() > 0);
