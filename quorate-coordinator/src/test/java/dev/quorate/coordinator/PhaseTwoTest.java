@@ -263,13 +263,15 @@ class PhaseTwoTest {
   void blockedOrdersAreRetriedSlowlyAndThenDrainAtFullSpeed() {
     IntStream.range(0, 900).forEach(row -> cluster.rollBack(stock.prepare(row)));
     long startMs = cluster.timeMs;
-    int blockedCount = 0;
+    Set<Long> deliveredIds = new HashSet<>();
+    long retryCount = 0;
     while (cluster.timeMs - startMs < 60_000) {
       OrderBatch batch = stock.receiveOrders();
-      blockedCount += batch.getUndosCount();
+      retryCount += listUndoIds(batch).stream().filter(id -> !deliveredIds.add(id)).count();
       stock.report(batch, OrderReport.newBuilder().addAllBlockedTransactionIds(listUndoIds(batch)));
     }
-    assertThat(blockedCount).isBetween(900, 1_500);
+    assertThat(deliveredIds).hasSize(900);
+    assertThat(retryCount).isBetween(900L, 1_500L);
     assertThat(stock.getStatistics().delivery().oldestOrderAgeMs()).isGreaterThanOrEqualTo(60_000);
 
     int batchCount = 0;

@@ -121,6 +121,7 @@ final class ResourceLeader implements ResourceObserver {
   void flush() {
     List<AttachedResource> dueResources = resources.listDueResources();
     for (AttachedResource resource : dueResources) {
+      resource.backlogAdmission.flush(locks);
       resource.declarations.flush(locks);
       resource.dependencies.flush(context.nowMs);
     }

@@ -25,6 +25,7 @@ public final class AttachedResource {
   public final DatabaseBinder binder;
   public final DeclarationChanger declarations;
   public final PhaseTwoDispatcher dispatcher;
+  public final BacklogAdmission backlogAdmission;
 
   /** The unanswered requests that are queued in the lock table, by waiter id. */
   public final Long2ObjectMap<PendingAcquire> waiting = new Long2ObjectLinkedOpenHashMap<>();
@@ -51,6 +52,7 @@ public final class AttachedResource {
     this.binder = new DatabaseBinder(context, state, attachments);
     this.declarations = new DeclarationChanger(context, state, attachments);
     this.dispatcher = new PhaseTwoDispatcher(context, state, binder);
+    this.backlogAdmission = new BacklogAdmission(context, state, dispatcher);
   }
 
   public List<ClientSession> listSessions() {

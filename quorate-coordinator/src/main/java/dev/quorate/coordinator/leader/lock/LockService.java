@@ -59,6 +59,13 @@ public final class LockService {
   }
 
   public void handleAcquire(ClientSession session, AcquireRequest acquire) {
+    AttachedResource resource = resources.findAttached(session, acquire.getResourceId());
+    if (resource == null || resource.backlogAdmission.tryAdmit(session, acquire)) {
+      handleAdmittedAcquire(session, acquire);
+    }
+  }
+
+  void handleAdmittedAcquire(ClientSession session, AcquireRequest acquire) {
     if (!(resources.findAttached(session, acquire.getResourceId())
             instanceof AttachedResource resource
         && resource.declarations.tryDefer(session, acquire))) {

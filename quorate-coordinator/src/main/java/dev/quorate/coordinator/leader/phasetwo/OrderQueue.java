@@ -73,11 +73,29 @@ final class OrderQueue {
         : Math.min(queuedMs, claimedTimesMs.get(claimedTimesMs.firstLongKey()));
   }
 
-  /** Fills {@code orders} with orders that this leader has not delivered. */
-  void claimNewOrders(OrderSelection orders, long nowMs) {
-    while (!orders.isFull() && hasNewOrders()) {
+  int getBlockedCount() {
+    return blockedIds.size();
+  }
+
+  /** Returns the number of pending orders that are neither blocked nor parked. */
+  long countUnblockedOrders() {
+    return Math.max(
+        0, resource.getPendingCount() - resource.getParkedIds().size() - blockCounts.size());
+  }
+
+  /**
+   * Adds up to {@code maxCount} orders that this leader has not delivered.
+   *
+   * @param includesLatest whether every other order is the latest arrival, which then does not wait
+   *     for a backlog of failing orders
+   */
+  void claimNewOrders(OrderSelection orders, int maxCount, boolean includesLatest, long nowMs) {
+    while (!orders.isFull() && orders.getOrders().size() < maxCount && hasNewOrders()) {
       if (!expeditedIds.isEmpty()) {
         claimOrder(orders, nowMs, expeditedIds.removeFirstLong());
+      } else if (includesLatest && !arrivals.isEmpty() && orders.getOrders().size() % 2 == 0) {
+        long transactionId = arrivals.dequeueLastLong();
+        claimOrder(orders, arrivals.dequeueLastLong(), transactionId);
       } else if (!inheritedIds.isEmpty()) {
         claimOrder(orders, startMs, inheritedIds.dequeueLong());
       } else {

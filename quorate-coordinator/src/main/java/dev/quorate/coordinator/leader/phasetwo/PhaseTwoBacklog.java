@@ -24,7 +24,8 @@ import java.util.List;
 
 /**
  * Chooses what goes into each batch for one database, and turns reports into commands. Undos and
- * confirms hold locks, so they go first and at once. Deletions wait to form large batches.
+ * confirms hold locks, so they go at once. Deletions wait to form large batches, and have a share of
+ * each batch in a backlog.
  *
  * <p>A commit's records are counted by one batch, and deleted by a later one once that report is
  * logged. So a missing record is lost, and not deleted by another delivery.
@@ -43,6 +44,12 @@ final class PhaseTwoBacklog {
   /** An order that is blocked more often is part of the backlog, which a window limits. */
   private static final int MAX_RETURN_COUNT = 4;
 
+  /** This many blocked first attempts in one batch show that its backlog consists of such orders. */
+  private static final int MIN_FAILING_ORDER_COUNT = 8;
+
+  /** New orders leave this fraction of a batch to the retries that are due. */
+  private static final int RETRY_SHARE_DIVISOR = 8;
+
   final OrderQueue orders;
 
   private final Resource resource;
@@ -60,6 +67,9 @@ final class PhaseTwoBacklog {
    */
   private boolean isDeletionDue;
 
+  /** The blocked first attempts of the last batch. */
+  private int failedFirstAttemptCount;
+
   /**
    * The work of one batch. It is in no other batch until it is completed.
    *
@@ -73,6 +83,10 @@ final class PhaseTwoBacklog {
       int recordCount,
       int barrierCount,
       boolean isFull) {
+    int getFirstAttemptCount() {
+      return orders.size() - retryCount;
+    }
+
     /** A verification and a deletion count as one, since every commit has one of each. */
     int getCleanupCount() {
       return Math.max(verificationCount, recordCount) + barrierCount;
@@ -120,9 +134,10 @@ final class PhaseTwoBacklog {
    * A report as a command, and the progress that it shows.
    *
    * @param returnedCost that of the blocked orders which few instances have tried
+   * @param failedCost that of the blocked orders which this leader had not delivered before
    */
   record Completion(
-      PhaseTwoDone command, int appliedCost, int returnedCost, long succeededRetryCount) {}
+      PhaseTwoDone command, int appliedCost, int returnedCost, int failedCost, long succeededRetryCount) {}
 
   PhaseTwoBacklog(Resource resource, long nowMs) {
     this.resource = resource;
@@ -158,19 +173,56 @@ final class PhaseTwoBacklog {
     return cleanupCount >= (nowMs >= nextCleanupMs ? 1 : costLimit);
   }
 
-  Claim claimWork(int costLimit, boolean includesRetries, long nowMs) {
+  /** Returns whether {@code claim}, which has just completed, left work that can be applied. */
+  boolean isLagging(Claim claim, Completion completion) {
+    long failedRetryCount = claim.retryCount() - completion.succeededRetryCount();
+    return claim.isFull()
+        && completion.appliedCost() > 0
+        && failedFirstAttemptCount < MIN_FAILING_ORDER_COUNT
+        && failedRetryCount <= claim.orders().size() / RETRY_SHARE_DIVISOR;
+  }
 
+  /** Returns how many transactions {@code claim} accounts for. A commit is in two batches. */
+  double countTransactions(Claim claim) {
+    return Math.max(claim.orders().size(), claim.barrierCount() / Math.max(1.0, barriersPerOrder))
+        + (claim.verificationCount() + claim.recordCount()) / 2.0;
+  }
+
+  /** Returns the number of transactions whose commands are neither blocked nor parked. */
+  long countUnblockedTransactions() {
+    return resource.getBacklogCount() - resource.getPendingCount() + orders.countUnblockedOrders();
+  }
+
+  /** Returns the part of a batch for the records of commits: that which they have of the backlog. */
+  private int computeCommitShare(int costLimit) {
+    long commitCost = Math.max(verifications.getAvailableCount(), records.getAvailableCount());
+    long orderCost = orders.countUnblockedOrders() * (ORDER_COST + barriersPerOrder);
+    long share = costLimit * commitCost / Math.max(1, commitCost + orderCost);
+    return (int) Math.min(commitCost, Math.clamp(share, costLimit / ORDER_COST, costLimit / 2));
+  }
+
+  Claim claimWork(int costLimit, boolean includesRetries, long nowMs) {
+    int commitShare = computeCommitShare(costLimit);
+    int orderShare = costLimit - commitShare;
     // Each applied branch leaves a barrier, so the backlog shrinks only as those are deleted.
-    int minShare = costLimit / ORDER_COST;
+    int minShare = orderShare / ORDER_COST;
     int barrierShare =
         Math.clamp(
-            (long) costLimit * barriersPerOrder / (ORDER_COST + barriersPerOrder),
+            (long) orderShare * barriersPerOrder / (ORDER_COST + barriersPerOrder),
             minShare,
-            costLimit - minShare);
+            orderShare - minShare);
     int reservedCost = (int) Math.min(barriers.getAvailableCount(), barrierShare);
-    int maxOrderCount = Math.min((costLimit - reservedCost) / ORDER_COST, MAX_ORDERS_PER_BATCH);
+    int maxOrderCount = Math.min((orderShare - reservedCost) / ORDER_COST, MAX_ORDERS_PER_BATCH);
     OrderSelection selection = new OrderSelection(maxOrderCount);
-    orders.claimNewOrders(selection, nowMs);
+    int retryShare =
+        includesRetries
+            ? Math.min(orders.getBlockedCount(), maxOrderCount / RETRY_SHARE_DIVISOR)
+            : 0;
+    orders.claimNewOrders(
+        selection,
+        maxOrderCount - retryShare,
+        /* includesLatest= */ failedFirstAttemptCount > 0,
+        nowMs);
     int newCount = selection.getOrders().size();
     if (includesRetries) {
       orders.claimBlockedOrders(selection);
@@ -179,7 +231,7 @@ final class PhaseTwoBacklog {
     int retryCount = claimed.size() - newCount;
     int remainingCost = costLimit - claimed.size() * ORDER_COST;
     boolean includesVerifications = !claimed.isEmpty() || isCleanupDue(costLimit, nowMs);
-    int barrierCount = barriers.claim(remainingCost);
+    int barrierCount = barriers.claim(remainingCost - commitShare);
     int recordCount = records.claim(remainingCost - barrierCount);
     int verificationCount =
         includesVerifications ? verifications.claim(remainingCost - barrierCount) : 0;
@@ -188,7 +240,10 @@ final class PhaseTwoBacklog {
     if (cleanupCount > 0) {
       nextCleanupMs = nowMs + CLEANUP_INTERVAL_MS;
     }
-    boolean isFull = selection.isFull() || cleanupCount == remainingCost;
+    boolean isFull =
+        selection.isFull()
+            || cleanupCount == remainingCost
+            || barrierCount == remainingCost - commitShare;
     return new Claim(claimed, retryCount, verificationCount, recordCount, barrierCount, isFull);
   }
 
@@ -297,6 +352,12 @@ final class PhaseTwoBacklog {
             .limit(claim.retryCount())
             .filter(order -> !blockedIds.contains(order.transactionId()))
             .count();
+    failedFirstAttemptCount =
+        (int)
+            claim.orders().stream()
+                .limit(claim.getFirstAttemptCount())
+                .filter(order -> blockedIds.contains(order.transactionId()))
+                .count();
     for (BranchReference branch : report.getAppliedBranchesList()) {
       // A parked order needs its barriers to tell applied records from lost ones.
       if (!conflicts.containsKey(branch.getTransactionId())) {
@@ -311,7 +372,12 @@ final class PhaseTwoBacklog {
     if (!barrierElements.isEmpty()) {
       result.getBarrierCleanupBuilder().addAllRequeuedElements(barrierElements);
     }
-    return new Completion(result.build(), appliedCost, returnedCost, succeededRetryCount);
+    return new Completion(
+        result.build(),
+        appliedCost,
+        returnedCost,
+        failedFirstAttemptCount * ORDER_COST,
+        succeededRetryCount);
   }
 
   void onApplied(PhaseTwoDone result) {

@@ -49,6 +49,7 @@ public final class PhaseTwoDispatcher {
   /** Keeps orders that stay blocked out of most batches, while other orders succeed (R11). */
   private final PhaseTwoBackoff retryBackoff = new PhaseTwoBackoff();
 
+  private final DrainController drain;
   private final DatabaseBinder binder;
   private final PollQueue polls;
   private final long fencingTerm;
@@ -99,6 +100,17 @@ public final class PhaseTwoDispatcher {
     this.serverId = binder.getServerId();
     this.resource = resource;
     this.backlog = new PhaseTwoBacklog(resource, context.nowMs);
+    this.drain = new DrainController(context.nowMs);
+  }
+
+  /** Returns how many new transactions the resource may take, or infinity if phase two keeps up. */
+  public double getAdmissionRatePerMs() {
+    return drain.getAdmissionRatePerMs(context.nowMs);
+  }
+
+  /** Follows a branch that {@link #getAdmissionRatePerMs} has delayed or refused. */
+  public void recordLimitedBranch() {
+    window.prioritizeBacklog(context.nowMs);
   }
 
   public DeliveryStatistics getStatistics() {
@@ -331,7 +343,17 @@ public final class PhaseTwoDispatcher {
         report.getApplyTimeUs() == 0
             ? TimeUnit.MILLISECONDS.toMicros(latencyMs)
             : Integer.toUnsignedLong(report.getApplyTimeUs());
-    window.recordReport(reported.isFull(), completion.appliedCost(), applyTimeUs, context.nowMs);
+    window.recordMessageTime(TimeUnit.MILLISECONDS.toMicros(latencyMs) - applyTimeUs);
+    // Orders that fail at once cost no more than others, and healthy ones may be behind them.
+    int processedCost =
+        completion.appliedCost() + (latencyMs <= Timeouts.SILENCE_MS ? completion.failedCost() : 0);
+    window.recordReport(reported.isFull(), processedCost, applyTimeUs, context.nowMs);
+    drain.recordBatch(
+        backlog.isLagging(reported, completion),
+        backlog.countTransactions(reported),
+        backlog.countUnblockedTransactions(),
+        latencyMs,
+        context.nowMs);
     // Another instance must be able to take these orders at the rate at which they arrive.
     recordArrivals(completion.returnedCost());
     // A late callback settles only by a repetition.
@@ -350,7 +372,12 @@ public final class PhaseTwoDispatcher {
       recordProgress();
     } else {
       lastFailure = "all " + reported.getOrderCount() + " commands of the batch were blocked";
-      batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
+      // The orders behind a batch that first attempts have filled may be healthy.
+      if (!reported.isFull()
+          || reported.getFirstAttemptCount() <= reported.retryCount()
+          || !backlog.orders.hasNewOrders()) {
+        batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
+      }
     }
     context.proposals.addDeferrable(result.getSerializedSize()).addPhaseTwoResults(result);
     if (result.getVerification().getRequeuedElementsCount()
@@ -380,6 +407,7 @@ public final class PhaseTwoDispatcher {
     batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
     sent.isOverdue = true;
     if (sent.sendTimesMs.isEmpty()) {
+      drain.recordFailure();
       batch = null;
       isProbeDue = true;
       if (sent.claim != null && failedClaims.recordFailure(sent.claim, context.nowMs)) {

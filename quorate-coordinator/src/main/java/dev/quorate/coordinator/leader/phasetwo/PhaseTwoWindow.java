@@ -27,6 +27,11 @@ final class PhaseTwoWindow {
   /** How long the window may occupy the database, and so delay a new branch. */
   private static final long TARGET_TIME_US = 15_000;
 
+  /** While new branches wait for the backlog, the window's time lies between these two. */
+  private static final long MIN_PRIORITY_TIME_US = 2 * TARGET_TIME_US;
+
+  private static final long MAX_PRIORITY_TIME_US = 1_000L * Timeouts.SILENCE_MS;
+
   private int size = MIN_SIZE;
   private int arrivedCost;
 
@@ -35,6 +40,8 @@ final class PhaseTwoWindow {
 
   private long slowStartPauseMs = SLOW_START_PAUSE_MS;
   private long resumeMs;
+  private long priorityEndMs;
+  private long messageTimeUs;
 
   boolean isOpen(long nowMs) {
     return nowMs >= resumeMs;
@@ -53,6 +60,19 @@ final class PhaseTwoWindow {
   }
 
   /**
+   * Follows a branch that was delayed or refused for the backlog. A pause would then leave the
+   * database idle, and a small window would spend its time on commits and messages.
+   */
+  void prioritizeBacklog(long nowMs) {
+    priorityEndMs = nowMs + Timeouts.OUTAGE_MS;
+  }
+
+  /** Records the part of a batch's latency that the instance did not spend applying it. */
+  void recordMessageTime(long timeUs) {
+    messageTimeUs += (Math.max(0, timeUs) - messageTimeUs) / 8;
+  }
+
+  /**
    * Adjusts the window after a batch.
    *
    * @param wasFull true if the limit, and not the amount of work, ended the batch
@@ -62,11 +82,17 @@ final class PhaseTwoWindow {
   void recordReport(boolean wasFull, int appliedCost, long applyTimeUs, long nowMs) {
     baseTimeUs = wasFull && size > MIN_SIZE ? Math.min(baseTimeUs, applyTimeUs) : applyTimeUs;
     if (wasFull) {
-      int change = applyTimeUs - baseTimeUs <= TARGET_TIME_US ? size / 4 : -size / 4;
+      boolean hasPriority = nowMs < priorityEndMs;
+      long targetTimeUs =
+          hasPriority
+              ? Math.clamp(
+                  2 * (baseTimeUs + messageTimeUs), MIN_PRIORITY_TIME_US, MAX_PRIORITY_TIME_US)
+              : TARGET_TIME_US;
+      int change = applyTimeUs - baseTimeUs <= targetTimeUs ? size / 4 : -size / 4;
       size = Math.clamp(Math.min(size, appliedCost) + change, MIN_SIZE, MAX_SIZE);
       // A backlog leaves the database a third of its time for new branches.
       long pauseMs = MICROSECONDS.toMillis(Math.min(applyTimeUs / 2, TARGET_TIME_US));
-      resumeMs = nowMs + Math.max(slowStartPauseMs, pauseMs);
+      resumeMs = hasPriority ? nowMs : nowMs + Math.max(slowStartPauseMs, pauseMs);
       slowStartPauseMs = slowStartPauseMs * 31 / 32;
     }
   }
