@@ -33,6 +33,11 @@ public final class ConnectionLease {
 
   /** Returns a connection of {@code pool} that no session is using. */
   public static Connection borrowConnection(DataSource pool) throws SQLException {
+    return borrowConnectionFrom(pool::getConnection);
+  }
+
+  public static Connection borrowConnectionFrom(PhaseTwoConnection.ConnectionSupplier pool)
+      throws SQLException {
     Connection handle = pool.getConnection();
     ConnectionLease lease;
     try {
@@ -43,7 +48,7 @@ public final class ConnectionLease {
       }
     }
     if (lease.tryEvictConnection(handle)) {
-      return borrowConnection(pool);
+      return borrowConnectionFrom(pool);
     }
     lease.acquireLease(handle);
     lease.releaseLease(handle);

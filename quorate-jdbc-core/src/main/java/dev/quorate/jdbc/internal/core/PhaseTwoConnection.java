@@ -53,9 +53,17 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
     void resetSession() throws SQLException;
   }
 
+  /** Borrows a connection of a pool. */
+  @FunctionalInterface
+  public interface ConnectionSupplier {
+    Connection getConnection() throws SQLException;
+  }
+
   /** Borrows, configures and returns the sessions of one kind of branch. */
   public interface Source<S> {
-    S openSession() throws SQLException;
+    S openSession(ConnectionSupplier connections) throws SQLException;
+
+    ReservingPool getPool();
 
     Reset configureSession(S session) throws SQLException;
 
@@ -72,6 +80,7 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
   private final Lock lock = new ReentrantLock(/* fair= */ true);
   private volatile @Nullable RetainedSession<S> retained;
   private boolean isClosed;
+  private volatile boolean reservesReplacement;
   private long lastUseNanos = System.nanoTime();
 
   /** Doubles while it keeps expiring, because a statement may be slow and not lost. */
@@ -90,6 +99,11 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
     this.setsNetworkTimeout = setsNetworkTimeout;
     this.retainsConnection = retainsConnection;
     retained = retainsConnection ? retainSession() : null;
+  }
+
+  /** Makes the replacement of a retained connection pass the pool's other borrowers. */
+  public void enableReservation() {
+    reservesReplacement = retainsConnection;
   }
 
   public boolean retainsConnection() {
@@ -144,6 +158,10 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
     lock.lock();
     try {
       isClosed = true;
+      if (reservesReplacement) {
+        reservesReplacement = false;
+        sessions.getPool().endReservation();
+      }
       releaseSession(/* closesConnection= */ false);
     } finally {
       lock.unlock();
@@ -206,6 +224,9 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
     }
     if (retained == null) {
       retained = retainSession();
+      if (reservesReplacement) {
+        sessions.getPool().endReservation();
+      }
       lastUseNanos = System.nanoTime();
     }
     return retained.session;
@@ -236,6 +257,8 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
     retained = null;
     if (current == null) {
       return;
+    } else if (reservesReplacement) {
+      sessions.getPool().startReservation();
     }
     try {
       try {
@@ -258,7 +281,10 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
   }
 
   private RetainedSession<S> retainSession() throws SQLException {
-    S session = sessions.openSession();
+    ReservingPool pool = sessions.getPool();
+    S session =
+        sessions.openSession(
+            reservesReplacement ? pool::takeReservedConnection : pool::getConnection);
     try {
       int poolNetworkTimeoutMs = session.getConnectionForSettings().getNetworkTimeout();
       applyNetworkTimeout(session.getConnectionForSettings());

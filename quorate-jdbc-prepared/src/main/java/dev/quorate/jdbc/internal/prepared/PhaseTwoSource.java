@@ -1,4 +1,5 @@
 package dev.quorate.jdbc.internal.prepared;
+import dev.quorate.jdbc.internal.core.ReservingPool;
 
 import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.core.CoreSession;
@@ -7,18 +8,22 @@ import dev.quorate.jdbc.internal.product.FailureKind;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import javax.sql.DataSource;
 
 /** Provides the connections of phase two, in autocommit mode. */
-record PhaseTwoSource(DataSource pool, PreparedDatabase database)
+record PhaseTwoSource(ReservingPool pool, PreparedDatabase database)
     implements PhaseTwoConnection.Source<CoreSession> {
   /** The server then ends the session of a paused instance, which may hold a fence (P5). */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
   @Override
-  public CoreSession openSession() throws SQLException {
-    Connection connection = ConnectionLease.borrowConnection(pool);
+  public CoreSession openSession(PhaseTwoConnection.ConnectionSupplier connections) throws SQLException {
+    Connection connection = ConnectionLease.borrowConnectionFrom(connections);
     return () -> connection;
+  }
+
+  @Override
+  public ReservingPool getPool() {
+    return pool;
   }
 
   @Override

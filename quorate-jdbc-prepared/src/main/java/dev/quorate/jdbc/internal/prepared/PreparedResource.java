@@ -1,11 +1,11 @@
 package dev.quorate.jdbc.internal.prepared;
+import dev.quorate.jdbc.internal.core.ReservingPool;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.protocol.ResourceName;
 import java.sql.SQLException;
-import java.util.Objects;
 import javax.sql.DataSource;
 
 /** What all connections of one data source share. */
@@ -24,9 +24,13 @@ public record PreparedResource(
       QuorateClient client, ResourceName name, DataSource pool, DataSourceOptions options)
       throws SQLException {
     PreparedDatabase database = PreparedDatabase.openDatabase(client, name, pool, options);
+    ReservingPool reservingPool = new ReservingPool(pool);
+    DataSource phaseTwoPool = options.phaseTwoDataSource();
     PreparedWorker worker =
         new PreparedWorker(
-            Objects.requireNonNullElse(options.phaseTwoDataSource(), pool), database, options);
+            phaseTwoPool == null ? reservingPool : new ReservingPool(phaseTwoPool),
+            database,
+            options);
     try {
       long term = worker.verifyDatabase();
       Resource handle = client.openResource(name, worker);
@@ -34,7 +38,7 @@ public record PreparedResource(
       return new PreparedResource(
           client,
           handle,
-          pool,
+          reservingPool,
           options,
           database,
           worker,

@@ -1,4 +1,5 @@
 package dev.quorate.jdbc.internal.prepared;
+import dev.quorate.jdbc.internal.core.ReservingPool;
 
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoHandler;
@@ -22,7 +23,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +59,7 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
    */
   private final Queue<PhaseTwoBatch.EndedBranch> endedBranches = new ConcurrentLinkedQueue<>();
 
-  PreparedWorker(DataSource pool, PreparedDatabase database, DataSourceOptions options)
+  PreparedWorker(ReservingPool pool, PreparedDatabase database, DataSourceOptions options)
       throws SQLException {
     this.database = database;
     mainFence = new Fence(database);
@@ -67,6 +67,7 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
     mainConnection =
         new PhaseTwoConnection<>(
             source, options.retainsPhaseTwoConnection(), /* setsNetworkTimeout= */ true);
+    mainConnection.enableReservation();
     executor = Objects.requireNonNullElse(options.phaseTwoExecutor(), BatchRunner.THREADS);
     for (int index = 1; index < MAX_CONNECTION_COUNT; index++) {
       helpers.add(new Helper());

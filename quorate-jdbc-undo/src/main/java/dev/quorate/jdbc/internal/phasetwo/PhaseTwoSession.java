@@ -1,4 +1,5 @@
 package dev.quorate.jdbc.internal.phasetwo;
+import dev.quorate.jdbc.internal.core.ReservingPool;
 
 import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
 import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
@@ -11,8 +12,13 @@ import java.sql.SQLException;
 public final class PhaseTwoSession extends PhaseTwoConnection<Session> {
   private record UndoSource(SessionSource sessions) implements Source<Session> {
     @Override
-    public Session openSession() throws SQLException {
-      Session session = sessions.openSession();
+    public ReservingPool getPool() {
+      return sessions.getPool();
+    }
+
+    @Override
+    public Session openSession(ConnectionSupplier connections) throws SQLException {
+      Session session = sessions.openSessionFrom(connections);
       session.configureForPhaseTwo(LOCK_TIMEOUT);
       return session;
     }

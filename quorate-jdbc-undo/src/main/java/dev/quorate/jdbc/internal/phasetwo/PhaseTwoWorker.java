@@ -41,6 +41,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
       ResourceTable resourceTable,
       @Nullable Executor executor) {
     this.phaseTwoSession = phaseTwoSession;
+    phaseTwoSession.enableReservation();
     this.guard = guard;
     this.catalog = catalog;
     this.undoTable = undoTable;

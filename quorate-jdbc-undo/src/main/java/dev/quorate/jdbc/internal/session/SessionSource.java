@@ -1,4 +1,6 @@
 package dev.quorate.jdbc.internal.session;
+import dev.quorate.jdbc.internal.core.PhaseTwoConnection.ConnectionSupplier;
+import dev.quorate.jdbc.internal.core.ReservingPool;
 
 import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
@@ -46,7 +48,7 @@ public final class SessionSource {
       @Nullable ServerStatements serverStatements,
       ReturnedNamespace namespace) {}
 
-  private final DataSource pool;
+  private final ReservingPool pool;
   private final Dialect dialect;
   private final Duration idleTransactionTimeout;
 
@@ -67,7 +69,7 @@ public final class SessionSource {
   private volatile BooleanSupplier connectivityCheck = () -> false;
 
   public SessionSource(DataSource pool, Dialect dialect, Duration idleTransactionTimeout) {
-    this.pool = pool;
+    this.pool = new ReservingPool(pool);
     this.dialect = dialect;
     this.idleTransactionTimeout = idleTransactionTimeout;
   }
@@ -80,7 +82,7 @@ public final class SessionSource {
     return namespacePredictor;
   }
 
-  public DataSource getPool() {
+  public ReservingPool getPool() {
     return pool;
   }
 
@@ -94,16 +96,21 @@ public final class SessionSource {
   }
 
   public Session openSession() throws SQLException {
+    return openSessionFrom(pool::getConnection);
+  }
+
+  /** {@code connections} must be those of {@link #getPool}. */
+  public Session openSessionFrom(ConnectionSupplier connections) throws SQLException {
     Connection connection = null;
     KnownConnection known;
     try {
-      connection = pool.getConnection();
+      connection = connections.getConnection();
       known = initializeOnce(connection);
     } catch (SQLException failure) {
       throw abortBorrow(connection, failure);
     }
     if (known.lease.tryEvictConnection(connection)) {
-      return openSession();
+      return openSessionFrom(connections);
     }
     known.lease.acquireLease(connection);
     try {
