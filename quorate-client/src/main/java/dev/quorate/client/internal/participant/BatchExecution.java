@@ -100,6 +100,9 @@ public final class BatchExecution<R> {
   /** By transaction id, what the latest attempt of an order has found to be lost. */
   private final Map<Long, String> lossDescriptions = new HashMap<>();
 
+  /** The orders that committed local transactions have left to later ones. */
+  private final List<Order> postponedOrders = new ArrayList<>();
+
   private long storedTerm;
 
   private BatchExecution(BranchStore<R> store, PhaseTwoBatch batch, LongSupplier nanoClock) {
@@ -125,9 +128,14 @@ public final class BatchExecution<R> {
         applyOrders(barriers);
       }
       List<Order> orders = listOrders();
-      if (!tryCommitCombined(orders)) {
-        applyOrders(orders);
-      }
+      do {
+        if (!tryCommitCombined(orders)) {
+          applyOrders(orders);
+        }
+        orders = List.copyOf(postponedOrders);
+        postponedOrders.clear();
+      } while (!orders.isEmpty() && nanoClock.getAsLong() - startNanos < TIMEOUT_NANOS);
+      orders.forEach(order -> report.blockedIds.addAll(order.listTransactionIds()));
     } catch (BranchStoreException failure) {
       return FailureDescriptions.reportFailure(failure);
     }
@@ -234,13 +242,17 @@ public final class BatchExecution<R> {
       return null;
     }
     ReportBuilder results = new ReportBuilder();
+    List<Order> skippedOrders = new ArrayList<>();
     int orderIndex = 0;
     try {
       for (; orderIndex < orders.size(); orderIndex++) {
-        applyOrder(orders.get(orderIndex), results);
+        if (!tryApplyOrder(orders.get(orderIndex), results)) {
+          skippedOrders.add(orders.get(orderIndex));
+        }
       }
 
       store.commitTransaction();
+      postponedOrders.addAll(skippedOrders);
       report.addReport(results.buildReport());
       return null;
     } catch (BranchStoreException failure) {
@@ -249,6 +261,19 @@ public final class BatchExecution<R> {
       }
       store.rollBackTransaction();
       return new Failure(orderIndex, failure);
+    }
+  }
+
+  /** Returns false if the store has postponed {@code order}. */
+  private boolean tryApplyOrder(Order order, ReportBuilder results) {
+    try {
+      applyOrder(order, results);
+      return true;
+    } catch (BranchStoreException failure) {
+      if (failure.getKind() != Kind.POSTPONED) {
+        throw failure;
+      }
+      return false;
     }
   }
 
@@ -318,6 +343,7 @@ public final class BatchExecution<R> {
       ReportBuilder results) {
     Set<Long> preparedIds = Set.copyOf(preparedBranchIds);
     List<R> records = new ArrayList<>();
+    List<EndedBranch> appliedBranches = new ArrayList<>();
     int foundCount = 0;
     for (StoredBranch<R> branch : store.claimBranches(transactionId)) {
       boolean isPrepared = preparedIds.contains(branch.branchId());
@@ -331,15 +357,22 @@ public final class BatchExecution<R> {
       // Any other barrier, also one of an earlier order, may still have a local commit to refuse
       // (R3).
       if (branch.record() != null || isPrepared) {
-        results.appliedBranches.add(new EndedBranch(transactionId, branch.branchId()));
+        appliedBranches.add(new EndedBranch(transactionId, branch.branchId()));
       }
     }
     lossDescriptions.remove(transactionId);
     if (foundCount < preparedBranchCount) {
-      String loss =
+      lossDescriptions.put(
+          transactionId,
           "The database has %d of %d branches that were committed in it, so it has lost data"
-              .formatted(foundCount, preparedBranchCount);
-      lossDescriptions.put(transactionId, loss);
+              .formatted(foundCount, preparedBranchCount));
+    }
+    if (!records.isEmpty()) {
+      action.accept(records);
+    }
+    results.appliedBranches.addAll(appliedBranches);
+    String loss = lossDescriptions.get(transactionId);
+    if (loss != null) {
       results.missingIds.add(transactionId);
       results.conflicts.add(
           new Conflict(
@@ -347,9 +380,6 @@ public final class BatchExecution<R> {
               foundCount == 0
                   ? loss
                   : loss + ". The phase-two command is applied to those that it has"));
-    }
-    if (!records.isEmpty()) {
-      action.accept(records);
     }
   }
 }

@@ -12,6 +12,11 @@ public final class BranchStoreException extends RuntimeException {
     UNAVAILABLE,
     /** The order waits for something else, such as a lock, so an immediate retry is useless. */
     BLOCKED,
+    /**
+     * The order has changed nothing, and must not wait while the local transaction holds the locks
+     * of earlier orders. That transaction continues, and the order goes into a later one.
+     */
+    POSTPONED,
     /** The data prevents the order until an operator decides. */
     CONFLICT,
     /** Any other failure of the order, such as a deadlock or a missing privilege. */

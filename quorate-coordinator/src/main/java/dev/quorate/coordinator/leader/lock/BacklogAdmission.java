@@ -51,8 +51,13 @@ public final class BacklogAdmission {
     if (delayMs > 0) {
       dispatcher.recordLimitedBranch();
     }
-    if (delayMs > Math.min(MAX_DELAY_MS, MAX_QUEUE_LENGTH / ratePerMs)
-        || deferredAcquires.size() > MAX_QUEUE_LENGTH) {
+    // A request keeps half of its wait for its keys. One without a wait may hold database locks,
+    // so it takes its start time from later requests.
+    boolean canWait =
+        delayMs <= Integer.toUnsignedLong(acquire.getWaitMs()) / 2.0
+            && acquire.getSerializedSize() <= MAX_DEFERRED_REQUEST_BYTES;
+    double queueLength = canWait ? deferredAcquires.size() : delayMs * ratePerMs;
+    if (delayMs > MAX_DELAY_MS || queueLength >= MAX_QUEUE_LENGTH) {
       context.counters.increment(Counter.BACKLOG_REFUSALS);
       new Request(session, acquire.getRequestId())
           .refuse(
@@ -65,10 +70,7 @@ public final class BacklogAdmission {
       return false;
     }
     nextStartMs = startMs + 1 / ratePerMs;
-    // A request keeps half of its wait for its keys. One without a wait may hold database locks.
-    if (delayMs <= 0
-        || delayMs > Integer.toUnsignedLong(acquire.getWaitMs()) / 2.0
-        || acquire.getSerializedSize() > MAX_DEFERRED_REQUEST_BYTES) {
+    if (delayMs <= 0 || !canWait) {
       return true;
     }
     deferredAcquires.add(new DeferredAcquire(session, acquire, context.nowMs, startMs));
@@ -78,9 +80,12 @@ public final class BacklogAdmission {
 
   /** Passes the requests whose start time has come to {@code locks}, or all if no limit remains. */
   public void flush(LockService locks) {
+    boolean isUnlimited = Double.isInfinite(dispatcher.getAdmissionRatePerMs());
+    if (isUnlimited) {
+      nextStartMs = 0;
+    }
     while (deferredAcquires.peek() instanceof DeferredAcquire deferred
-        && (deferred.startMs <= context.nowMs
-            || Double.isInfinite(dispatcher.getAdmissionRatePerMs()))) {
+        && (isUnlimited || deferred.startMs <= context.nowMs)) {
       deferredAcquires.remove();
       long remainingMs =
           deferred.arrivalMs + Integer.toUnsignedLong(deferred.message.getWaitMs()) - context.nowMs;

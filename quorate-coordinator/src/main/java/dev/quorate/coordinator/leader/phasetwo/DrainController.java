@@ -24,7 +24,7 @@ final class DrainController {
 
   private static final double MIN_ADMISSION_RATE_PER_MS = 0.001;
 
-  /** Rises with the time of batches that leave work behind, and falls with all other time. */
+  /** Rises with the time of lagging batches, and falls with all other time. */
   private long lagMs;
 
   private boolean wasLagging;
@@ -46,7 +46,7 @@ final class DrainController {
   /**
    * Records a completed batch.
    *
-   * @param isLagging true if the database applied the batch, and more work was due than fitted
+   * @param isLagging true if the database applied the batch, and has too little capacity for them
    * @param finishedCount the transactions whose phase two the batch accounts for
    * @param backlogCount the remaining commands that are neither blocked nor parked
    */

@@ -47,6 +47,14 @@ final class PhaseTwoBacklog {
   /** This many blocked first attempts in one batch show that its backlog consists of such orders. */
   private static final int MIN_FAILING_ORDER_COUNT = 8;
 
+  /**
+   * Batches grow with the arrivals before any is full. One that is both large and slow delays the
+   * undos behind it by its size, and not by the latency of the database.
+   */
+  private static final int LARGE_COST = PhaseTwoWindow.MAX_SIZE / 4;
+
+  private static final long SLOW_TIME_US = 1_000L * Timeouts.PROBE_MS;
+
   /** New orders leave this fraction of a batch to the retries that are due. */
   private static final int RETRY_SHARE_DIVISOR = 8;
 
@@ -173,10 +181,10 @@ final class PhaseTwoBacklog {
     return cleanupCount >= (nowMs >= nextCleanupMs ? 1 : costLimit);
   }
 
-  /** Returns whether {@code claim}, which has just completed, left work that can be applied. */
-  boolean isLagging(Claim claim, Completion completion) {
+  /** Returns whether {@code claim}, which has just completed, shows a lack of capacity. */
+  boolean isLagging(Claim claim, Completion completion, long applyTimeUs) {
     long failedRetryCount = claim.retryCount() - completion.succeededRetryCount();
-    return claim.isFull()
+    return (claim.isFull() || (claim.getCost() >= LARGE_COST && applyTimeUs >= SLOW_TIME_US))
         && completion.appliedCost() > 0
         && failedFirstAttemptCount < MIN_FAILING_ORDER_COUNT
         && failedRetryCount <= claim.orders().size() / RETRY_SHARE_DIVISOR;

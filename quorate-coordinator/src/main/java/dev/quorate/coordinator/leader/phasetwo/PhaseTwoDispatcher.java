@@ -349,7 +349,7 @@ public final class PhaseTwoDispatcher {
         completion.appliedCost() + (latencyMs <= Timeouts.SILENCE_MS ? completion.failedCost() : 0);
     window.recordReport(reported.isFull(), processedCost, applyTimeUs, context.nowMs);
     drain.recordBatch(
-        backlog.isLagging(reported, completion),
+        backlog.isLagging(reported, completion, applyTimeUs),
         backlog.countTransactions(reported),
         backlog.countUnblockedTransactions(),
         latencyMs,

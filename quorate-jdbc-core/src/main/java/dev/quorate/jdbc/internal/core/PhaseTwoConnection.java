@@ -88,6 +88,9 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
 
   private long lastTimeoutNanos = lastUseNanos;
 
+  /** The connection's timeout, which the current action may have extended. */
+  private int appliedTimeoutMs = MIN_NETWORK_TIMEOUT_MS;
+
   /**
    * With {@code retainsConnection}, borrows it now, before the application can exhaust the pool.
    * {@code setsNetworkTimeout} suits only a caller that repeats an action after that timeout.
@@ -181,6 +184,24 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
     releaseSession(/* closesConnection= */ !sessions.hasSingleWriter());
   }
 
+  /** Lets the remaining statements of the current action take at least {@code timeout}. */
+  public void extendNetworkTimeout(Duration timeout) throws SQLException {
+    if (setsNetworkTimeout && timeout.toMillis() > appliedTimeoutMs) {
+      appliedTimeoutMs = Math.toIntExact(timeout.toMillis());
+      requireNonNull(retained)
+          .session
+          .getConnectionForSettings()
+          .setNetworkTimeout(Runnable::run, appliedTimeoutMs);
+    }
+  }
+
+  /** Returns whether a statement of the current action can have timed out since {@code nanos}. */
+  public boolean hasNetworkTimeoutElapsed(long nanos) {
+    // The socket's timer and this clock round differently.
+    return setsNetworkTimeout
+        && NANOSECONDS.toMillis(System.nanoTime() - nanos) >= 0.9 * appliedTimeoutMs;
+  }
+
   /** Fails in an open transaction of the current action if a reconnect has lost the settings. */
   public void verifySettings() throws SQLException {
     RetainedSession<S> current = requireNonNull(retained);
@@ -248,6 +269,7 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
 
   private void applyNetworkTimeout(Connection connection) throws SQLException {
     if (setsNetworkTimeout) {
+      appliedTimeoutMs = networkTimeoutMs;
       connection.setNetworkTimeout(Runnable::run, networkTimeoutMs);
     }
   }

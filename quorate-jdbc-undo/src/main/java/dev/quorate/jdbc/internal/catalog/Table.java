@@ -397,10 +397,16 @@ public final class Table {
   /** Like {@link #lockRows}, but returns only the values of {@code selected}. */
   public List<Tuple> lockValues(Session session, ColumnList selected, List<Tuple> keys)
       throws SQLException {
+    return readValues(session, selected, keys, dialect.getLockingClause(null));
+  }
+
+  public List<Tuple> readValues(
+      Session session, ColumnList selected, List<Tuple> keys, String lockingClause)
+      throws SQLException {
     String prefix = "SELECT " + selected.formatSelection() + " FROM " + sqlName + " WHERE ";
     List<Tuple> rows = new ArrayList<>(keys.size());
     for (SqlBuilder query :
-        composeQueries(prefix, key, key, keys, dialect.getLockingClause(null))) {
+        composeQueries(prefix, key, key, keys, lockingClause)) {
       rows.addAll(session.executeSelect(query, selected::readRows));
     }
     return rows;

@@ -1,4 +1,5 @@
 package dev.quorate.jdbc.internal.phasetwo;
+import java.util.Objects;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one large undo at a time on a second connection, so that it delays no other order. Batches
+ * Runs one large or slow undo at a time on a second connection, so that it delays no other order. Batches
  * report it as blocked until one finds its barriers. After a conflict or a failure, and while the
  * pool has no connection, the next batch applies it instead. Thread-safe.
  */
@@ -28,6 +29,7 @@ final class BackgroundUndo {
   private static final int MAX_FAILED_ID_COUNT = 1_000;
 
   private final SessionSource sessions;
+  private final UndoAttempts attempts;
   private final BiFunction<PhaseTwoSession, PhaseTwoBatch, PhaseTwoReport> batchRunner;
   private final Cache<Long, Boolean> failedIds =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FAILED_ID_COUNT).build();
@@ -40,8 +42,10 @@ final class BackgroundUndo {
 
   BackgroundUndo(
       SessionSource sessions,
+      UndoAttempts attempts,
       BiFunction<PhaseTwoSession, PhaseTwoBatch, PhaseTwoReport> batchRunner) {
     this.sessions = sessions;
+    this.attempts = attempts;
     this.batchRunner = batchRunner;
   }
 
@@ -68,6 +72,7 @@ final class BackgroundUndo {
 
   private void runUndo(Undo undo, long term) {
     PhaseTwoBatch batch = new PhaseTwoBatch(term, List.of(), List.of(), List.of(undo), List.of());
+    UndoAttempts.SlowUndo earlierTimeout = attempts.findSlowUndo(undo.transactionId());
     boolean hasFailed = true;
     try (PhaseTwoSession session = new PhaseTwoSession(sessions, /* retainsConnection= */ true)) {
       if (recordConnection()
@@ -77,7 +82,10 @@ final class BackgroundUndo {
     } catch (SQLException failure) {
       LOGGER.debug("The pool has no second connection for a large undo", failure);
     } finally {
-      recordEnd(undo, hasFailed);
+      // After a network timeout, the next attempt would delay the other orders even longer.
+      recordEnd(
+          undo,
+          hasFailed && Objects.equals(earlierTimeout, attempts.findSlowUndo(undo.transactionId())));
     }
   }
 

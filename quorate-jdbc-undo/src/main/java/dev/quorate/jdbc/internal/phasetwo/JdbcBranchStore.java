@@ -1,4 +1,5 @@
 package dev.quorate.jdbc.internal.phasetwo;
+import java.util.Objects;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.PhaseTwoBatch.Undo;
@@ -53,6 +54,8 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   private final UndoTable undoTable;
   private final ResourceTable resourceTable;
   private final StalledBlockers stalledBlockers;
+  private final UndoAttempts attempts;
+  private final UndoRowLocks rowLocks;
   private final FormerSchemas formerSchemas;
   private final @Nullable BackgroundUndo backgroundUndo;
 
@@ -78,8 +81,11 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
       UndoTable undoTable,
       ResourceTable resourceTable,
       StalledBlockers stalledBlockers,
+      UndoAttempts attempts,
       @Nullable BackgroundUndo backgroundUndo) {
     this.stalledBlockers = stalledBlockers;
+    this.attempts = attempts;
+    rowLocks = new UndoRowLocks(session, attempts);
     this.backgroundUndo = backgroundUndo;
     this.owner = owner;
     sessions = owner.getSessions();
@@ -98,6 +104,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     applier = null;
     combiner = null;
     claimedBranches.clear();
+    rowLocks.startTransaction();
     appliedIds.clear();
     appliedRecordCount = 0;
     if (isLastAttempt) {
@@ -116,7 +123,8 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
 
   @Override
   public void commitTransaction() {
-    runAction(
+    runUndoAction(
+        appliedIds,
         () -> {
           if (combiner != null) {
             for (UndoRecord record : combiner.getMergedRecords()) {
@@ -168,7 +176,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     }
     if (isLastAttempt) {
       // A claim that waits for a committing branch misses that branch's record.
-      runCall(() -> undoTable.claimBranches(session, transactionId));
+      runCall(() -> undoTable.claimRows(session, transactionId));
     }
     return runCall(() -> undoTable.claimBranches(session, transactionId));
   }
@@ -187,6 +195,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     UndoCombiner current = combiner;
     return current != null
         && undo.mode() == UndoMode.VERIFY
+        && attempts.findSlowUndo(undo.transactionId()) == null
         && payloads.stream()
             .allMatch(payload -> payload.length <= UndoTable.MAX_SMALL_PAYLOAD_BYTES)
         && runCall(() -> getApplier().tryCombineUndo(current, records));
@@ -194,24 +203,61 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
 
   private void undoSeparately(Undo undo, List<UndoRecord> records) {
     int changeCount =
-        records.stream().flatMap(record -> record.statements().stream()).mapToInt(List::size).sum();
+        records.stream().mapToInt(UndoRecord::countChanges).sum();
+    UndoAttempts.SlowUndo slowUndo = attempts.findSlowUndo(undo.transactionId());
     if (backgroundUndo != null
-        && changeCount >= BackgroundUndo.MIN_CHANGE_COUNT
+        && (changeCount >= BackgroundUndo.MIN_CHANGE_COUNT
+            || (slowUndo != null && slowUndo.isCause()))
         && backgroundUndo.tryDeferUndo(undo, term)) {
       throw createDeferral();
     }
-    runAction(
+    if (slowUndo != null) {
+      runAction(() -> owner.extendNetworkTimeout(slowUndo.timeout()));
+    }
+    runUndoAction(
+        List.of(undo.transactionId()),
         () ->
             stalledBlockers.runUndo(
                 session,
                 undo.transactionId(),
-                () ->
-                    getApplier()
-                        .undoChanges(
-                            undo.transactionId(),
-                            records,
-                            undo.mode() == UndoMode.RESTORE,
-                            undo.conflictFingerprint())));
+                () -> {
+                  lockRows(undo.transactionId(), records);
+                  getApplier()
+                      .undoChanges(
+                          undo.transactionId(),
+                          records,
+                          undo.mode() == UndoMode.RESTORE,
+                          undo.conflictFingerprint());
+                }));
+  }
+
+  private void lockRows(long transactionId, List<UndoRecord> records) throws SQLException {
+    if (session.getDialect().getSingleWriter().isPresent()) {
+      return;
+    }
+    UndoRowLocks.Result result =
+        rowLocks.lockRows(
+            transactionId, UndoRecord.combineRecords(records), getApplier().createBindings());
+    if (result != UndoRowLocks.Result.READY) {
+      throw new BranchStoreException(
+          result == UndoRowLocks.Result.POSTPONED ? Kind.POSTPONED : Kind.BLOCKED,
+          "Another session holds a row of the undo",
+          null);
+    }
+  }
+
+  /** Gives {@code transactionIds} a longer timeout if {@code action} exceeds the current one. */
+  private void runUndoAction(List<Long> transactionIds, SqlAction action) {
+    long startNanos = System.nanoTime();
+    try {
+      runAction(action);
+    } catch (BranchStoreException failure) {
+      if (failure.getKind() == Kind.UNAVAILABLE && owner.hasNetworkTimeoutElapsed(startNanos)) {
+        transactionIds.forEach(
+            id -> attempts.recordNetworkTimeout(id, /* isCause= */ transactionIds.size() == 1));
+      }
+      throw failure;
+    }
   }
 
   @Override
@@ -246,15 +292,16 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
 
   @Override
   public int discardRecords(long transactionId) {
+    List<UndoTable.ClaimedRow> records =
+        runCall(() -> undoTable.claimRows(session, transactionId)).stream()
+            .filter(UndoTable.ClaimedRow::isRecord)
+            .toList();
     List<byte[]> payloads = new ArrayList<>();
-    for (var branch : runCall(() -> undoTable.claimBranches(session, transactionId))) {
-      if (branch.record() != null) {
-        payloads.add(branch.record());
-      }
-    }
+    // An empty payload is unreadable, so a large record counts as one that may have events.
+    records.forEach(row -> payloads.add(Objects.requireNonNullElse(row.payload(), new byte[0])));
     runAction(() -> EventRows.discardEvents(session, transactionId, payloads));
     deleteRecords(List.of(transactionId));
-    return payloads.size();
+    return records.size();
   }
 
   @Override
@@ -317,12 +364,18 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   private <T> T runCall(SqlCall<T> call) {
     try {
       return call.runCall();
+    } catch (BranchStoreException classified) {
+      throw classified;
     } catch (SQLException | RuntimeException failure) {
       if (failure instanceof StaleSchemaException) {
         catalog.invalidateSchema();
       }
+      Kind kind = classifyFailure(failure);
+      if (kind == Kind.BLOCKED) {
+        rowLocks.recordLockTimeout();
+      }
       throw new BranchStoreException(
-          classifyFailure(failure),
+          kind,
           ConflictReport.describeFailure(failure),
           failure,
           failure instanceof UndoConflictException conflict ? conflict.getFingerprint() : 0);

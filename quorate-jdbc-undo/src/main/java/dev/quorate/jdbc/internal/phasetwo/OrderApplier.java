@@ -79,6 +79,10 @@ final class OrderApplier {
     EventRows.deleteRecordedEvents(session, transactionId, record);
   }
 
+  LayoutBindings createBindings() {
+    return new LayoutBindings(session, schema);
+  }
+
   /** See {@link UndoCombiner#tryAddRecord}. */
   boolean tryCombineUndo(UndoCombiner combiner, List<UndoRecord> records) throws SQLException {
     return combiner.tryAddRecord(session, schema, UndoRecord.combineRecords(records));

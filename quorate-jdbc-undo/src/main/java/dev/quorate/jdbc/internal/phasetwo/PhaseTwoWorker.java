@@ -28,6 +28,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
   private final ResourceTable resourceTable;
   private final Executor executor;
   private final StalledBlockers stalledBlockers;
+  private final UndoAttempts attempts = new UndoAttempts();
 
   /** Null on a single-writer database, where a second connection could not write. */
   private final @Nullable BackgroundUndo backgroundUndo;
@@ -52,7 +53,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
     backgroundUndo =
         sessions.getDialect().getSingleWriter().isPresent()
             ? null
-            : new BackgroundUndo(sessions, this::executeBatch);
+            : new BackgroundUndo(sessions, attempts, this::executeBatch);
   }
 
   /** Fails unless phase two reaches the bound database. Its address may then lead a takeover. */
@@ -85,6 +86,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
                     undoTable,
                     resourceTable,
                     stalledBlockers,
+                    attempts,
                     owner.equals(phaseTwoSession) ? backgroundUndo : null),
                 batch,
                 System::nanoTime));

@@ -75,6 +75,14 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     return changes;
   }
 
+  public int countChanges() {
+    int changeCount = 0;
+    for (List<Change> statement : statements) {
+      changeCount += statement.size();
+    }
+    return changeCount;
+  }
+
   /** Returns the tables of all changes. */
   public Set<TableName> listTables() {
     Set<TableName> tables = new CompactSet<>();

@@ -42,6 +42,9 @@ public final class UndoTable {
   /** A batch has up to 8,192 branches, so its small records take at most 32 MiB. */
   public static final int MAX_SMALL_PAYLOAD_BYTES = 4_096;
 
+  /** Larger records are read one at a time, once their total size is known. */
+  private static final int MAX_CLAIMED_PAYLOAD_BYTES = 16 << 10;
+
   /** A branch's record. {@code hashes} is null before format version 4. */
   public record Row(
       long transactionId, long branchId, UndoRecord record, @Nullable WriteHashes hashes) {
@@ -53,7 +56,22 @@ public final class UndoTable {
     }
   }
 
+  /**
+   * A locked row of a transaction.
+   *
+   * @param payloadBytes 0 for a barrier
+   * @param payload null for a barrier, and above {@link #MAX_CLAIMED_PAYLOAD_BYTES}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record ClaimedRow(long branchId, long payloadBytes, byte @Nullable [] payload) {
+    public boolean isRecord() {
+      return payloadBytes > 0 || payload != null;
+    }
+  }
+
   private final Dialect dialect;
+  private final UndoMemoryBudget memoryBudget =
+      new UndoMemoryBudget(Runtime.getRuntime().maxMemory());
   private final String selectRecordsSql;
   private final String lockBranchesSql;
 
@@ -69,7 +87,9 @@ public final class UndoTable {
             + sqlName
             + " WHERE transaction_id = ? AND payload IS NOT NULL ORDER BY sequence_number";
     lockBranchesSql =
-        "SELECT branch_id, payload FROM "
+        "SELECT branch_id, length(payload), CASE WHEN length(payload) <= "
+            + MAX_CLAIMED_PAYLOAD_BYTES
+            + " THEN payload END FROM "
             + sqlName
             + " WHERE transaction_id = ? ORDER BY sequence_number"
             + dialect.getLockingClause(null);
@@ -99,6 +119,12 @@ public final class UndoTable {
               + dialect.getMaxUndoPayloadBytes(),
           "22001");
     }
+    memoryBudget.addRecord(
+        row.transactionId,
+        row.branchId,
+        payload.length,
+        row.record.countChanges(),
+        () -> queryStoredBytes(session, row.transactionId));
     SqlBuilder write = session.takeDeferredWrite();
     try {
       if (dialect.isSequenceAdvancePending()) {
@@ -126,6 +152,13 @@ public final class UndoTable {
           ? new DeferredWriteException(failure)
           : failure;
     }
+  }
+
+  private long queryStoredBytes(Session session, long transactionId) throws SQLException {
+    return session.executeQuery(
+        new SqlBuilder("SELECT sum(length(payload)) FROM " + sqlName + " WHERE transaction_id = ?")
+            .addLong(transactionId),
+        rows -> rows.next() ? rows.getLong(1) : 0);
   }
 
   private BoundSql composeInsert(
@@ -268,14 +301,43 @@ public final class UndoTable {
   /** Locks a transaction's rows, so that one instance at a time applies its records. */
   public List<StoredBranch<byte[]>> claimBranches(Session session, long transactionId)
       throws SQLException {
+    List<ClaimedRow> rows = claimRows(session, transactionId);
+    memoryBudget.checkUndo(transactionId, rows.stream().mapToLong(ClaimedRow::payloadBytes).sum());
+    List<StoredBranch<byte[]>> branches = new ArrayList<>(rows.size());
+    for (ClaimedRow row : rows) {
+      branches.add(
+          new StoredBranch<>(
+              row.branchId,
+              row.payloadBytes > MAX_CLAIMED_PAYLOAD_BYTES
+                  ? readPayload(session, transactionId, row.branchId)
+                  : row.payload));
+    }
+    return branches;
+  }
+
+  /** Like {@link #claimBranches}, without the large payloads. */
+  public List<ClaimedRow> claimRows(Session session, long transactionId) throws SQLException {
     return session.executeQuery(
         new SqlBuilder(lockBranchesSql).addLong(transactionId),
         rows -> {
-          List<StoredBranch<byte[]>> branches = new ArrayList<>();
+          List<ClaimedRow> claimed = new ArrayList<>();
           while (rows.next()) {
-            branches.add(new StoredBranch<>(rows.getLong(1), rows.getBytes(2)));
+            claimed.add(new ClaimedRow(rows.getLong(1), rows.getLong(2), rows.getBytes(3)));
           }
-          return branches;
+          return claimed;
+        });
+  }
+
+  private byte[] readPayload(Session session, long transactionId, long branchId)
+      throws SQLException {
+    String sql = "SELECT payload FROM " + sqlName + " WHERE transaction_id = ? AND branch_id = ?";
+    return session.executeQuery(
+        new SqlBuilder(sql + dialect.getLockingClause(null))
+            .addLong(transactionId)
+            .addLong(branchId),
+        rows -> {
+          rows.next();
+          return rows.getBytes(1);
         });
   }
 

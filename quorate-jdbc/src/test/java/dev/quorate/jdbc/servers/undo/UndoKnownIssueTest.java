@@ -138,7 +138,6 @@ final class UndoKnownIssueTest extends EngineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoBehindSeveralBlockedOnesIsAppliedInItsBatch() throws Exception {
     try (WrappedDatabase mariadb = new WrappedDatabase(Engine.MARIADB);
         Connection blocker = DriverManager.getConnection(mariadb.getDatabase().getUrl())) {
