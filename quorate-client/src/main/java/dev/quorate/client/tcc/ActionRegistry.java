@@ -25,6 +25,10 @@ final class ActionRegistry {
         + HexFormat.of().toHexDigits(record.branchId());
   }
 
+  int getActionCount() {
+    return actionsByName.size();
+  }
+
   boolean hasAction(String name) {
     return actionsByName.containsKey(name);
   }

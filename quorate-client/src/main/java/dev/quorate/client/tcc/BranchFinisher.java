@@ -25,6 +25,7 @@ final class BranchFinisher {
   private final ActionRegistry actions;
   private final TccOptions options;
   private final LeaseTimer leases;
+  private final ActionSlots slots;
   private final AtomicLong lastWarningInterval = new AtomicLong(-1);
 
   BranchFinisher(TccStore store, ActionRegistry actions, TccOptions options) {
@@ -32,6 +33,11 @@ final class BranchFinisher {
     this.actions = actions;
     this.options = options;
     leases = new LeaseTimer(options.callbackLease());
+    slots = new ActionSlots(actions, options.workerCount());
+  }
+
+  ActionSlots getSlots() {
+    return slots;
   }
 
   /**
@@ -139,7 +145,9 @@ final class BranchFinisher {
         store.replaceRecord(record.withRepeatTime(claimed.progress().leaseExpiryMs()), term);
       }
       return Optional.empty();
-    } else if (!store.replaceRecord(claimed, term)) {
+    }
+    slots.acquireSlot(record.actionName(), /* isRetry= */ record.progress().isClaimed());
+    if (!store.replaceRecord(claimed, term)) {
       return Optional.empty();
     } else if (previous != null && previous.state() == CallbackFailure.State.SKIPPED) {
       return Optional.of(claimed);

@@ -1,4 +1,9 @@
 package dev.quorate.client.tcc;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ExecutionException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoBatch.Confirm;
@@ -44,6 +49,9 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   private static final int MAX_REPEAT_BATCH_SIZE = 256;
   private static final PhaseTwoReport UNFINISHED =
       new PhaseTwoReport.Failed("The phase-two command has not finished");
+
+  private record Task(
+      long transactionId, Supplier<PhaseTwoReport> work, CompletableFuture<PhaseTwoReport> result) {}
 
   private final TccStore store;
   private final BranchFinisher finisher;
@@ -184,7 +192,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
 
   private CompletableFuture<PhaseTwoReport> startOrder(
       long transactionId, long timeoutNanos, Supplier<PhaseTwoReport> task) {
-    CompletableFuture<PhaseTwoReport> execution = startTask(transactionId, task);
+    CompletableFuture<PhaseTwoReport> execution = startTask(transactionId, /* isRepetition= */ false, task);
     CompletableFuture<PhaseTwoReport> reportedResult =
         execution.copy().completeOnTimeout(UNFINISHED, timeoutNanos, TimeUnit.NANOSECONDS);
     var unused =
@@ -199,28 +207,37 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   }
 
   private CompletableFuture<PhaseTwoReport> startTask(
-      long transactionId, Supplier<PhaseTwoReport> task) {
+      long transactionId, boolean isRepetition, Supplier<PhaseTwoReport> work) {
     if (pendingTransactionIds.size() >= MAX_PENDING_ORDER_COUNT
         || !pendingTransactionIds.add(transactionId)) {
       return CompletableFuture.completedFuture(UNFINISHED);
     }
+    Task task = new Task(transactionId, work, new CompletableFuture<>());
+    submitTask(task, isRepetition, null);
+    return task.result;
+  }
+
+  private void submitTask(Task task, boolean isRepetition, ActionSlots.@Nullable Share slot) {
     try {
-      // A timeout completes the copy. On the original, it would cancel the queued task.
-      return CompletableFuture.supplyAsync(
-              () -> {
-                PhaseTwoReport report = runTask(transactionId, task);
-                queue.recordResult(transactionId, isSuccess(report));
-                return report;
-              },
-              command -> queue.submitTask(transactionId, command))
-          .copy();
+      if (slot != null) {
+        queue.submitFirst(() -> runTask(task, slot));
+      } else if (isRepetition) {
+        queue.submitRepetition(() -> runTask(task, null));
+      } else {
+        queue.submitTask(task.transactionId, () -> runTask(task, null));
+      }
     } catch (RuntimeException | Error failure) {
       // The task is not queued, as when no thread can be created, so a later delivery must start
       // it.
-      pendingTransactionIds.remove(transactionId);
-      finisher.logFailure(
-          "Starting phase two of transaction " + TransactionIds.format(transactionId), failure);
-      return CompletableFuture.completedFuture(UNFINISHED);
+      endTask(task, UNFINISHED);
+      if (!workers.isShutdown()) {
+        finisher.logFailure(
+            "Starting phase two of transaction " + TransactionIds.format(task.transactionId),
+            failure);
+        if (slot != null) {
+          finisher.getSlots().returnSlot(slot);
+        }
+      }
     }
   }
 
@@ -229,30 +246,75 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
         && applied.blockedTransactionIds().isEmpty();
   }
 
-  private PhaseTwoReport runTask(long transactionId, Supplier<PhaseTwoReport> task) {
+  private void runTask(Task task, ActionSlots.@Nullable Share grantedSlot) {
+    ActionSlots slots = finisher.getSlots();
+    PhaseTwoReport report = UNFINISHED;
+    slots.startTask(grantedSlot);
     try {
-      return workers.isShutdown() ? UNFINISHED : task.get();
+      if (!workers.isShutdown()) {
+        report = task.work.get();
+      }
+    } catch (ActionSlots.BusyActionException busy) {
+      if (slots.tryAwaitSlot(
+          busy,
+          MAX_PENDING_ORDER_COUNT,
+          slot -> submitTask(task, /* isRepetition= */ false, slot))) {
+        return;
+      }
     } catch (RuntimeException | Error failure) {
       finisher.logFailure(
-          "Phase two of transaction " + TransactionIds.format(transactionId), failure);
-      return UNFINISHED;
+          "Phase two of transaction " + TransactionIds.format(task.transactionId), failure);
     } finally {
-      pendingTransactionIds.remove(transactionId);
+      slots.releaseSlot();
+    }
+    queue.recordResult(task.transactionId, isSuccess(report));
+    endTask(task, report);
+  }
+
+  private void endTask(Task task, PhaseTwoReport report) {
+    pendingTransactionIds.remove(task.transactionId);
+    task.result.complete(report);
+  }
+
+  /** Reads page after page of the records that are due now, as fast as the workers take them. */
+  private void repeatDueCancels() {
+    try {
+      long nowMs = store.readTimeMs();
+      Set<EndedBranch> previousBranches = Set.of();
+      for (boolean hasNextPage = true; hasNextPage; ) {
+        List<BranchRecord> records = store.readDueRecords(nowMs, MAX_REPEAT_BATCH_SIZE);
+        Set<EndedBranch> branches = new HashSet<>();
+        List<CompletableFuture<PhaseTwoReport>> results = new ArrayList<>();
+        for (BranchRecord record : records) {
+          EndedBranch branch = new EndedBranch(record.transactionId(), record.branchId());
+          branches.add(branch);
+          if (!previousBranches.contains(branch)) {
+            results.add(startRepetition(record));
+          }
+        }
+        previousBranches = branches;
+        hasNextPage = records.size() == MAX_REPEAT_BATCH_SIZE && !results.isEmpty();
+        if (hasNextPage) {
+          // A record is due until its task has started.
+          CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+              .completeOnTimeout(null, Timeouts.SILENCE_MS, TimeUnit.MILLISECONDS)
+              .get();
+        }
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | RuntimeException | Error failure) {
+      finisher.logFailure("The search for due cancels", failure);
     }
   }
 
-  private void repeatDueCancels() {
-    try {
-      for (BranchRecord record : store.readDueRecords(store.readTimeMs(), MAX_REPEAT_BATCH_SIZE)) {
-        Supplier<PhaseTwoReport> repetition =
-            () -> {
-              finisher.finishDueRecord(record);
-              return PhaseTwoReport.ALL_APPLIED;
-            };
-        var unused = startTask(record.transactionId(), repetition);
-      }
-    } catch (RuntimeException | Error failure) {
-      finisher.logFailure("The search for due cancels", failure);
-    }
+  private CompletableFuture<PhaseTwoReport> startRepetition(BranchRecord record) {
+    return startTask(
+        record.transactionId(),
+        /* isRepetition= */ true,
+        () -> {
+          finisher.finishDueRecord(record);
+          return PhaseTwoReport.ALL_APPLIED;
+        });
   }
 }

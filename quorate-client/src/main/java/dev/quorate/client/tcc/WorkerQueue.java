@@ -1,8 +1,8 @@
 package dev.quorate.client.tcc;
+import java.util.Deque;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
@@ -15,7 +15,7 @@ final class WorkerQueue {
   private static final int MAX_FAILED_TRANSACTION_COUNT = 65_536;
 
   private static final class TaskGroup {
-    final Queue<Runnable> queuedTasks = new ArrayDeque<>();
+    final Deque<Runnable> queuedTasks = new ArrayDeque<>();
     int runningCount;
   }
 
@@ -33,9 +33,24 @@ final class WorkerQueue {
   }
 
   synchronized void submitTask(long transactionId, Runnable task) {
+    addTask(failedTransactionIds.contains(transactionId) ? retries : firstAttempts, task);
+  }
+
+  /** Queues a task without an order, such as a repeated cancel, among the retries. */
+  synchronized void submitRepetition(Runnable task) {
+    addTask(retries, task);
+  }
+
+  /** Queues a task that has waited for a slot of its action, and holds that slot now. */
+  synchronized void submitFirst(Runnable task) {
+    workers.execute(() -> takeTask().run());
+    firstAttempts.queuedTasks.addFirst(task);
+  }
+
+  private void addTask(TaskGroup group, Runnable task) {
     // In this order, a rejected task is not queued. The worker waits for this object's monitor.
     workers.execute(() -> takeTask().run());
-    (failedTransactionIds.contains(transactionId) ? retries : firstAttempts).queuedTasks.add(task);
+    group.queuedTasks.add(task);
   }
 
   synchronized void recordResult(long transactionId, boolean isSuccess) {

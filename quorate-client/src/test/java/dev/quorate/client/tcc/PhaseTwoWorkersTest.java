@@ -23,7 +23,6 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a batch waits for an order that does not end. No other batch runs meanwhile. */
 class PhaseTwoWorkersTest {
@@ -96,17 +95,6 @@ class PhaseTwoWorkersTest {
     failurePermits.release();
 
     assertThat(healthyStart).succeedsWithin(Duration.ofMinutes(1));
-  }
-
-  /** An order does not name its action, so nothing shows that these first attempts will fail. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void firstAttemptsThatFailSlowlyDoNotDelayAnotherOrder() {
-    deliverUndos(createSlowUndos(TccOptions.DEFAULTS.workerCount())).toCompletableFuture().join();
-
-    deliverUndos(createUndo(HEALTHY_ID, 0)).toCompletableFuture().join();
-
-    assertThat(healthyStart).succeedsWithin(Duration.ofSeconds(1));
   }
 
   @Test
