@@ -46,6 +46,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 
 ### Coordinator
 
+- [Admitting branches while phase two lags](decisions/coordinator/backlog-admission.md)
 - [Deleting the barriers of dead instances](decisions/coordinator/barrier-deletion.md)
 - [What a branch allocates](decisions/coordinator/branch-allocation.md)
 - [Business keys](decisions/coordinator/business-keys.md)
@@ -181,7 +182,9 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Combining the undos of a batch](decisions/undo/combined-undos.md)
 - [Exact row images and lock keys on PostgreSQL, MariaDB and MySQL](decisions/undo/exact-row-images.md)
 - [SQL may not name SQLite's implicit row id](decisions/undo/implicit-row-ids.md)
+- [The locks that an undo waits for](decisions/undo/lock-order.md)
 - [One logged set of declarations for each resource](decisions/undo/logged-declarations.md)
+- [The heap of an undo](decisions/undo/memory-budget.md)
 - [Modification times are declared, not guessed](decisions/undo/modification-times.md)
 - [Tables that only some instances refuse](decisions/undo/refused-tables.md)
 - [Undos that the server would reject](decisions/undo/rejected-undos.md)

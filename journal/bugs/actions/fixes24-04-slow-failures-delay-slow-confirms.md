@@ -16,6 +16,9 @@
 
 **Cost.** Retries are slow while first attempts saturate the workers. An instance remembers up to 65,536 failed transactions.
 
-**What remains.** With failures of 5 s the delay is still 17 s: their first attempts alone need more than the 64 workers. An order does not name its action, so the queue cannot separate them.
+**What remained.** With failures of 5 s the delay was still 17 s: their first attempts alone need more than the 64 workers. An order does not name its action, so the queue cannot separate them.
 
-**Tests.** `WorkerQueueTest` and `PhaseTwoWorkersTest.queuedRetriesDoNotDelayAFirstAttempt`; `firstAttemptsThatFailSlowlyDoNotDelayAnotherOrder` is expected to fail.
+**Second fix.** `ActionSlots` decides when a task has read its record, and so knows the action. An action gets a worker while it has fewer than seven for each free one. Otherwise the task ends, and runs again once it has a slot.
+That costs one more query for such a task, and an eighth of the workers for the only busy action of several.
+
+**Tests.** `WorkerQueueTest`, `PhaseTwoWorkersTest.queuedRetriesDoNotDelayAFirstAttempt` and `ActionIsolationTest`. The last replaces an expected failure that blocked in the store's query, where no action is known.

@@ -1,4 +1,4 @@
-# Many blocked undos delay one in another table (open)
+# Many blocked undos delay one in another table
 
 **Found by.** A model, testing the real system (fixes21/04).
 
@@ -9,7 +9,6 @@
 **Failed attempt.** After a lock timeout, the batch reported its other undos of the same tables as blocked, without trying them. In one run of the tester's script,
 the longest delay fell to 0.7 s on PostgreSQL, but only to 12 s on MariaDB, whose lock timeout is 1 s. By reading, one locked row would then also hold back the other undos of its table, which is the commoner case. It was not kept.
 
-**Open.** Ending a batch sooner would still cost a lock timeout for each batch. The option that remains is to try the orders behind a blocked one without waiting.
-That could starve the undos of hot rows, and MySQL has no such mode for a write, so it needs a load test.
+**Fix.** After a batch's first lock timeout, [its other undos test their exclusive rows with `SKIP LOCKED`](../../decisions/undo/lock-order.md). They still wait for hot rows, so those do not starve.
 
-**Test.** Expected to fail: `UndoKnownIssueTest#undoBehindSeveralBlockedOnesIsAppliedInItsBatch`.
+**Tests.** `UndoProgressTest.undosPassManyBlockedOnesOfTheirTable` and `UndoKnownIssueTest#undoBehindSeveralBlockedOnesIsAppliedInItsBatch`.

@@ -1,0 +1,44 @@
+# Admitting branches while phase two lags
+
+Status: current.
+
+**Problem.** Phase two has one connection, and new branches have all the others. On a saturated database its backlog grew without a bound, and nothing slowed the branches below 10 million commands.
+[Two attempts to tune the window](phase-two-pacing.md) could not change that.
+
+## Decision
+
+`DrainController` measures the rate at which phase two finishes transactions, and `BacklogAdmission` admits a fraction of that rate. The backlog then shrinks whatever limits the database, and nothing has to measure its capacity.
+
+| Rule | Reason |
+|---|---|
+| The limit starts after 5 s of lag | The slow start after a failover takes 2 s, and most backlogs end within the rest |
+| At most 2/3 of the rate; less to finish within 120 s; at least 1/6 | `database_outage.toml` needs 20,000 finished transactions per second, and half of its 6,000 new ones |
+| A request waits for its start time, and is refused behind 128 others | A fixed number of threads slows down without errors. Open-loop load sees a short queue: 32 ms at 4,000/s |
+| A request without a lock wait is served at once, and delays later ones | Its sender may hold database locks |
+| Failed batches and blocked orders limit nothing | Refusals would not help, and one failing action would close its resource |
+| While branches wait, the window has no pause, and grows to twice a batch's fixed time, between 30 and 250 ms | A batch is the arrivals plus the window. With a small window, fewer arrivals would lower the measured rate, and so the limit again |
+| Commits' deletions get their share of the backlog's cost, between 1/8 and 1/2 | With undos first, no record was deleted until all were applied, and the count of commands rose meanwhile |
+
+Nothing is logged, so no format changes. An unlimited resource pays one more map lookup and one comparison for each lock request.
+
+## What failed
+
+- **Only full batches counted as lag at first.** Batches grow with the arrivals up to 1,024 undos before any is full. With 100 connections on a PostgreSQL that had one processor, a backlog of 48,000 fell to 5,000,
+  and then stayed between 3,000 and 9,000, with undos up to 2 s old. A batch of at least 2,048 units that takes 100 ms now counts too. A slow batch alone does not, since a database with slow commits would be limited for ever.
+- **Letting new orders skip the backoff after a blocked batch.** Instances that block every order then took all first attempts, and `slowInstanceDrainsSteadyLoadBesideInstancesThatBlockEveryOrder` failed. Only a batch that first attempts have filled skips it now.
+- **Refusing by the delay that 128 requests would have at the current rate.** When the rate rose, 27 requests from 100 threads were refused. The queue's length decides now.
+
+Several batches in flight were not built. They cannot help SQLite, and on a saturated server they would only move the point at which the backlog grows.
+
+## Measurements
+
+Single runs on 8 cores of a machine with a load average of 50 to 70; one node, loopback, fsync. PostgreSQL has one processor and 100 connections in a closed loop, and a third of the transactions roll back.
+
+| | Backlog after an outage of 15 s | Afterwards | Branches per second meanwhile | Refusals |
+|---|---|---|---|---|
+| Release 0.4, in the run that found the bug | 48,135 | 243,092 after 90 s | Not noted | 0 |
+| With the limit | 46,483 | 965 after 55 s | 1,900 to 2,600 | 0 |
+
+## What remains
+
+Callbacks that outlast their batch are reported as blocked, so a backlog of slow confirms limits no tries.
