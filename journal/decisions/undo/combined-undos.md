@@ -19,7 +19,8 @@ A batch with at least eight undos first tries them together.
 
 A transaction keeps its own plan if it has a reservation, an event, a large object, an orphaned reference, a table without a key, an earlier conflict, or a sampled trace, whose span would be lost.
 It also does if a table has a trigger that does more than assign columns, or calls stored code. A plan reads all rows before it writes, so it would overwrite what one
-undo's trigger writes to the row of another, where separate undos report a conflict. **The audited benchmark has such triggers, so its drains gain only the shared claim.**
+undo's trigger writes to the row of another, where separate undos report a conflict. A transaction that has only inserted rows is exempt: its undo restores no value, so it overwrites nothing.
+The audited benchmark has such triggers, and the separate plans of its inserts were 48% of the samples in phase two during a drain.
 
 ## Results
 

@@ -31,6 +31,26 @@ record FormerSchemas(ResourceTable resourceTable) {
     return records;
   }
 
+  /** Like {@link #checkRecords} and then {@link #decodeRecords}, and usually decodes only once. */
+  List<UndoRecord> decodeCheckedRecords(Session session, List<byte[]> payloads)
+      throws SQLException {
+    String homeSchema = session.getDialect().getHomeSchema();
+    List<UndoRecord> records = new ArrayList<>(payloads.size());
+    for (byte[] payload : payloads) {
+      UndoRecord record =
+          homeSchema.equals(UndoEncoding.readHomeSchema(payload))
+              ? UndoEncoding.decodeRecord(payload)
+              : null;
+      if (record == null
+          || !record.listTables().stream().allMatch(table -> table.schema().equals(homeSchema))) {
+        checkRecords(session, List.of(payload), /* isConfirmedByOperator= */ false);
+        record = decodeRecords(session, List.of(payload)).get(0);
+      }
+      records.add(record);
+    }
+    return records;
+  }
+
   /**
    * Fails if a table of {@code payloads} is in a schema that may not belong to this resource.
    *

@@ -401,7 +401,6 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   }
 
   private List<UndoRecord> decodeRecords(List<byte[]> payloads) throws SQLException {
-    formerSchemas.checkRecords(session, payloads, /* isConfirmedByOperator= */ false);
-    return formerSchemas.decodeRecords(session, payloads);
+    return formerSchemas.decodeCheckedRecords(session, payloads);
   }
 }

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class UndoCombiner {
   /** Records of one shape are merged statement by statement, which puts equal writes in a row. */
-  private record Shape(List<TableName> statementTables, @Nullable String timeZone) {}
+  private record Shape(
+      List<TableName> statementTables, @Nullable String timeZone, boolean runsStoredCode) {}
 
   private final Map<Shape, UndoRecord> recordsByShape = new LinkedHashMap<>();
   private final Set<RowId> rows = new HashSet<>();
@@ -37,12 +38,17 @@ final class UndoCombiner {
     }
     List<TableName> statementTables = new ArrayList<>();
     List<RowId> recordedRows = new ArrayList<>();
+    boolean runsStoredCode = false;
+    boolean restoresValues = false;
     for (List<Change> statement : record.statements()) {
       for (Change change : statement) {
         Table table = schema.findTable(() -> session, change.layout().table()).orElse(null);
-        if (table == null || mayWriteOtherRows(table)) {
+        if (table == null) {
           return false;
-        } else if (isChangeOfKeyedRow(change)) {
+        }
+        runsStoredCode |= mayWriteOtherRows(table);
+        if (isChangeOfKeyedRow(change)) {
+          restoresValues |= !(change instanceof Change.RowChange row && row.before() == null);
           recordedRows.add(new RowId(table, change.getKey()));
         } else if (!(change instanceof Change.ColumnTypes)) {
           return false;
@@ -53,14 +59,14 @@ final class UndoCombiner {
       }
       statementTables.add(statement.get(0).layout().table());
     }
-    if (recordedRows.stream().anyMatch(rows::contains)) {
+    if ((runsStoredCode && restoresValues) || recordedRows.stream().anyMatch(rows::contains)) {
       return false;
     }
     rows.addAll(recordedRows);
     List<List<Change>> merged =
         recordsByShape
             .computeIfAbsent(
-                new Shape(statementTables, RecordedTypes.findTimeZone(record)),
+                new Shape(statementTables, RecordedTypes.findTimeZone(record), runsStoredCode),
                 absent -> UndoRecord.createEmpty())
             .statements();
     for (int index = 0; index < statementTables.size(); index++) {
@@ -78,7 +84,7 @@ final class UndoCombiner {
 
   /**
    * A plan would overwrite what stored code writes, in the undo of one transaction, to a row of
-   * another.
+   * another. That does not concern a plan that only deletes inserted rows.
    */
   private static boolean mayWriteOtherRows(Table table) {
     return (table.hasTriggers() && !table.getPolicy().triggers().onlyAssignColumns())

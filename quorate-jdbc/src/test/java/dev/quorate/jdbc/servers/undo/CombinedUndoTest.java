@@ -149,6 +149,26 @@ final class CombinedUndoTest {
   }
 
   @Test
+  void insertsUnderASafeTriggerShareTheirDeletion() throws Exception {
+    startDatabase(Engine.SQLITE, DataSourceOptions.builder().declareTriggersSafe("purchase"));
+    database.execute(
+        "CREATE TABLE audit (id INT)",
+        "CREATE TRIGGER record AFTER DELETE ON purchase BEGIN INSERT INTO audit VALUES (OLD.id); END");
+    for (int id = 0; id < TRANSACTION_COUNT; id++) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "INSERT INTO purchase VALUES (%s, 'new')".formatted(100 + id));
+      undos.add(new Undo(transaction.getId(), List.of(), 1, UndoMode.VERIFY));
+    }
+    statementCount.set(0);
+
+    assertThat(applyUndos().conflicts()).isEmpty();
+
+    assertThat(statementCount).as("one claim and one deletion").hasValue(2);
+    assertThat(database.dumpTable("purchase")).hasSize(TRANSACTION_COUNT);
+    assertThat(database.dumpTable("audit")).hasSize(TRANSACTION_COUNT);
+  }
+
+  @Test
   void undoOfASampledBranchHasItsSpan() throws Exception {
     startDatabase(Engine.SQLITE, DataSourceOptions.builder());
     List<List<String>> initialRows = database.dumpTables(TABLES);
