@@ -1,12 +1,8 @@
 package dev.quorate.client.tcc;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ExecutionException;
-import java.util.ArrayList;
-import java.util.HashSet;
-import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoBatch.Confirm;
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.PhaseTwoBatch.Undo;
 import dev.quorate.client.PhaseTwoBatch.UndoMode;
 import dev.quorate.client.PhaseTwoHandler;
@@ -16,6 +12,8 @@ import dev.quorate.client.internal.participant.FailureDescriptions;
 import dev.quorate.client.internal.participant.ReportBuilder;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -31,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The threads that run orders and repeated cancels, a bounded number at a time. */
 final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
@@ -51,7 +51,9 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       new PhaseTwoReport.Failed("The phase-two command has not finished");
 
   private record Task(
-      long transactionId, Supplier<PhaseTwoReport> work, CompletableFuture<PhaseTwoReport> result) {}
+      long transactionId,
+      Supplier<PhaseTwoReport> work,
+      CompletableFuture<PhaseTwoReport> result) {}
 
   private final TccStore store;
   private final BranchFinisher finisher;
@@ -192,7 +194,8 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
 
   private CompletableFuture<PhaseTwoReport> startOrder(
       long transactionId, long timeoutNanos, Supplier<PhaseTwoReport> task) {
-    CompletableFuture<PhaseTwoReport> execution = startTask(transactionId, /* isRepetition= */ false, task);
+    CompletableFuture<PhaseTwoReport> execution =
+        startTask(transactionId, /* isRepetition= */ false, task);
     CompletableFuture<PhaseTwoReport> reportedResult =
         execution.copy().completeOnTimeout(UNFINISHED, timeoutNanos, TimeUnit.NANOSECONDS);
     var unused =

@@ -1,7 +1,7 @@
 package dev.quorate.client.tcc;
-import java.util.Deque;
 
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;

@@ -50,7 +50,8 @@ final class DrainController {
    * @param finishedCount the transactions whose phase two the batch accounts for
    * @param backlogCount the remaining commands that are neither blocked nor parked
    */
-  void recordBatch(boolean isLagging, double finishedCount, long backlogCount, long latencyMs, long nowMs) {
+  void recordBatch(
+      boolean isLagging, double finishedCount, long backlogCount, long latencyMs, long nowMs) {
     long elapsedMs = nowMs - lastReportMs;
     boolean hasLagged = isLagging && wasLagging && elapsedMs - latencyMs < REPORT_EXPIRY_MS;
     lagMs = Math.clamp(lagMs + (hasLagged ? elapsedMs : -elapsedMs), 0, MAX_LAG_MS);

@@ -24,8 +24,8 @@ import java.util.List;
 
 /**
  * Chooses what goes into each batch for one database, and turns reports into commands. Undos and
- * confirms hold locks, so they go at once. Deletions wait to form large batches, and have a share of
- * each batch in a backlog.
+ * confirms hold locks, so they go at once. Deletions wait to form large batches, and have a share
+ * of each batch in a backlog.
  *
  * <p>A commit's records are counted by one batch, and deleted by a later one once that report is
  * logged. So a missing record is lost, and not deleted by another delivery.
@@ -44,7 +44,9 @@ final class PhaseTwoBacklog {
   /** An order that is blocked more often is part of the backlog, which a window limits. */
   private static final int MAX_RETURN_COUNT = 4;
 
-  /** This many blocked first attempts in one batch show that its backlog consists of such orders. */
+  /**
+   * This many blocked first attempts in one batch show that its backlog consists of such orders.
+   */
   private static final int MIN_FAILING_ORDER_COUNT = 8;
 
   /**
@@ -145,7 +147,11 @@ final class PhaseTwoBacklog {
    * @param failedCost that of the blocked orders which this leader had not delivered before
    */
   record Completion(
-      PhaseTwoDone command, int appliedCost, int returnedCost, int failedCost, long succeededRetryCount) {}
+      PhaseTwoDone command,
+      int appliedCost,
+      int returnedCost,
+      int failedCost,
+      long succeededRetryCount) {}
 
   PhaseTwoBacklog(Resource resource, long nowMs) {
     this.resource = resource;
@@ -201,7 +207,9 @@ final class PhaseTwoBacklog {
     return resource.getBacklogCount() - resource.getPendingCount() + orders.countUnblockedOrders();
   }
 
-  /** Returns the part of a batch for the records of commits: that which they have of the backlog. */
+  /**
+   * Returns the part of a batch for the records of commits: that which they have of the backlog.
+   */
   private int computeCommitShare(int costLimit) {
     long commitCost = Math.max(verifications.getAvailableCount(), records.getAvailableCount());
     long orderCost = orders.countUnblockedOrders() * (ORDER_COST + barriersPerOrder);

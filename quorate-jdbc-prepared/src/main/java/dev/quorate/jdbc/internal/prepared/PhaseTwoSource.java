@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.prepared;
-import dev.quorate.jdbc.internal.core.ReservingPool;
 
 import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.core.CoreSession;
 import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
+import dev.quorate.jdbc.internal.core.ReservingPool;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,7 +16,8 @@ record PhaseTwoSource(ReservingPool pool, PreparedDatabase database)
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
   @Override
-  public CoreSession openSession(PhaseTwoConnection.ConnectionSupplier connections) throws SQLException {
+  public CoreSession openSession(PhaseTwoConnection.ConnectionSupplier connections)
+      throws SQLException {
     Connection connection = ConnectionLease.borrowConnectionFrom(connections);
     return () -> connection;
   }

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.prepared;
-import dev.quorate.jdbc.internal.core.ReservingPool;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.core.ReservingPool;
 import dev.quorate.protocol.ResourceName;
 import java.sql.SQLException;
 import javax.sql.DataSource;

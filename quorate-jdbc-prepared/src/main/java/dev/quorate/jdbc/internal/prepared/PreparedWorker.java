@@ -1,5 +1,4 @@
 package dev.quorate.jdbc.internal.prepared;
-import dev.quorate.jdbc.internal.core.ReservingPool;
 
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoHandler;
@@ -8,6 +7,7 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.core.BatchRunner;
 import dev.quorate.jdbc.internal.core.CoreSession;
 import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
+import dev.quorate.jdbc.internal.core.ReservingPool;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.SQLException;

@@ -405,8 +405,7 @@ public final class Table {
       throws SQLException {
     String prefix = "SELECT " + selected.formatSelection() + " FROM " + sqlName + " WHERE ";
     List<Tuple> rows = new ArrayList<>(keys.size());
-    for (SqlBuilder query :
-        composeQueries(prefix, key, key, keys, lockingClause)) {
+    for (SqlBuilder query : composeQueries(prefix, key, key, keys, lockingClause)) {
       rows.addAll(session.executeSelect(query, selected::readRows));
     }
     return rows;

@@ -1,5 +1,4 @@
 package dev.quorate.jdbc.internal.phasetwo;
-import java.util.Objects;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -10,15 +9,16 @@ import dev.quorate.jdbc.internal.session.SessionSource;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one large or slow undo at a time on a second connection, so that it delays no other order. Batches
- * report it as blocked until one finds its barriers. After a conflict or a failure, and while the
- * pool has no connection, the next batch applies it instead. Thread-safe.
+ * Runs one large or slow undo at a time on a second connection, so that it delays no other order.
+ * Batches report it as blocked until one finds its barriers. After a conflict or a failure, and
+ * while the pool has no connection, the next batch applies it instead. Thread-safe.
  */
 final class BackgroundUndo {
   /** In the worst case, each change takes a round trip. */

@@ -1,5 +1,4 @@
 package dev.quorate.jdbc.internal.phasetwo;
-import java.util.Objects;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.PhaseTwoBatch.Undo;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -202,8 +202,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   }
 
   private void undoSeparately(Undo undo, List<UndoRecord> records) {
-    int changeCount =
-        records.stream().mapToInt(UndoRecord::countChanges).sum();
+    int changeCount = records.stream().mapToInt(UndoRecord::countChanges).sum();
     UndoAttempts.SlowUndo slowUndo = attempts.findSlowUndo(undo.transactionId());
     if (backgroundUndo != null
         && (changeCount >= BackgroundUndo.MIN_CHANGE_COUNT

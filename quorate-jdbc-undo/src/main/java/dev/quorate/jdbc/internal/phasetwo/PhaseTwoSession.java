@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.internal.phasetwo;
-import dev.quorate.jdbc.internal.core.ReservingPool;
 
 import dev.quorate.jdbc.internal.core.PhaseTwoConnection;
+import dev.quorate.jdbc.internal.core.ReservingPool;
 import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.session.Session;

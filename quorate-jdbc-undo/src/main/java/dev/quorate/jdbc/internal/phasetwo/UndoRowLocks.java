@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.phasetwo;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
@@ -10,7 +11,6 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
-import dev.quorate.jdbc.internal.catalog.Tuple;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.internal.session;
-import dev.quorate.jdbc.internal.core.PhaseTwoConnection.ConnectionSupplier;
-import dev.quorate.jdbc.internal.core.ReservingPool;
 
 import dev.quorate.jdbc.internal.core.ConnectionLease;
+import dev.quorate.jdbc.internal.core.PhaseTwoConnection.ConnectionSupplier;
+import dev.quorate.jdbc.internal.core.ReservingPool;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.StatementPreparer;

@@ -27,7 +27,8 @@ final class PhaseTwoReservationTest {
             new PreparedInstance(
                 database.getUrl() + "&ApplicationName=" + database.getName(), database.getName())) {
       database.execute(
-          "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)", "INSERT INTO stock VALUES (1, 0)");
+          "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
+          "INSERT INTO stock VALUES (1, 0)");
       GlobalTransaction transaction = instance.beginTransaction();
       instance.serveCall(transaction, CREDIT_SQL);
       for (int index = 0; index < WRITER_COUNT; index++) {
@@ -39,7 +40,8 @@ final class PhaseTwoReservationTest {
           .until(
               () ->
                   database
-                          .queryRows("SELECT pid FROM " + sessions + " AND wait_event_type = 'Lock'")
+                          .queryRows(
+                              "SELECT pid FROM " + sessions + " AND wait_event_type = 'Lock'")
                           .size()
                       == connectionCount);
       createWait()
