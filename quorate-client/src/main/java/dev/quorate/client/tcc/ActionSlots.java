@@ -21,6 +21,9 @@ final class ActionSlots {
   /** While both kinds of task wait for an action, one in this many is a retry. */
   private static final int RETRY_INTERVAL = 8;
 
+  /** A worker thread belongs to one instance of this class. */
+  private static final ThreadLocal<@Nullable Share> HELD_SLOT = new ThreadLocal<>();
+
   /** Ends a task before the callback for which it has no slot. */
   static final class BusyActionException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -55,7 +58,6 @@ final class ActionSlots {
   private final ActionRegistry actions;
   private final int workerCount;
   private final Map<String, Share> shares = new LinkedHashMap<>();
-  private final ThreadLocal<@Nullable Share> heldSlot = new ThreadLocal<>();
   private int usedCount;
   private int waitingCount;
 
@@ -66,7 +68,7 @@ final class ActionSlots {
 
   /** Starts a task on the calling thread, with the slot that {@link #tryAwaitSlot} has granted. */
   void startTask(@Nullable Share grantedSlot) {
-    heldSlot.set(grantedSlot);
+    HELD_SLOT.set(grantedSlot);
   }
 
   /** Precedes a callback. A task holds one slot at most, until {@link #releaseSlot}. */
@@ -75,7 +77,7 @@ final class ActionSlots {
       return;
     }
     Share share = getShare(actionName);
-    if (share.equals(heldSlot.get())) {
+    if (share.equals(HELD_SLOT.get())) {
       return;
     }
     releaseSlot();
@@ -84,12 +86,12 @@ final class ActionSlots {
         throw new BusyActionException(actionName, isRetry);
       }
     }
-    heldSlot.set(share);
+    HELD_SLOT.set(share);
   }
 
   void releaseSlot() {
-    Share share = heldSlot.get();
-    heldSlot.remove();
+    Share share = HELD_SLOT.get();
+    HELD_SLOT.remove();
     if (share != null) {
       returnSlot(share);
     }

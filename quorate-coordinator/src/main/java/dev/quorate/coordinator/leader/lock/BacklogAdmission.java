@@ -46,7 +46,7 @@ public final class BacklogAdmission {
     if (Double.isInfinite(ratePerMs) || resource.find(acquire.getTransactionId()) != null) {
       return true;
     }
-    double startMs = Math.max(nextStartMs, context.nowMs - MAX_BURST_MS);
+    double startMs = Math.max(nextStartMs, (double) (context.nowMs - MAX_BURST_MS));
     double delayMs = startMs - context.nowMs;
     if (delayMs > 0) {
       dispatcher.recordLimitedBranch();
