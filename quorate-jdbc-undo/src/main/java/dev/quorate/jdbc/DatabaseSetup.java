@@ -113,7 +113,7 @@ record DatabaseSetup(
     // The data source of phase two may share the pool's only connection, which is free here.
     DeclarationSource declarations =
         new DeclarationSource(createDeclarations(userName, options), options.excludedTables());
-    Catalog catalog = new Catalog(dialect, declarations::getDeclarations);
+    Catalog catalog = new Catalog(dialect, declarations::getDeclarations, schemaOwners);
     catalog.enableRefresh(sessions::openSession);
     try (Session session = sessions.openSession()) {
       catalog.getVerifiedSchema(session);

@@ -52,6 +52,7 @@ public final class Catalog {
 
   private final Dialect dialect;
   private final Supplier<Declarations> declarations;
+  private final SchemaClaims claims;
   private final List<String> versionQueries;
   private final CodeGuards codeGuards;
   private final KeyHints keyHints = new KeyHints();
@@ -59,16 +60,17 @@ public final class Catalog {
   private volatile @Nullable CatalogRefresher refresher;
 
   public Catalog(Dialect dialect, Declarations declarations) {
-    this(dialect, () -> declarations);
+    this(dialect, () -> declarations, SchemaClaims.NONE);
   }
 
   /** Another result of {@code declarations} replaces the generation. */
-  public Catalog(Dialect dialect, Supplier<Declarations> declarations) {
+  public Catalog(Dialect dialect, Supplier<Declarations> declarations, SchemaClaims claims) {
+    this.claims = claims;
     this.dialect = dialect;
     this.declarations = declarations;
     codeGuards = new CodeGuards(dialect);
     versionQueries = dialect.listSchemaVersionQueries();
-    publishSchema(new Schema(dialect, declarations.get()), SchemaVersion.UNKNOWN);
+    publishSchema(new Schema(dialect, declarations.get(), claims), SchemaVersion.UNKNOWN);
   }
 
   /** Returns a catalog with the same declarations, for a replica whose definitions may lag. */
@@ -77,7 +79,8 @@ public final class Catalog {
         new AtomicReference<>(new ReplicaView(declarations.get()));
     return new Catalog(
         replicaDialect,
-        () -> cachedView.updateAndGet(view -> view.updateSource(declarations.get())).declarations);
+        () -> cachedView.updateAndGet(view -> view.updateSource(declarations.get())).declarations,
+        claims);
   }
 
   /** Lets another thread renew the definitions in use with a session of {@code pool}. */
@@ -93,7 +96,8 @@ public final class Catalog {
     long ageNanos = nowNanos - generation.verificationNanos;
     if (ageNanos > MAX_AGE_NANOS) {
       Generation successor =
-          new Generation(new Schema(dialect, declarations.get()), generation.version, nowNanos);
+          new Generation(
+              new Schema(dialect, declarations.get(), claims), generation.version, nowNanos);
       if (current.compareAndSet(generation, successor)) {
         codeGuards.renewGuards();
       }
@@ -125,7 +129,7 @@ public final class Catalog {
         || schema.hasLoadedOnDemand()
         || startNanos - preload.timeNanos > MAX_RETENTION_NANOS) {
       preload = fingerprint == null ? null : new Preload(fingerprint, startNanos);
-      schema = new Schema(dialect, declarations.get());
+      schema = new Schema(dialect, declarations.get(), claims);
       schema.loadDefinitionsOf(source.schema, session);
     }
     if (!isUnchanged) {
@@ -166,7 +170,7 @@ public final class Catalog {
   public Schema invalidateSchema() {
     codeGuards.invalidateGuards();
     // What is loaded from now on is of the last known version, unless the version has changed.
-    return publishSchema(new Schema(dialect, declarations.get()), getGeneration().version);
+    return publishSchema(new Schema(dialect, declarations.get(), claims), getGeneration().version);
   }
 
   /** Returns definitions of the database's schema version, if it has one. */
@@ -177,7 +181,7 @@ public final class Catalog {
     SchemaVersion version = SchemaVersion.readVersion(session, versionQueries);
     Generation generation = getGeneration();
     if (!generation.version.equals(version) || generation.schema.hasOtherVersion(version)) {
-      return publishSchema(new Schema(dialect, declarations.get()), version);
+      return publishSchema(new Schema(dialect, declarations.get(), claims), version);
     }
     return System.nanoTime() - generation.verificationNanos > MAX_AGE_NANOS / 2
         ? publishSchema(generation.schema, version)
@@ -191,7 +195,7 @@ public final class Catalog {
       return generation;
     }
     Generation successor =
-        new Generation(new Schema(dialect, latest), generation.version, System.nanoTime());
+        new Generation(new Schema(dialect, latest, claims), generation.version, System.nanoTime());
     return current.compareAndSet(generation, successor) ? successor : getGeneration();
   }
 

@@ -41,6 +41,7 @@ public final class Schema {
 
   private final Dialect dialect;
   private final Declarations declarations;
+  private final SchemaClaims claims;
   private final Map<Spelling, TableName> resolvedNames = new ConcurrentHashMap<>();
   private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
   private final CopyOnWriteArrayList<SchemaVersion> loadedVersions = new CopyOnWriteArrayList<>();
@@ -56,9 +57,10 @@ public final class Schema {
   private volatile @Nullable List<StoredCode.ImplicitUse> implicitUses;
   private volatile boolean hasLoadedOnDemand;
 
-  Schema(Dialect dialect, Declarations declarations) {
+  Schema(Dialect dialect, Declarations declarations, SchemaClaims claims) {
     this.dialect = dialect;
     this.declarations = declarations;
+    this.claims = claims;
     callInspector = new CallInspector(dialect, declarations);
     routineVersions = new RoutineVersions(dialect.getStoredCode());
   }
@@ -316,7 +318,9 @@ public final class Schema {
             metadata,
             loadVersionOwner(connection, metadata),
             TriggerEffects.inspectTriggers(connection, dialect, metadata, declarations),
-            isOtherResource(connection, name.schema()) || isOtherResourceForPhaseTwo(name.schema()),
+            isOtherResource(connection, name.schema()) || isOtherResourceForPhaseTwo(name.schema())
+                ? "its schema belongs to another resource; use that resource's data source"
+                : claims.describeOtherClaim(connection, name.schema()),
             declarations);
     Table table =
         new Table(metadata, parents, dialect, policy, loadDeniedUndoPrivileges(metadata, policy));

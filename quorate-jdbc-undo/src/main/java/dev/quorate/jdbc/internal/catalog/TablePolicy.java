@@ -75,9 +75,10 @@ public record TablePolicy(
       TableMetadata table,
       @Nullable TableMetadata versionOwner,
       TriggerEffects triggers,
-      boolean belongsToOtherResource,
+      @Nullable String otherResourceReason,
       Declarations declarations)
       throws SQLException {
+    boolean belongsToOtherResource = otherResourceReason != null;
     List<String> keyColumns = findKeyColumns(table);
     boolean isExcluded = Declarations.containsTable(declarations.excludedTables(), table.name());
     boolean areTriggersSafe =
@@ -87,7 +88,7 @@ public record TablePolicy(
     if (isExcluded) {
       refusalReason = "it is excluded from global transactions";
     } else if (belongsToOtherResource) {
-      refusalReason = "its schema belongs to another resource; use that resource's data source";
+      refusalReason = otherResourceReason;
     } else if (refusalReason == null && keyColumns.isEmpty() && keylessProblem != null) {
       refusalReason = "it has no primary key and " + keylessProblem;
     }

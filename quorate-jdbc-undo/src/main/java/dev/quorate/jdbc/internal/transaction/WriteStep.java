@@ -273,7 +273,10 @@ public final class WriteStep implements Step {
 
   @Override
   public void execute(Capture capture) throws SQLException {
-    if (mayDeferWrite) {
+    if (adoptedFailure != null) {
+      reportAdoptedFailure();
+      return;
+    } else if (mayDeferWrite) {
       mayDeferWrite = false; // A further attempt must get the write's own result or error.
       capture.markPrecedesCommit();
     }
@@ -300,7 +303,7 @@ public final class WriteStep implements Step {
 
   @Override
   public boolean replay(Capture capture) throws SQLException {
-    return hasSameResults(runCommands(capture, true));
+    return adoptedFailure != null || hasSameResults(runCommands(capture, true));
   }
 
   private boolean hasSameResults(List<WriteResult> replayed) {
@@ -313,10 +316,6 @@ public final class WriteStep implements Step {
   }
 
   private List<WriteResult> runCommands(Capture capture, boolean isReplay) throws SQLException {
-    if (adoptedFailure != null) {
-      reportAdoptedFailure();
-      return results;
-    }
     read.beginRun(holder);
     Effect previousEffect = effect;
     effect = null;

@@ -1,6 +1,8 @@
 package dev.quorate.jdbc.internal.undo;
 
+import dev.quorate.jdbc.internal.catalog.SchemaClaims;
 import dev.quorate.jdbc.internal.core.CatalogReader;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.Queries;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * creates that table before it looks for a claim. So at least one of two competitors fails.
  * Thread-safe.
  */
-public final class SchemaOwners {
+public final class SchemaOwners implements SchemaClaims {
   public static final String NAME = "quorate_owner";
 
   private static final int MAX_CLAIM_ATTEMPT_COUNT = 3;
@@ -76,6 +78,36 @@ public final class SchemaOwners {
     ownedSchemas.add(table.schema());
   }
 
+  /** A claim that the account may not read is not its own, which requires that privilege. */
+  @Override
+  public @Nullable String describeOtherClaim(Connection connection, String schema)
+      throws SQLException {
+    if (ownedSchemas.contains(schema)
+        || dialect.getSingleWriter().isPresent()
+        || !hasClaimTable(connection, schema)) {
+      return null;
+    }
+    // On PostgreSQL, a denied query would abort the application's transaction.
+    if (dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
+        && !Queries.queryRows(
+                connection,
+                "SELECT pg_catalog.has_table_privilege(?, 'SELECT')",
+                row -> row.getBoolean(1),
+                quoteName(schema))
+            .get(0)) {
+      return "the account may not read %s, which names the resource that writes that schema"
+          .formatted(quoteName(schema));
+    }
+    Owner stored = findOwner(connection, schema);
+    return stored == null || stored.equals(owner) ? null : describeClaim(schema, stored);
+  }
+
+  private boolean hasClaimTable(Connection connection, String schema) throws SQLException {
+    return dialect
+        .resolveTable(connection, new Identifier(schema, true), new Identifier(NAME, true))
+        .isPresent();
+  }
+
   /** Returns why the resource does not own {@code schema}. */
   private Optional<String> tryClaim(Connection connection, String schema) throws SQLException {
     String failureMessage = "the creation of tables is disabled";
@@ -115,9 +147,7 @@ public final class SchemaOwners {
   }
 
   private @Nullable Owner findOwner(Connection connection, String schema) throws SQLException {
-    if (dialect
-        .resolveTable(connection, new Identifier(schema, true), new Identifier(NAME, true))
-        .isEmpty()) {
+    if (!hasClaimTable(connection, schema)) {
       return null;
     }
     String sql = "SELECT resource_name, cluster_id FROM " + quoteName(schema);

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers.sessions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.servers.EngineTest;
 import dev.quorate.jdbc.servers.ScratchDatabase;
@@ -25,6 +26,28 @@ class OtherResourceTest extends EngineTest {
                 .formatted(chooseSql("", "READS SQL DATA")));
       }
       wrapped.assertUndone("sale", "SELECT count_sales()", "INSERT INTO sale VALUES (1)");
+    }
+  }
+
+  @Test
+  void useOfASchemaThatAnotherResourceHasClaimedIsRefused() throws Exception {
+    try (ScratchDatabase second = new ScratchDatabase(engine);
+        WrappedDatabase other = new WrappedDatabase(engine);
+        Connection ownerConnection = wrapped.getInstance().getDataSource().getConnection();
+        Connection otherConnection = other.getInstance().getDataSource().getConnection()) {
+      second.execute("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)");
+      other.getDatabase().execute("CREATE TABLE copy (id INT PRIMARY KEY)");
+      String table = second.getName() + ".stock";
+      GlobalTransaction claim = wrapped.beginTransaction();
+      wrapped.execute(claim, "INSERT INTO " + table + " VALUES (1, 7)");
+      String update = "UPDATE " + table + " SET quantity = 0";
+
+      assertThatThrownBy(() -> Queries.executeSql(otherConnection, update))
+          .hasMessageContaining("writes that schema");
+      other.assertRefused("copy", "INSERT INTO copy SELECT id FROM " + table, "writes that schema");
+
+      wrapped.rollBack(claim);
+      Queries.executeSql(ownerConnection, update);
     }
   }
 
