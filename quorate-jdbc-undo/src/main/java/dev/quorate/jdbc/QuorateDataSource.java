@@ -146,7 +146,7 @@ public final class QuorateDataSource extends PoolWrapper implements AutoCloseabl
                       claim.getAcceptance()),
                   setup.sessions(),
                   setup.guard(),
-                  new PoolQueue(setup.sessions()::openSession),
+                  new PoolQueue(new BoundSessions(setup.sessions(), setup.guard())::openSession),
                   new ContendedRows(),
                   new HotRows(options.tablesWithCombinableTriggers()),
                   new PendingUndos(),

@@ -120,7 +120,9 @@ final class HistoryBuilder {
   }
 
   private long getPreviousTerm(GroupStatus group) {
-    return history.leaderTerms().isEmpty() ? 0 : history.leaderTerms().get(group.groupId());
+    return group.groupId() >= history.leaderTerms().size()
+        ? 0
+        : history.leaderTerms().get(group.groupId());
   }
 
   private static List<Problem> subtractProblems(List<Problem> problems, List<Problem> others) {

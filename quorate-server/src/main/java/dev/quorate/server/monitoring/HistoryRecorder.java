@@ -60,6 +60,8 @@ public final class HistoryRecorder implements AutoCloseable {
           recordSample();
         } catch (IOException e) {
           LOGGER.debug("The console's history lacks a sample", e);
+        } catch (RuntimeException e) {
+          LOGGER.warn("The console's history lacks a sample", e);
         }
         delayMs = Math.max(MIN_INTERVAL_MS, nodeCount * INTERVAL_PER_NODE_MS);
       }

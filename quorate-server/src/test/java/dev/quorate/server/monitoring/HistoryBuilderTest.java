@@ -58,6 +58,17 @@ class HistoryBuilderTest {
         .containsExactly("stock has 1 parked conflict", "No leader in group 0");
   }
 
+  @Test
+  void historyContinuesAfterAGroupIsAdded() {
+    builder.addStatus(createConflictStatus(/* leaderNodeId= */ 1), 0);
+    GroupStatus added = new GroupStatus(1, 1, 3, List.of(), List.of(), List.of(), 0, 0, List.of());
+    List<GroupStatus> groups = List.of(createConflictStatus(1).groups().getFirst(), added);
+
+    ClusterHistory history = builder.addStatus(new ClusterStatus("test", List.of(), groups), 5_000);
+
+    assertThat(history.leaderTerms()).containsExactly(1L, 3L);
+  }
+
   /** The resource also has a recent order and no instance, as just after an election. */
   private static ClusterStatus createConflictStatus(int leaderNodeId) {
     ResourceStatus stock = new ResourceStatus("stock", 2, 1, 1, 0, 0, 100, null, null, 0);

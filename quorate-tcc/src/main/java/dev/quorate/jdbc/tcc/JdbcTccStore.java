@@ -19,6 +19,7 @@ import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.Queries.RowMapper;
 import dev.quorate.jdbc.internal.product.ServerInspector;
+import dev.quorate.jdbc.internal.product.StandbyWaits;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -236,7 +237,8 @@ public final class JdbcTccStore implements TccStore {
       return storedTerm;
     }
     updateRow(
-        "UPDATE quorate_tcc_resource SET term = ? WHERE resource_name = ? AND term < ?",
+        makeDurable(
+            "UPDATE quorate_tcc_resource SET term = ? WHERE resource_name = ? AND term < ?"),
         List.of(term, name, term));
     return queryResource(TERM_SQL, row -> row.getLong(1));
   }
@@ -261,7 +263,7 @@ public final class JdbcTccStore implements TccStore {
     parameters.addAll(
         List.of(record.sequenceNumber(), record.actionName(), record.request().getBytes(UTF_8)));
     parameters.add(record.branchId());
-    return insertRow(INSERT_SQL, parameters);
+    return insertRow(makeDurable(INSERT_SQL), parameters);
   }
 
   @Override
@@ -306,7 +308,7 @@ public final class JdbcTccStore implements TccStore {
     List<@Nullable Object> parameters = new ArrayList<>(TccTables.listMutableValues(record));
     parameters.addAll(
         List.of(name, record.transactionId(), record.branchId(), record.version() - 1, name, term));
-    return updateRow(REPLACE_SQL, parameters);
+    return updateRow(makeDurable(REPLACE_SQL), parameters);
   }
 
   @Override
@@ -419,6 +421,7 @@ public final class JdbcTccStore implements TccStore {
               statement.setObject(index + 1, parameters.get(index));
             }
             result = executeWithRetries(statement, execution);
+            StandbyWaits.checkStatement(statement);
           }
           // A pooler may have changed the server since the first verification.
           if (current != null) {
@@ -444,6 +447,12 @@ public final class JdbcTccStore implements TccStore {
       // The failure can repeat until the conflicting transaction has finished its commit.
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(executionCount));
     }
+  }
+
+  /** Makes the last parameter of {@code sql} override a session's asynchronous commit. */
+  private String makeDurable(String sql) {
+    int index = sql.lastIndexOf('?');
+    return sql.substring(0, index) + dialect.formatDurableValue("?") + sql.substring(index + 1);
   }
 
   /** The pool may select another default schema on each borrow. */

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 /** Applies a phase-two batch to the bound database, between the batch's two checkpoints. */
 public final class BatchRunner {
   private static final int THREAD_IDLE_SECONDS = 5;
+  private static final int MAX_SWEPT_CONNECTION_COUNT = 64;
 
   /** A resource has one batch at a time, so the number of threads follows the busy resources. */
   public static final Executor THREADS =
@@ -30,6 +31,14 @@ public final class BatchRunner {
     void writeBinding(S session, PhaseTwoBatch.Binding binding) throws SQLException;
   }
 
+  private static final class FormerServerException extends SQLTransientException {
+    private static final long serialVersionUID = 1;
+
+    FormerServerException() {
+      super("The connection reaches a former server of the database", "55000");
+    }
+  }
+
   private BatchRunner() {}
 
   /**
@@ -41,31 +50,57 @@ public final class BatchRunner {
       PhaseTwoBatch batch,
       BindingWriter<S> bindingWriter,
       PhaseTwoConnection.Action<S, PhaseTwoReport> commands) {
-    try {
-      return owner.runAction(
-          session -> {
-            boolean hasFailed = true;
-            try {
-              PhaseTwoReport report =
-                  applyInSession(session, guard, batch.binding(), bindingWriter, commands);
-              hasFailed = report instanceof PhaseTwoReport.Failed;
-              return report;
-            } finally {
-              if (hasFailed) {
-                owner.discardSession();
-              }
-            }
-          });
-    } catch (SQLException failure) {
-      return FailureDescriptions.reportFailure(failure);
+    boolean hasMetReadOnlyServer = false;
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        PhaseTwoReport report = runAttempt(owner, guard, batch, bindingWriter, commands);
+        guard.recordWritableServer();
+        return report;
+      } catch (SQLException failure) {
+        boolean isReadOnly = guard.isReadOnlyFailure(failure);
+        // The pool lends its connections to the former primary first. Sweeps become rarer, because
+        // each also replaces the connections to a primary that is read-only for maintenance.
+        if (isReadOnly && !hasMetReadOnlyServer) {
+          hasMetReadOnlyServer = true;
+          if (Integer.bitCount(guard.recordReadOnlyServer()) > 1) {
+            return FailureDescriptions.reportFailure(failure);
+          }
+        }
+        if (attemptCount == MAX_SWEPT_CONNECTION_COUNT
+            || !(isReadOnly || failure instanceof FormerServerException)) {
+          return FailureDescriptions.reportFailure(failure);
+        }
+      }
     }
+  }
+
+  private static <S extends CoreSession> PhaseTwoReport runAttempt(
+      PhaseTwoConnection<S> owner,
+      DatabaseGuard guard,
+      PhaseTwoBatch batch,
+      BindingWriter<S> bindingWriter,
+      PhaseTwoConnection.Action<S, PhaseTwoReport> commands)
+      throws SQLException {
+    return owner.runAction(
+        session -> {
+          boolean hasFailed = true;
+          try {
+            PhaseTwoReport report =
+                applyInSession(session, guard, batch.binding(), bindingWriter, commands);
+            hasFailed = report instanceof PhaseTwoReport.Failed;
+            return report;
+          } finally {
+            if (hasFailed) {
+              owner.discardSession();
+            }
+          }
+        });
   }
 
   /** Fails unless {@code session} reaches the bound database. */
   public static void verifyServer(CoreSession session, DatabaseGuard guard) throws SQLException {
     if (guard.isOnFormerServer(session.getConnectionForSettings())) {
-      throw new SQLTransientException(
-          "The connection reaches a former server of the database", "55000");
+      throw new FormerServerException();
     }
     guard.verifySession(session);
   }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.core;
 
+import dev.quorate.jdbc.internal.product.StandbyWaits;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -29,7 +30,9 @@ public interface CoreSession {
   default long updateRows(String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
       bindParameters(statement, parameters);
-      return statement.executeUpdate();
+      long updateCount = statement.executeUpdate();
+      StandbyWaits.checkStatement(statement);
+      return updateCount;
     }
   }
 

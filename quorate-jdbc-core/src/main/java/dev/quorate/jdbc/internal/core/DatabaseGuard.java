@@ -11,6 +11,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.internal.participant.FailureDescriptions;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.DatabaseProduct;
+import dev.quorate.jdbc.internal.product.Drivers;
 import dev.quorate.jdbc.internal.product.ServerInspector;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.protocol.ResourceName;
@@ -21,8 +22,11 @@ import java.sql.SQLNonTransientException;
 import java.sql.SQLTransientException;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,8 +57,16 @@ public final class DatabaseGuard {
    *
    * @param description the part of {@code server} that the inspector has read
    * @param endpoint the connection's own address, since phase two may have another pool
+   * @param startNanos when the connection was first identified on that server
+   * @param driverSession null unless the driver can replace its server session
    */
-  private record Route(String server, String description, String endpoint, boolean keepsServer) {}
+  private record Route(
+      String server,
+      String description,
+      String endpoint,
+      boolean keepsServer,
+      @Nullable String driverSession,
+      long startNanos) {}
 
   /** A checkpoint that phase two has stored, with a statement that began at {@code startNanos}. */
   private record StoredCheckpoint(String server, long checkpoint, long startNanos) {}
@@ -87,6 +99,15 @@ public final class DatabaseGuard {
   private final Map<String, String> acceptedServersByEndpoint = new ConcurrentHashMap<>();
   private volatile @Nullable DurabilityMonitor durabilityMonitor;
   private volatile @Nullable String acceptedServer;
+
+  /** The servers that another has replaced, or that the coordinator has refused. */
+  private final Set<String> formerServers = ConcurrentHashMap.newKeySet();
+
+  /** A primary with every known checkpoint, which queries may use before its claim. */
+  private volatile @Nullable String unclaimedServer;
+
+  private final AtomicInteger readOnlyBatchCount = new AtomicInteger();
+  private volatile long readOnlyFailureNanos = System.nanoTime();
   private volatile @Nullable StoredCheckpoint storedCheckpoint;
   private volatile boolean hasLostAcceptance;
   private volatile long verifiedCheckpoint;
@@ -150,11 +171,58 @@ public final class DatabaseGuard {
         && route.server.equals(acceptedServersByEndpoint.get(route.endpoint));
   }
 
-  /** Returns whether {@code connection} was identified, and another server is accepted now. */
+  /**
+   * Returns whether {@code connection} was identified, and another server is accepted now, or its
+   * server has turned read-only since. A new connection may then reach the current primary.
+   */
   public boolean isOnFormerServer(Connection connection) throws SQLException {
     Route route = findRoute(connection);
     String server = acceptedServer;
-    return server != null && route != null && !route.server.equals(server);
+    return route != null
+        && (route.startNanos - readOnlyFailureNanos < 0
+            || (server != null
+                && !route.server.equals(server)
+                && !route.server.equals(unclaimedServer)));
+  }
+
+  /**
+   * Follows a batch that has met a read-only server, as after a switchover. Returns the number of
+   * such batches since {@link #recordWritableServer}.
+   */
+  int recordReadOnlyServer() {
+    readOnlyFailureNanos = System.nanoTime();
+    return readOnlyBatchCount.incrementAndGet();
+  }
+
+  void recordWritableServer() {
+    readOnlyBatchCount.set(0);
+  }
+
+  /**
+   * Fails unless the queries of {@code session} reach the bound database, or a primary that has its
+   * latest known checkpoint. Any other server can show writes that were undone. The session must
+   * have no open transaction.
+   */
+  public void verifyReader(CoreSession session) throws SQLException {
+    Route route = findRoute(session.getConnectionForSettings());
+    if (route == null
+        || (route.driverSession != null
+            && !route.driverSession.equals(
+                describeDriverSession(session.getConnectionForSettings())))) {
+      route = readRoute(session.getConnection());
+    }
+    if (route.server.equals(acceptedServer) || route.server.equals(unclaimedServer)) {
+      return;
+    }
+    Connection connection = session.getConnection();
+    if (!formerServers.contains(route.server)
+        && inspector.readRole(connection) == Role.PRIMARY
+        && checkpoints.readCheckpoint(connection)
+            >= Math.max(verifiedCheckpoint, claimedCheckpoint)) {
+      unclaimedServer = route.server; // A claim would make queries depend on the coordinator.
+    } else {
+      claimDatabase(connection);
+    }
   }
 
   /** Returns whether the server of {@code connection} may be a previous one. It runs no SQL. */
@@ -425,17 +493,37 @@ public final class DatabaseGuard {
     String description = inspector.describeServer(connection);
     String server = "[" + contentName + description + "]";
     Route route = findRoute(connection);
-    if (route == null || !route.server.equals(server)) {
+    String driverSession =
+        (route == null ? inspector.mayReconnect(connection) : route.driverSession != null)
+            ? describeDriverSession(connection)
+            : null;
+    if (route == null
+        || !route.server.equals(server)
+        || !Objects.equals(route.driverSession, driverSession)) {
       String url = String.valueOf(connection.getMetaData().getURL()).replaceFirst("\\?.*", "");
       route =
           new Route(
               server,
               description,
               contentName + url,
-              route == null && inspector.keepsServer(connection));
+              route == null && inspector.keepsServer(connection),
+              driverSession,
+              System.nanoTime());
       serversByDriverConnection.put(connection.unwrap(Connection.class), route);
     }
     return route;
+  }
+
+  private void recordFormerServer(String server) {
+    formerServers.add(server);
+    if (server.equals(unclaimedServer)) {
+      unclaimedServer = null;
+    }
+  }
+
+  /** It runs no SQL. Connector/J reports the URL of its current host. */
+  private static String describeDriverSession(Connection connection) throws SQLException {
+    return Drivers.findHandshakeId(connection) + " at " + connection.getMetaData().getURL();
   }
 
   private long readTerm(CoreSession session) throws SQLException {
@@ -468,6 +556,10 @@ public final class DatabaseGuard {
         }
         acceptedServersByEndpoint.put(route.endpoint, route.server);
         claimedCheckpoint = identity.checkpoint();
+        String previousServer = acceptedServer;
+        if (previousServer != null && !previousServer.equals(route.server)) {
+          recordFormerServer(previousServer);
+        }
         acceptedServer = identity.server();
         return;
       } catch (QuorateException failure) {
@@ -476,6 +568,7 @@ public final class DatabaseGuard {
         }
         if (attemptCount == MAX_CLAIM_ATTEMPT_COUNT
             || checkpoints.readCheckpoint(connection) == identity.checkpoint()) {
+          recordFormerServer(identity.server());
           if (identity.server().equals(acceptedServer)) {
             acceptedServer = null;
             hasLostAcceptance = true;

@@ -59,14 +59,18 @@ public final class Drivers {
   /** Returns whether the driver has received {@code connectionId} in its handshake. */
   public static boolean hasHandshakeId(Connection connection, String connectionId)
       throws SQLException {
+    return connectionId.equals(findHandshakeId(connection));
+  }
+
+  /** Returns the id of the driver's current server session, or null for an unknown driver. */
+  public static @Nullable String findHandshakeId(Connection connection) throws SQLException {
     Connection driverConnection = connection.unwrap(Connection.class);
     Class<?> type = driverConnection.getClass();
     String methodName = type.getName().startsWith("org.mariadb.") ? "getThreadId" : "getId";
     try {
-      return connectionId.equals(
-          String.valueOf(type.getMethod(methodName).invoke(driverConnection)));
+      return String.valueOf(type.getMethod(methodName).invoke(driverConnection));
     } catch (ReflectiveOperationException unknownVersion) {
-      return false;
+      return null;
     }
   }
 

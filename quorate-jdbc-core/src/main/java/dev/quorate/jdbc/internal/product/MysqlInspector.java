@@ -42,6 +42,11 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
   }
 
   @Override
+  public boolean mayReconnect(Connection connection) throws SQLException {
+    return !Drivers.keepsServerSession(connection);
+  }
+
+  @Override
   public Optional<String> findSettingsQuery(Connection connection) throws SQLException {
     return Drivers.keepsServerSession(connection)
         ? Optional.empty()

@@ -52,4 +52,9 @@ public interface ServerInspector {
   default boolean isReadOnlyFailure(SQLException failure) {
     return "25006".equals(failure.getSQLState());
   }
+
+  /** Returns whether the driver may move {@code connection} to another server. It runs no SQL. */
+  default boolean mayReconnect(Connection connection) throws SQLException {
+    return false;
+  }
 }

@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.product.DatabaseProduct;
 import dev.quorate.jdbc.internal.product.PostgresqlInspector;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.SqlStates;
+import dev.quorate.jdbc.internal.product.StandbyWaits;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -175,7 +176,7 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   @Override
   public void prepareBranch(Connection connection, long transactionId, long branchId)
       throws SQLException {
-    Queries.executeSql(connection, formatPrepareSql(transactionId, branchId));
+    StandbyWaits.executeCommit(connection, formatPrepareSql(transactionId, branchId));
   }
 
   String formatPrepareSql(long transactionId, long branchId) {
@@ -326,7 +327,7 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
       return false;
     }
     try {
-      Queries.executeSql(
+      StandbyWaits.executeCommit(
           connection,
           (commits ? "COMMIT PREPARED " : "ROLLBACK PREPARED ") + ids.formatLiteral(transactionId));
       return true;

@@ -7,6 +7,7 @@ import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.core.CoreSession;
 import dev.quorate.jdbc.internal.core.ResultReader;
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SingleWriter;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
@@ -272,6 +273,13 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
     commitsByAutoCommit = false; // That saves MySQL a round trip in each transaction.
     beginStatements = dialect.listPhaseTwoBeginStatements(lockTimeout);
     idleTimeout.setConstantTimeout(phaseTwoIdleTimeout);
+    setStandbyRequired(true);
+  }
+
+  /** Makes a commit fail if its wait for a synchronous standby is cancelled. */
+  public void setStandbyRequired(boolean isRequired) {
+    sender.setStandbyRequired(
+        isRequired && dialect.getConstraintControl() == ConstraintControl.POSTGRESQL);
   }
 
   /** Lets the server end write transactions that are idle for {@code timeout}; null for never. */
@@ -402,6 +410,7 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
       setAutoCommit(false);
       connection.commit();
     }
+    sender.checkStandbyWait();
     endTransaction();
   }
 

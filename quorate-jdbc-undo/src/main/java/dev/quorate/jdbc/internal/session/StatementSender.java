@@ -1,12 +1,14 @@
 package dev.quorate.jdbc.internal.session;
 
 import dev.quorate.jdbc.internal.dialect.CodeGuard;
+import dev.quorate.jdbc.internal.product.StandbyWaits;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +33,7 @@ final class StatementSender {
   private final Diagnostics diagnostics;
   private final List<LeadingStatements.Entry> leadingStatements = new ArrayList<>(0);
   private int queryTimeoutSeconds;
+  private boolean requiresStandby;
   private String currentScript = "";
   private @Nullable CodeGuard codeGuard;
   private @Nullable ExpectedNamespace expectedNamespace;
@@ -47,6 +50,20 @@ final class StatementSender {
     this.statementCache = statementCache;
     this.serverStatements = serverStatements;
     this.idleTimeout = idleTimeout;
+  }
+
+  /** Makes a commit fail unless PostgreSQL has waited for its synchronous standby. */
+  void setStandbyRequired(boolean isRequired) {
+    requiresStandby = isRequired;
+  }
+
+  /** Follows a commit by a method of the connection. */
+  void checkStandbyWait() throws SQLException {
+    if (requiresStandby) {
+      SQLWarning warnings = connection.getWarnings();
+      connection.clearWarnings();
+      StandbyWaits.checkWarnings(warnings);
+    }
   }
 
   void setQueryTimeout(int seconds) {
@@ -219,6 +236,9 @@ final class StatementSender {
             leading.readResults(statement, statement.execute()) ? -1 : statement.getUpdateCount();
       } else {
         updateCount = statement.executeUpdate(); // sqlite-jdbc's getUpdateCount would be stale.
+      }
+      if (requiresStandby) {
+        StandbyWaits.checkWarnings(statement.getWarnings());
       }
       T result = reader.readResults(statement, updateCount);
       if (script.hasApplicationWrite()) {

@@ -528,6 +528,7 @@ final class StepRunner {
         participant.guard().checkDurability(holder);
       }
     }
+    session.setStandbyRequired(branch != null);
     session.setIdleTimeout(branch == null ? null : branch.getContext().getRemainingTime());
     if (!session.isInTransaction() && !isReplayPending) {
       step.prepareSession(capture);
