@@ -165,7 +165,7 @@ paths:
                 properties:
                   beginSql: { type: string, description: "Precedes the service's statements. Roll back unless is_only_execution and is_bound_server of its last result are true." }
                   writeCheckSql: { type: string, description: Optional. Returns has_written. }
-                  readOnlyEndSql: { type: string, description: Replaces prepareSql if has_written is false. }
+                  readOnlyEndSql: { type: string, description: Replaces prepareSql if has_written is false. It fails after a write. }
                   prepareSql: { type: string, description: Follows the service's statements. }
         default: { $ref: "#/components/responses/Error" }
   /v1/prepared/end:

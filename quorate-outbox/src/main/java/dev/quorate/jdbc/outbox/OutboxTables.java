@@ -17,9 +17,13 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +52,18 @@ final class OutboxTables {
       int failureCount,
       int sizeBytes,
       boolean isDue,
-      boolean isFirstOfKey) {}
+      boolean isFirstOfKey) {
+    Entry postponeEntry() {
+      return new Entry(
+          sequenceNumber,
+          eventId,
+          keyHash,
+          failureCount,
+          sizeBytes,
+          /* isDue= */ false,
+          isFirstOfKey);
+    }
+  }
 
   @FunctionalInterface
   private interface RowMapper<T> {
@@ -122,10 +137,44 @@ final class OutboxTables {
   }
 
   /**
+   * Like {@link #queryEntries}, but an event that follows an invisible one of its key is not due.
+   */
+  List<Entry> listEntries(long destinationHash, long cursor, int maxCount) throws SQLException {
+    List<Entry> page = queryEntries(destinationHash, cursor, maxCount);
+    Map<Long, Set<Long>> numbersByKeyHash = new HashMap<>();
+    for (Entry entry : page) {
+      if ((entry.isDue() && entry.isFirstOfKey())
+          || numbersByKeyHash.containsKey(entry.keyHash())) {
+        numbersByKeyHash
+            .computeIfAbsent(entry.keyHash(), absent -> new HashSet<>())
+            .add(entry.sequenceNumber());
+      }
+    }
+    if (numbersByKeyHash.isEmpty()) {
+      return page;
+    }
+    connectionPermits.acquireUninterruptibly();
+    try {
+      Map<Long, Long> hiddenNumbers = database.findHiddenEvents(numbersByKeyHash);
+      return page.stream()
+          .map(
+              entry ->
+                  entry.sequenceNumber()
+                          > hiddenNumbers.getOrDefault(entry.keyHash(), Long.MAX_VALUE)
+                      ? entry.postponeEntry()
+                      : entry)
+          .toList();
+    } finally {
+      connectionPermits.release();
+    }
+  }
+
+  /**
    * Lists the events after {@code cursor} in order, from one snapshot. It looks up the first event
    * of each key only once, because that passes the index entries of all its deleted ones.
    */
-  List<Entry> listEntries(long destinationHash, long cursor, int maxCount) throws SQLException {
+  private List<Entry> queryEntries(long destinationHash, long cursor, int maxCount)
+      throws SQLException {
     return queryRows(
         """
         SELECT e.sequence_number, e.event_id, e.key_hash, e.failure_count, e.size_bytes,

@@ -3,6 +3,8 @@ package dev.quorate.jdbc.internal.core;
 import dev.quorate.jdbc.QuorateConnection;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.Set;
 import javax.sql.DataSource;
 
 /**
@@ -54,6 +56,16 @@ public interface OutboxDatabase {
 
   /** Returns an SQL expression that is positive while a transaction's events can be undone. */
   String formatUnsettledCount(String transactionIdSql);
+
+  /**
+   * Follows a query of events that lists the first ones of each of its keys. Returns, by key hash,
+   * the lowest sequence number of an event that the query could not see, as that of a prepared
+   * branch.
+   */
+  default Map<Long, Long> findHiddenEvents(Map<Long, Set<Long>> listedNumbersByKeyHash)
+      throws SQLException {
+    return Map.of();
+  }
 
   /** Returns whether {@code connection} is one of this data source. */
   boolean ownsConnection(Connection connection) throws SQLException;

@@ -58,6 +58,9 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   /** Whether the owner began at the savepoint, and not with the branch. */
   private boolean hasSavepoint;
 
+  /** Whether it counts towards the {@link BranchLimit}. */
+  private boolean isCounted;
+
   private boolean hasWrite;
   private boolean isPrepared;
   private volatile boolean isEnded;
@@ -311,6 +314,8 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     try {
       if (session == null) {
         database.guard.checkDurability(null);
+        database.branchLimit.addBranch(context);
+        isCounted = true;
         session = new BranchSession(database, resource.pool().getConnection());
         expiry =
             Timers.scheduleTask(
@@ -542,6 +547,10 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       }
     } catch (SQLException | RuntimeException failure) {
       LOGGER.debug("Returning the connection of transaction {} failed", context, failure);
+    } finally {
+      if (isCounted) {
+        database.branchLimit.removeBranch();
+      }
     }
   }
 

@@ -302,8 +302,10 @@ public final class LogicalConnection implements InvocationHandler {
   }
 
   private void insertEvents() throws SQLException {
-    events.insertEvents(
-        proxy, new PreparedOutboxDatabase(resource).quoteTable(EventRow.TABLE_NAME));
+    HiddenEvents hiddenEvents = resource.database().hiddenEvents;
+    String tableSql = new PreparedOutboxDatabase(resource).quoteTable(EventRow.TABLE_NAME);
+    boolean announces = hiddenEvents.usesLocks() && TransactionContext.getCurrent() != null;
+    hiddenEvents.announceEvents(proxy, events.insertEvents(proxy, tableSql, announces));
   }
 
   private void endTransaction(boolean commits) throws SQLException {

@@ -3,16 +3,23 @@ package dev.quorate.jdbc.internal.prepared;
 import dev.quorate.jdbc.internal.core.EventRow;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The events of an open local transaction. They are inserted directly before its commit, when it
  * has all its locks, so their sequence numbers exceed those of every earlier holder of these locks.
  */
 final class PendingEvents {
+  private static final int KEY_INDEX = EventRow.COLUMNS.indexOf("event_key");
+  private static final int KEY_HASH_INDEX = EventRow.COLUMNS.indexOf("key_hash");
+
   private final List<EventRow> rows = new ArrayList<>();
   private final IdentityHashMap<Object, Integer> countsBySavepoint = new IdentityHashMap<>(0);
 
@@ -38,8 +45,14 @@ final class PendingEvents {
     countsBySavepoint.clear();
   }
 
-  /** {@code connection} is the application's, so the rows follow its transaction. */
-  void insertEvents(Connection connection, String tableSql) throws SQLException {
+  /**
+   * {@code connection} is the application's, so the rows follow its transaction.
+   *
+   * @return the first sequence number of each key by its hash, or nothing without {@code
+   *     returnsNumbers}
+   */
+  Map<Long, Long> insertEvents(Connection connection, String tableSql, boolean returnsNumbers)
+      throws SQLException {
     List<EventRow> inserted = List.copyOf(rows);
     clearEvents();
     String sql =
@@ -48,7 +61,10 @@ final class PendingEvents {
                 tableSql,
                 String.join(", ", EventRow.COLUMNS),
                 ", ?".repeat(EventRow.COLUMNS.size()));
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    try (PreparedStatement statement =
+        returnsNumbers
+            ? connection.prepareStatement(sql, new String[] {"sequence_number"})
+            : connection.prepareStatement(sql)) {
       for (EventRow row : inserted) {
         for (int index = 0; index < row.values().size(); index++) {
           Object value = row.values().get(index);
@@ -61,6 +77,22 @@ final class PendingEvents {
         statement.addBatch();
       }
       statement.executeBatch();
+      return returnsNumbers ? readFirstNumbers(statement, inserted) : Map.of();
     }
+  }
+
+  private static Map<Long, Long> readFirstNumbers(Statement statement, List<EventRow> inserted)
+      throws SQLException {
+    Map<Long, Long> numbersByKeyHash = new HashMap<>();
+    try (ResultSet numbers = statement.getGeneratedKeys()) {
+      for (EventRow row : inserted) {
+        if (numbers.next()
+            && row.values().get(KEY_INDEX) != null
+            && row.values().get(KEY_HASH_INDEX) instanceof Long keyHash) {
+          numbersByKeyHash.putIfAbsent(keyHash, numbers.getLong(1));
+        }
+      }
+    }
+    return numbersByKeyHash;
   }
 }

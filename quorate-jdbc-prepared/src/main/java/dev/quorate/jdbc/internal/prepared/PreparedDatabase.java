@@ -35,8 +35,10 @@ public final class PreparedDatabase {
   final CoreDialect core;
   final PreparedDialect dialect;
   final WitnessTable witnesses;
+  final HiddenEvents hiddenEvents;
   final ResourceTable resourceTable;
   final RecoveredBranches recoveredBranches;
+  final BranchLimit branchLimit;
   final DatabaseGuard guard;
   final boolean isAutoCommitDefault;
   final boolean isReadOnlyDefault;
@@ -47,16 +49,21 @@ public final class PreparedDatabase {
   volatile String serverDescription = "";
 
   private PreparedDatabase(
-      QuorateClient client, ResourceName name, Connection connection, boolean isAutoCommitDefault)
+      QuorateClient client,
+      ResourceName name,
+      Connection connection,
+      boolean isAutoCommitDefault,
+      BranchLimit branchLimit)
       throws SQLException {
+    this.branchLimit = branchLimit;
     this.isAutoCommitDefault = isAutoCommitDefault;
     isReadOnlyDefault = connection.isReadOnly();
     defaultIsolation = connection.getTransactionIsolation();
     core = PreparedDialect.checkProduct(connection).readDialect(connection);
     ResourceTable.supplyClusterId(connection, core, client);
-    dialect =
-        PreparedDialect.createDialect(
-            connection, core, GlobalIds.forResource(client.getClusterId(), name.value()));
+    GlobalIds ids = GlobalIds.forResource(client.getClusterId(), name.value());
+    dialect = PreparedDialect.createDialect(connection, core, ids);
+    hiddenEvents = new HiddenEvents(dialect, ids);
     appliesReadOnlyHint = dialect.appliesReadOnlyHint(connection);
     witnesses = new WitnessTable(core);
     resourceTable =
@@ -86,7 +93,9 @@ public final class PreparedDatabase {
       SharedConnectionCheck.verifyDataSource(pool, connection);
       boolean isAutoCommit = connection.getAutoCommit();
       connection.setAutoCommit(true);
-      PreparedDatabase database = new PreparedDatabase(client, name, connection, isAutoCommit);
+      PreparedDatabase database =
+          new PreparedDatabase(
+              client, name, connection, isAutoCommit, new BranchLimit(pool, options));
       database.prepareSchema(connection, name, options);
       if (options.checksDurability()) {
         database.guard.monitorDurability(pool, database.core);

@@ -8,6 +8,8 @@ import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.protocol.FormatVersions;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An event is a row of its branch, so it is visible only once its transaction has committed. */
@@ -43,6 +45,18 @@ record PreparedOutboxDatabase(PreparedResource resource) implements OutboxDataba
   @Override
   public String formatUnsettledCount(String transactionIdSql) {
     return "0";
+  }
+
+  @Override
+  public Map<Long, Long> findHiddenEvents(Map<Long, Set<Long>> listedNumbersByKeyHash)
+      throws SQLException {
+    String tableSql = quoteTable(EventRow.TABLE_NAME);
+    return runQuery(
+        connection ->
+            resource
+                .database()
+                .hiddenEvents
+                .findEvents(connection, tableSql, listedNumbersByKeyHash));
   }
 
   @Override
