@@ -168,6 +168,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 ### Spring
 
 - [Druid, dynamic-datasource and Spring Cloud's refresh](decisions/spring/common-libraries.md)
+- [A call or a task counts by what its caller saw](decisions/spring/lost-results.md)
 - [A participant that responds before it has finished](decisions/spring/spring-early-responses.md)
 - [Hibernate's memory after an undo](decisions/spring/spring-hibernate.md)
 - [Spring's local transactions inside a global one](decisions/spring/spring-local-transactions.md)

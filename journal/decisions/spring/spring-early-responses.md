@@ -24,7 +24,7 @@ Only the chosen design was built.
 | **Defer the whole HTTP response, and gRPC's status** | No request to the cluster. A participant that crashes sends nothing, which the caller already treats as a failure |
 
 The cost is that an HTTP body in a transaction arrives at once. Beyond 1 MiB it waits in a temporary file, and such a body
-fails at the transaction's timeout. gRPC messages still stream, because the caller waits for the status.
+fails at the transaction's timeout. A participant's gRPC messages still stream, because its caller's commit waits for the status. An initiator's wait for its decision.
 
 Handler callbacks and local transactions are now `PendingWork`, like tasks and calls. A task that sets the status cannot
 wait for itself, and used to be exempt, which was the same fault. Another thread now waits for it.

@@ -54,7 +54,7 @@ public final class ConcurrentCalls {
 
   private void submitCall(Executor executor, Call<?> call) {
     try {
-      executor.execute(TransactionContext.wrap(() -> runCall(call)));
+      TransactionContext.wrapExecutor(executor).execute(() -> runCall(call));
     } catch (RuntimeException | Error rejection) {
       recordFailure(rejection);
       completion.countDown();

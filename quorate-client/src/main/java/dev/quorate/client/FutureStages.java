@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * of Reactor's shared publishers with the operators of all subscribers, and a worker of a {@link
  * ForkJoinPool} with its queued tasks while it waits for a future. Guava's futures and sequential
  * executors, and the resumption of a Kotlin coroutine, run other threads' callbacks in the same
- * way.
+ * way. So does a nested {@code runBlocking} with the coroutines of the outer one.
  *
  * <p>Only the stack shows a stage, so each write and call inspects it. That inspection resolves no
  * methods unless it finds a class that can run stages, and ends at the frame of an {@link Anchor}.
@@ -47,6 +47,7 @@ final class FutureStages {
   /** The index of the walker that suited each site last. Races and collisions cost only time. */
   private static final byte[] WALKER_INDEXES = new byte[1_024];
 
+  private static final String BLOCKING_COROUTINE_CLASS = "kotlinx.coroutines.BlockingCoroutine";
   private static final String REACTOR_PACKAGE = "reactor.core.publisher.";
   private static final Pattern SHARED_EMITTER =
       Pattern.compile(
@@ -84,6 +85,7 @@ final class FutureStages {
         @Override
         protected Boolean computeValue(Class<?> type) {
           return type == ForkJoinPool.class
+              || type.getName().equals(BLOCKING_COROUTINE_CLASS)
               || type.getName().startsWith(REACTOR_PACKAGE)
               || !RUNNER_METHOD_NAMES.get(type).isEmpty();
         }
@@ -197,6 +199,7 @@ final class FutureStages {
   private static int countStages(
       Iterator<StackWalker.StackFrame> frames, @Nullable Class<?> lastClass) {
     int stageCount = 0;
+    int eventLoopCount = 0;
     boolean callsTask = false;
     while (frames.hasNext()) {
       StackWalker.StackFrame frame = frames.next();
@@ -204,11 +207,27 @@ final class FutureStages {
         break;
       } else if (runsStages(frame) || (callsTask && stealsTasks(frame))) {
         stageCount++;
+      } else if (runsEventLoop(frame)) {
+        eventLoopCount++;
       }
       callsTask =
           frame.getDeclaringClass() == ForkJoinTask.class && frame.getMethodName().equals("doExec");
     }
-    return stageCount;
+    if (eventLoopCount == 0) {
+      return stageCount;
+    }
+    // All runBlocking calls of a thread share one event loop. The outermost runs only its own.
+    while (frames.hasNext()) {
+      if (runsEventLoop(frames.next())) {
+        return stageCount + eventLoopCount;
+      }
+    }
+    return stageCount + eventLoopCount - 1;
+  }
+
+  private static boolean runsEventLoop(StackWalker.StackFrame frame) {
+    return frame.getClassName().equals(BLOCKING_COROUTINE_CLASS)
+        && frame.getMethodName().equals("joinBlocking");
   }
 
   /**

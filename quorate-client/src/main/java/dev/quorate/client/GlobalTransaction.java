@@ -12,8 +12,9 @@ public interface GlobalTransaction extends AutoCloseable {
 
   /**
    * Asks for commit, or for rollback if the context is rollback-only, and returns only if the
-   * transaction committed. It first calls {@link TransactionContext#validateReads}, whose failure
-   * becomes the cause of a rollback. It is safe to repeat.
+   * transaction committed. It first waits for the tasks of {@link TransactionContext#wrapExecutor},
+   * and calls {@link TransactionContext#validateReads}, whose failure becomes the cause of a
+   * rollback. It is safe to repeat.
    *
    * @throws TransactionRolledBackException if the transaction rolled back
    * @throws OutcomeUnknownException if no outcome arrived; the transaction may have committed
@@ -21,8 +22,8 @@ public interface GlobalTransaction extends AutoCloseable {
   void commit();
 
   /**
-   * Like {@link #commit}. Pending reads are validated, and open branches prepared, on a new thread.
-   * Cancelling the future does not cancel the commit, and leaves the outcome unknown.
+   * Like {@link #commit}. Tasks are awaited, pending reads validated, and open branches prepared on
+   * a new thread. Cancelling the future does not cancel the commit, and leaves the outcome unknown.
    */
   CompletableFuture<Void> commitAsync();
 

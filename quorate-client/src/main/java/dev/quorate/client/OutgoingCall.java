@@ -1,6 +1,7 @@
 package dev.quorate.client;
 
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.protocol.TransactionHeader;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,13 @@ public final class OutgoingCall implements AutoCloseable {
 
   private final TransactionContext context;
   private final CallReceipts receipts;
+  private final @Nullable PendingWork task;
   private boolean isEnded;
 
   OutgoingCall(TransactionContext context) {
     this.context = context;
     receipts = CallReceipts.forContext(context);
+    task = context.findRunningTask();
     receipts.recordCallStart();
   }
 
@@ -39,6 +42,9 @@ public final class OutgoingCall implements AutoCloseable {
    */
   public synchronized void recordReceipt(@Nullable String receipt) {
     if (!isEnded) {
+      if (task != null && CallReceipts.reportsBranches(receipt)) {
+        task.recordWrite();
+      }
       endCall(receipts.addReceipt(callId, receipt));
     }
   }

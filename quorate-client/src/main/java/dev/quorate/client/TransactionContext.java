@@ -1,8 +1,11 @@
 package dev.quorate.client;
 
+import dev.quorate.client.internal.participant.BoundTask;
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.DeferredId;
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.client.internal.participant.OpenBranches;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
@@ -166,6 +169,12 @@ public final class TransactionContext {
     return scope != null && scope.kind == Scope.Kind.LOCAL && !scope.hasInnerStage();
   }
 
+  /** For participants: returns whether only a dependent stage hides the thread's local scope. */
+  public static boolean isInStageOfLocalScope() {
+    Scope scope = findOpenScope();
+    return scope != null && scope.kind == Scope.Kind.LOCAL && scope.hasInnerStage();
+  }
+
   /**
    * Returns whether the caller is a Kotlin coroutine, or a task that one has submitted, with
    * neither a global transaction nor a local scope. Such code may have been started inside a global
@@ -240,8 +249,37 @@ public final class TransactionContext {
         .forEach(validator -> validator.recordRollback(Thread.currentThread()));
   }
 
+  /**
+   * For participants: returns the incoming calls for which the calling thread works, and whose
+   * headers no node has verified. Neither a suspension nor a task leaves them behind.
+   */
+  public static List<TransactionContext> listUnverified() {
+    List<TransactionContext> unverified = new ArrayList<>(0);
+    for (Scope scope = findOpenScope(); scope != null; scope = skipClosedScopes(scope.outerScope)) {
+      if (scope.context != null && HeaderVerification.isUnverified(scope.context)) {
+        unverified.add(scope.context);
+      }
+      unverified.addAll(scope.unverifiedContexts);
+    }
+    return unverified;
+  }
+
   /** For framework integrations: the result repeats the calling thread's binding on any thread. */
   public static Supplier<Scope> captureBinding() {
+    Supplier<Scope> opener = captureScopeOpener();
+    Scope source = findOpenScope();
+    PendingWork task = source == null ? null : source.runningTask;
+    List<TransactionContext> unverified =
+        source == null ? List.of() : listUnverified().stream().distinct().toList();
+    return () -> {
+      Scope scope = opener.get();
+      scope.runningTask = task;
+      scope.unverifiedContexts = unverified;
+      return scope;
+    };
+  }
+
+  private static Supplier<Scope> captureScopeOpener() {
     if (isInLocalScope()) {
       return TransactionContext::suspendTransaction;
     }
@@ -257,46 +295,64 @@ public final class TransactionContext {
 
   /**
    * Returns a task that runs {@code task} in the current global transaction or local scope, or in
-   * neither.
+   * neither. The commit waits for its first run, so wrap only a task that will run. If it throws
+   * after a write, the transaction rolls back.
    */
   public static Runnable wrap(Runnable task) {
-    Supplier<Scope> binding = captureBinding();
-    return () -> {
-      try (Scope ignored = binding.get()) {
-        task.run();
-      }
-    };
-  }
-
-  /** Like {@link #wrap(Runnable)}. */
-  public static <T extends @Nullable Object> Callable<T> wrapCallable(Callable<T> task) {
-    Supplier<Scope> binding = captureBinding();
-    return () -> {
-      try (Scope ignored = binding.get()) {
-        return task.call();
-      }
-    };
-  }
-
-  /** Returns an executor that runs each task in the context of the thread that submits it. */
-  public static Executor wrapExecutor(Executor executor) {
-    return task -> executor.execute(wrap(task));
+    BoundTask bound = BoundTask.beginTask(task);
+    return () -> bound.runBound(task);
   }
 
   /**
-   * Returns an executor that runs each task in this context. A dependent stage of a {@code
+   * Like {@link #wrap(Runnable)}. If the task writes, its result must be complete before the
+   * commit.
+   */
+  public static <T extends @Nullable Object> Callable<T> wrapCallable(Callable<T> task) {
+    BoundTask bound = BoundTask.beginTask();
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    bound.setFuture(completion);
+    return () ->
+        bound.<T, Exception>callBound(
+            () -> {
+              try {
+                return task.call();
+              } finally {
+                completion.complete(true);
+              }
+            });
+  }
+
+  /**
+   * Returns an executor that runs each task in the context of the thread that submits it. The
+   * commit waits for the task. If the task writes, and its future fails or is incomplete at the
+   * commit, the transaction rolls back.
+   */
+  public static Executor wrapExecutor(Executor executor) {
+    return task -> BoundTask.submitTask(executor, task);
+  }
+
+  /**
+   * Like {@link #wrapExecutor}, but runs each task in this context. A dependent stage of a {@code
    * CompletableFuture} needs it to write or call a participant.
    */
   public Executor bindExecutor(Executor executor) {
+    PendingWork parent = findRunningTask();
     return task -> {
-      try (Scope ignored = bind()) {
-        executor.execute(wrap(task));
+      try (Scope scope = bind()) {
+        scope.runningTask = parent;
+        BoundTask.submitTask(executor, task);
       }
     };
   }
 
+  /** For the client: returns the task of this context that the calling thread runs, or null. */
+  public @Nullable PendingWork findRunningTask() {
+    Scope scope = findOpenScope();
+    return scope != null && equals(scope.context) ? scope.runningTask : null;
+  }
+
   /**
-   * For participants: precedes a write or a call in this context.
+   * For participants: precedes a write in this context.
    *
    * @throws QuorateException with {@link ErrorCode#INVALID_REQUEST} if the caller is a dependent
    *     stage that got this context from the thread that completed its future, and so may belong to
@@ -306,6 +362,9 @@ public final class TransactionContext {
     Scope scope = findOpenScope();
     if (scope == null || !scope.isVerified) {
       verifyScope(scope);
+    }
+    if (scope != null && scope.runningTask != null && equals(scope.context)) {
+      scope.runningTask.recordWrite();
     }
   }
 
@@ -364,7 +423,7 @@ public final class TransactionContext {
       markRollbackOnly("a write or call in a dependent stage of a CompletableFuture");
       throw new QuorateException(
           ErrorCode.INVALID_REQUEST,
-          "A dependent stage of a CompletableFuture cannot use transaction %s of the thread that completed the future, because another request may have registered the stage. Use the stage's Async form with TransactionContext.getCurrent().bindExecutor(executor). Pass that executor to a Guava future's listener too. After a shared Reactor publisher, block for its value first. The same holds for an unwrapped task that a ForkJoinPool worker runs while it joins a future in this transaction; run such a transaction on another executor"
+          "A dependent stage of a CompletableFuture cannot use transaction %s of the thread that completed the future, because another request may have registered the stage. Use the stage's Async form with TransactionContext.getCurrent().bindExecutor(executor). Pass that executor to a Guava future's listener too. After a shared Reactor publisher, block for its value first. The same holds for an unwrapped task that a ForkJoinPool worker runs while it joins a future in this transaction; run such a transaction on another executor. It also holds for a coroutine that a nested runBlocking runs; give the outer runBlocking a dispatcher"
               .formatted(this));
     }
   }
@@ -377,10 +436,12 @@ public final class TransactionContext {
   }
 
   /**
-   * Returns the value of {@link #RECEIPT_HEADER}, once all work of the request has ended. It blocks
-   * only to prepare this context's work in a database of prepared mode.
+   * Returns the value of {@link #RECEIPT_HEADER}, once the handler has ended. It blocks only for
+   * this context's unfinished tasks, and to prepare its work in a database of prepared mode.
    */
   public String createReceipt() {
+    PendingWork.endCallingWork(this);
+    PendingWork.waitUntilFinished(this);
     OpenBranches.prepareForReceipt(this);
     // Read in this order: a failed call sets the flag before it ends.
     String receipt = CallReceipts.forContext(this).formatReceipt();
@@ -629,6 +690,12 @@ public final class TransactionContext {
     /** Whether {@link #owner} is inside {@link #callAsWriter} for {@link #verifiedWriter}. */
     private boolean isVerified;
 
+    /** The innermost task of {@link #context} that {@link #owner} runs. */
+    private @Nullable PendingWork runningTask;
+
+    /** The result of {@link #listUnverified} on the thread whose binding this scope repeats. */
+    private List<TransactionContext> unverifiedContexts = List.of();
+
     private volatile boolean isClosed;
 
     private Scope(@Nullable TransactionContext context) {
@@ -647,14 +714,25 @@ public final class TransactionContext {
       this.kind = kind;
       this.position = position;
       this.stageDepth = stageDepth;
+      runningTask = context == null ? null : context.findRunningTask();
       INNERMOST_SCOPE.set(this);
+    }
+
+    /** For the client: attributes the writes and the work of this scope to {@code task}. */
+    public void setRunningTask(PendingWork task) {
+      runningTask = task;
     }
 
     /**
      * Like {@link TransactionContext#createReceipt}. Without a transaction it reports a failure.
      */
     public String createReceipt() {
-      return context == null ? CallReceipts.FAILURE_RECEIPT : context.createReceipt();
+      if (context == null) {
+        return CallReceipts.FAILURE_RECEIPT;
+      }
+      PendingWork.endCallingWork(context);
+      PendingWork.recordReturn(context);
+      return context.createReceipt();
     }
 
     public boolean isBoundToCallingThread() {

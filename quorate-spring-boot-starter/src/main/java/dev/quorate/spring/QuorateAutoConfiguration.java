@@ -26,6 +26,7 @@ import dev.quorate.spring.internal.transaction.AnnotationValidator;
 import dev.quorate.spring.internal.transaction.GlobalTransactionAdvisor;
 import dev.quorate.spring.internal.transaction.Initiator;
 import dev.quorate.spring.internal.transaction.LocalWritesAdvisor;
+import dev.quorate.spring.internal.transaction.ManagedClient;
 import io.micrometer.observation.ObservationRegistry;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -78,6 +79,11 @@ public final class QuorateAutoConfiguration {
     return properties.startWithoutCoordinator()
         ? QuorateClient.connectOrDefer(config)
         : QuorateClient.connect(config);
+  }
+
+  @Bean
+  static BeanPostProcessor quorateClientPostProcessor() {
+    return ManagedClient.createPostProcessor();
   }
 
   /** Without a proxy creator, as with {@code spring.aop.auto=false}, no advice would apply. */

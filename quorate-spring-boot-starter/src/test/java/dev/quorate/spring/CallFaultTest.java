@@ -32,7 +32,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
@@ -93,9 +95,11 @@ import org.springframework.web.servlet.function.RouterFunction;
 import org.springframework.web.servlet.function.RouterFunctions;
 import org.springframework.web.servlet.function.ServerResponse;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
+import reactor.core.publisher.Flux;
 import reactor.core.publisher.Mono;
 import reactor.core.publisher.MonoSink;
 import reactor.core.publisher.Sinks;
+import reactor.util.context.Context;
 
 /** A transaction commits only if each of its calls took effect exactly once. */
 class CallFaultTest {
@@ -115,6 +119,11 @@ class CallFaultTest {
   private static FaultProxy proxy;
 
   private final String orderId = UUID.randomUUID().toString();
+
+  interface HeaderClient {
+    @RequestLine("GET")
+    String hasHeader();
+  }
 
   interface DebitClient {
     @RequestLine("GET /debit/feign")
@@ -197,6 +206,11 @@ class CallFaultTest {
     @RequestMapping("/content-length")
     String getContentLength(HttpServletRequest request) {
       return Long.toString(request.getContentLengthLong());
+    }
+
+    @RequestMapping("/has-header")
+    String hasTransactionHeader(HttpServletRequest request) {
+      return Boolean.toString(request.getHeader(TransactionContext.TRANSACTION_ID_HEADER) != null);
     }
 
     @RequestMapping("/absent")
@@ -918,6 +932,94 @@ class CallFaultTest {
         });
 
     assertDebitCount(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"toStream", "toIterable", "contextWrite"})
+  void eachCallOfChainHasTheSubscribersTransaction(String operator) throws Exception {
+    WebClient client = caller.getBean(WebClient.class);
+
+    transactions.runGlobal(
+        () -> {
+          Flux<String> ids =
+              Flux.range(0, 3)
+                  .concatMap(
+                      index ->
+                          client
+                              .get()
+                              .uri(baseUrl + "/context")
+                              .retrieve()
+                              .bodyToFlux(String.class));
+          Iterable<String> received =
+              switch (operator) {
+                case "toStream" -> ids.toStream().toList();
+                case "toIterable" -> ids.toIterable();
+                default ->
+                    ids.contextWrite(context -> Context.of("tenant", 1)).collectList().block();
+              };
+          List<String> values = new ArrayList<>();
+          received.forEach(values::add);
+          assertThat(values).hasSize(3).containsOnly(TransactionContext.getCurrent().toString());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RestClient", "interceptor", "WebClient", "HttpClient", "Feign"})
+  void forwardedHeaderDoesNotReachExternalHost(String client) throws Exception {
+    String url = baseUrl.replace("127.0.0.1", "localhost") + "/has-header";
+    String name = TransactionContext.TRANSACTION_ID_HEADER.toLowerCase(Locale.ROOT);
+    Callable<String> call =
+        switch (client) {
+          case "RestClient" ->
+              () ->
+                  caller
+                      .getBean(RestClient.class)
+                      .get()
+                      .uri(url)
+                      .header(name, "secret")
+                      .retrieve()
+                      .body(String.class);
+          case "interceptor" ->
+              () ->
+                  caller
+                      .getBean(RestClient.Builder.class)
+                      .requestInterceptor(
+                          (request, body, execution) -> {
+                            request.getHeaders().add(name, "secret");
+                            return execution.execute(request, body);
+                          })
+                      .build()
+                      .get()
+                      .uri(url)
+                      .retrieve()
+                      .body(String.class);
+          case "WebClient" ->
+              () ->
+                  caller
+                      .getBean(WebClient.class)
+                      .get()
+                      .uri(url)
+                      .header(name, "secret")
+                      .retrieve()
+                      .bodyToMono(String.class)
+                      .block();
+          case "HttpClient" ->
+              () ->
+                  FOLLOWING_CLIENT
+                      .send(
+                          HttpRequest.newBuilder(URI.create(url)).header(name, "secret").build(),
+                          HttpResponse.BodyHandlers.ofString())
+                      .body();
+          default ->
+              Feign.builder()
+                      .addCapability(new TransactionCapability())
+                      .requestInterceptor(template -> template.header(name, "secret"))
+                      .target(HeaderClient.class, url)
+                  ::hasHeader;
+        };
+
+    assertThat(transactions.callGlobal(call)).isEqualTo("false");
+    assertThat(call.call()).isEqualTo("false");
   }
 
   @Test

@@ -183,7 +183,7 @@ class ExecutorMatrixTest {
   static Stream<Named<Executor>> listSubmitters() {
     Stream.Builder<Named<Executor>> submitters = Stream.builder();
     submitters.add(Named.of("@Async on the fallback executor", tasks::startOnDefaultExecutor));
-    submitters.add(Named.of("@Async on a scheduler", tasks::startOnScheduler));
+    submitters.add(Named.of("@Async on a scheduler", waitForFuture(tasks::startOnScheduler)));
     submitters.add(Named.of("@Async with a Future", tasks::startQueued));
     for (String beanName :
         List.of(
@@ -197,16 +197,25 @@ class ExecutorMatrixTest {
       Executor executor = getExecutor(beanName);
       submitters.add(Named.of(beanName + ".execute", executor));
       submitters.add(
-          Named.of("runAsync on " + beanName, task -> CompletableFuture.runAsync(task, executor)));
+          Named.of(
+              "runAsync on " + beanName,
+              waitForFuture(task -> CompletableFuture.runAsync(task, executor))));
       if (executor instanceof AsyncTaskExecutor async) {
-        submitters.add(Named.of(beanName + ".submit", async::submit));
+        submitters.add(Named.of(beanName + ".submit", waitForFuture(async::submit)));
         submitters.add(
             Named.of(
-                beanName + ".submit(Callable)", task -> async.submit(Executors.callable(task))));
-        submitters.add(Named.of(beanName + ".submitCompletable", async::submitCompletable));
+                beanName + ".submit(Callable)",
+                waitForFuture(task -> async.submit(Executors.callable(task)))));
+        submitters.add(
+            Named.of(beanName + ".submitCompletable", waitForFuture(async::submitCompletable)));
       }
     }
     return submitters.build();
+  }
+
+  /** A transaction rolls back if it may have stopped waiting for the future of a write. */
+  private static Executor waitForFuture(Function<Runnable, Future<?>> submitter) {
+    return task -> assertThat(submitter.apply(task)).succeedsWithin(Applications.TIMEOUT);
   }
 
   @ParameterizedTest(autoCloseArguments = false)

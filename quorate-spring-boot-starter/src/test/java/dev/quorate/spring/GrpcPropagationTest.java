@@ -4,12 +4,15 @@ import static dev.quorate.spring.Applications.insertEntry;
 import static dev.quorate.spring.Applications.readSettledEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.StringValue;
 import dev.quorate.client.TransactionContext;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
@@ -21,12 +24,20 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.AbstractStub;
 import io.grpc.stub.ClientCalls;
+import io.grpc.stub.InternalClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
@@ -66,8 +77,10 @@ class GrpcPropagationTest {
   private static DataSource database;
   private static String address;
   private static ManagedChannel plainChannel;
+  private static volatile CountDownLatch commandRelease;
 
   @EnableAutoConfiguration
+  @Import(Transactions.class)
   static class Participant {
     @Bean
     BindableService entryService(@Qualifier("applicationTaskExecutor") Executor executor) {
@@ -94,6 +107,23 @@ class GrpcPropagationTest {
         case "insert" -> insertEntry(database, words[1]);
         case "insert-later" ->
             executor.execute(() -> Applications.insertEntryAfterDelay(database, words[1]));
+        case "insert-after-release" -> {
+          Uninterruptibles.awaitUninterruptibly(commandRelease);
+          insertEntry(database, words[1]);
+        }
+        case "begin" -> {
+          Transactions.Work order =
+              () -> {
+                response.onNext(StringValue.of("placed"));
+                response.onCompleted();
+                if (words[1].equals("rollback")) {
+                  TransactionContext.getCurrent().markRollbackOnly();
+                }
+              };
+          var unused =
+              catchThrowable(() -> participant.getBean(Transactions.class).runGlobal(order));
+          return;
+        }
         case "async" -> {
           executor.execute(() -> runCommand(words[1], response, executor));
           return;
@@ -189,14 +219,80 @@ class GrpcPropagationTest {
   @Test
   void commitWaitsForUnawaitedCallAndItsTask() throws Exception {
     transactions.runGlobal(
-        () -> {
-          var unused =
-              ClientCalls.futureUnaryCall(
-                  caller.getBean(Channel.class).newCall(METHOD, CallOptions.DEFAULT),
-                  StringValue.of("insert-later unawaited"));
-        });
+        () ->
+            ClientCalls.asyncUnaryCall(
+                caller.getBean(Channel.class).newCall(METHOD, CallOptions.DEFAULT),
+                StringValue.of("insert-later unawaited"),
+                new RecordingObserver()));
 
     assertThat(readSettledEntries(database)).contains("unawaited");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timeoutOfFutureStubRollsBack(boolean isGeneratedStub) {
+    // Another interceptor can hide the listener of a generated stub.
+    ClientInterceptor outer =
+        MetadataUtils.newCaptureMetadataInterceptor(
+            new AtomicReference<>(), new AtomicReference<>());
+    Channel channel =
+        isGeneratedStub
+            ? ClientInterceptors.intercept(caller.getBean(Channel.class), outer)
+            : caller.getBean(Channel.class);
+    CallOptions options =
+        isGeneratedStub
+            ? InternalClientCalls.setStubType(
+                CallOptions.DEFAULT, InternalClientCalls.StubType.FUTURE)
+            : CallOptions.DEFAULT;
+    CountDownLatch release = new CountDownLatch(1);
+    commandRelease = release;
+
+    transactions.assertRollback(
+        () -> {
+          Future<StringValue> response =
+              ClientCalls.futureUnaryCall(
+                  channel.newCall(METHOD, options),
+                  StringValue.of("insert-after-release timed-out"));
+          assertThatThrownBy(() -> response.get(1, TimeUnit.MILLISECONDS))
+              .isInstanceOf(TimeoutException.class);
+          CommitWaits.runWhenCommitWaits(release::countDown);
+        });
+
+    assertThat(readSettledEntries(database)).doesNotContain("timed-out");
+  }
+
+  @Test
+  void messageOfInitiatorFollowsItsCommit() {
+    assertThat(listDeliveries("begin commit")).containsExactly("placed", "OK");
+    assertThat(listDeliveries("begin rollback")).doesNotContain("placed", "OK");
+  }
+
+  private static List<String> listDeliveries(String command) {
+    RecordingObserver observer = new RecordingObserver();
+    ClientCalls.asyncUnaryCall(
+        plainChannel.newCall(METHOD, CallOptions.DEFAULT), StringValue.of(command), observer);
+    observer.completion.join();
+    return observer.deliveries;
+  }
+
+  private static final class RecordingObserver implements StreamObserver<StringValue> {
+    final List<String> deliveries = new CopyOnWriteArrayList<>();
+    final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+
+    @Override
+    public void onNext(StringValue message) {
+      deliveries.add(message.getValue());
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      completion.complete(deliveries.add(Status.fromThrowable(failure).getCode().name()));
+    }
+
+    @Override
+    public void onCompleted() {
+      completion.complete(deliveries.add("OK"));
+    }
   }
 
   @Test

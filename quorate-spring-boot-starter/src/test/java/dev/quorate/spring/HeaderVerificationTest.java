@@ -1,6 +1,7 @@
 package dev.quorate.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.OutgoingCall;
@@ -15,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -160,6 +162,35 @@ class HeaderVerificationTest {
     assertThat(Applications.readSettledEntries(database))
         .contains(kind)
         .doesNotContain("forged-" + kind);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"task", "rollback callback"})
+  void forgedCallGivesOtherThreadsNoScope(String kind) throws Exception {
+    FutureTask<Void> write = new FutureTask<>(() -> Applications.insertEntry(database, kind), null);
+    TransactionSynchronization callback =
+        new TransactionSynchronization() {
+          @Override
+          public void afterCompletion(int outcome) {
+            write.run();
+          }
+        };
+    ThrowingConsumer<HttpServletResponse> forgedHandler =
+        response -> {
+          if (kind.equals("task")) {
+            try (TransactionContext.Scope ignored = TransactionContext.suspendTransaction()) {
+              new Thread(TransactionContext.wrap(write)).start();
+            }
+          } else {
+            transactions.runLocal(
+                () -> TransactionSynchronizationManager.registerSynchronization(callback));
+          }
+        };
+
+    transactions.runGlobal(() -> assertRefusal(sendForgedCall(forgedHandler), 403));
+
+    assertThatThrownBy(write::get).hasMessageContaining("is not verified");
+    assertThat(Applications.readSettledEntries(database)).doesNotContain(kind);
   }
 
   @Test

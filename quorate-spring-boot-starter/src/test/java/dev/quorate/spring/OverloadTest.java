@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.ErrorCode;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.async.TransactionalDeferredResult;
 import dev.quorate.spring.internal.admission.WebServerQueue;
+import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -102,6 +106,40 @@ class OverloadTest {
             transactions.runOutside(() -> insertEntry(database, "independent-write"));
             throw new QuorateException(ErrorCode.OVERLOADED, "Intended failure");
           });
+    }
+
+    @PostMapping("/refused-after-client")
+    void failWithOverloadAfterClientCommit() throws Exception {
+      try (GlobalTransaction transaction =
+          application.getBean(QuorateClient.class).begin(Applications.TIMEOUT)) {
+        insertEntry(database, "client");
+        transaction.commit();
+      }
+      failWithOverload();
+    }
+
+    @PostMapping("/refused-after-wrapped-task")
+    void failWithOverloadAfterWrappedTask() throws Exception {
+      Thread writer =
+          new Thread(TransactionContext.wrap(() -> insertEntry(database, "wrapped-task")));
+      writer.start();
+      writer.join();
+      failWithOverload();
+    }
+
+    @PostMapping("/async-timeout")
+    TransactionalDeferredResult<String> returnIncompleteResult() {
+      return new TransactionalDeferredResult<>(1L);
+    }
+
+    @PostMapping("/client-rollback")
+    void flushResponseBeforeRollback(HttpServletResponse response) throws IOException {
+      try (GlobalTransaction transaction =
+          application.getBean(QuorateClient.class).begin(Applications.TIMEOUT)) {
+        response.flushBuffer();
+        transaction.getContext().markRollbackOnly();
+        transaction.commit();
+      }
     }
 
     @PostMapping("/refused-after-task")
@@ -200,13 +238,26 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"local-write", "independent-write", "task"})
+  @ValueSource(strings = {"local-write", "independent-write", "task", "client", "wrapped-task"})
   void overloadAfterIndependentWorkInvitesNoRetry(String kind) throws Exception {
     HttpResponse<Void> response = sendRequest("/refused-after-" + kind);
 
     waitForEntryCount(application.getBean(DataSource.class), kind, 1);
     assertThat(response.statusCode()).isEqualTo(500);
     assertThat(response.headers().firstValue("Retry-After")).isEmpty();
+  }
+
+  @Test
+  void asynchronousTimeoutIsAnUnknownOutcome() throws Exception {
+    HttpResponse<Void> response = sendRequest("/async-timeout");
+
+    assertThat(response.statusCode()).isEqualTo(504);
+    assertThat(response.headers().firstValue("Quorate-Outcome")).contains("unknown");
+  }
+
+  @Test
+  void responseWaitsForTransactionOfTheClient() throws Exception {
+    assertThat(sendRequest("/client-rollback").statusCode()).isEqualTo(500);
   }
 
   private static boolean isRefusal(CompletableFuture<HttpResponse<Void>> response) {

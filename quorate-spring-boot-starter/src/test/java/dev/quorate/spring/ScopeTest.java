@@ -3,6 +3,7 @@ package dev.quorate.spring;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.springframework.test.web.servlet.request.MockMvcRequestBuilders.asyncDispatch;
 import static org.springframework.test.web.servlet.request.MockMvcRequestBuilders.post;
 import static org.springframework.test.web.servlet.result.MockMvcResultMatchers.status;
@@ -13,6 +14,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.SettableFuture;
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.tcc.TccAction;
 import dev.quorate.client.tcc.TccParticipant;
 import io.github.resilience4j.circuitbreaker.CircuitBreakerRegistry;
@@ -159,6 +161,13 @@ class ScopeTest {
     @Transactional(propagation = Propagation.REQUIRES_NEW)
     public void insertIndependent(String name) {
       insertEntry(name);
+    }
+
+    @GlobalTransactional
+    public void completeResult(CompletableFuture<String> result, Runnable lastStep) {
+      result.complete("placed");
+      assertThat(result.join()).isEqualTo("placed");
+      lastStep.run();
     }
 
     @TransactionalEventListener
@@ -434,6 +443,40 @@ class ScopeTest {
         });
 
     assertThat(readEntries()).containsExactly("local");
+  }
+
+  @Test
+  void taskOfCommonPoolIsNoEntryPoint() throws Exception {
+    Entries entries = application.getBean(Entries.class);
+    Transactions.Work global = () -> transactions.runGlobal(() -> insertEntry("global"));
+
+    assertThat(runOnCommonPool(() -> entries.insertDeclared("lost"))).hasMessageContaining(REFUSAL);
+    assertThat(runOnCommonPool(global)).hasMessageContaining("common pool");
+    assertThat(runOnCommonPool(() -> TransactionContext.runLocal(global::run))).isNull();
+
+    assertThat(readEntries()).containsExactly("global");
+  }
+
+  /** A thread that joins the task's own future may run the task. */
+  private static Throwable runOnCommonPool(Transactions.Work work) throws Exception {
+    FutureTask<Throwable> task = new FutureTask<>(() -> catchThrowable(work::run));
+    var unused = CompletableFuture.runAsync(task);
+    return task.get();
+  }
+
+  @Test
+  void futureArgumentGetsItsValueAtTheCommit() throws Exception {
+    Entries entries = application.getBean(Entries.class);
+    CompletableFuture<String> result = new CompletableFuture<>();
+
+    assertThatThrownBy(
+            () ->
+                entries.completeResult(
+                    result, () -> TransactionContext.getCurrent().markRollbackOnly()))
+        .isInstanceOf(TransactionRolledBackException.class);
+    entries.completeResult(result, () -> assertThat(result).isNotDone());
+
+    assertThat(result).isCompletedWithValue("placed");
   }
 
   @Test

@@ -956,7 +956,7 @@ class SharedResultTest {
             case "handler" -> Runnable::run;
             case "task" -> application.getBean("applicationTaskExecutor", Executor.class);
             case "thread" -> task -> new Thread(task).start();
-            case "common-pool" -> ForkJoinPool.commonPool();
+            case "common-pool" -> TransactionContext.wrapExecutor(ForkJoinPool.commonPool());
             default -> workers;
           };
       Transactions.Work transaction =

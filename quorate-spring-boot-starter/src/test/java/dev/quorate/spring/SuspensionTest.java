@@ -6,17 +6,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.spring.HibernateTest.Account;
 import dev.quorate.spring.HibernateTest.Price;
 import dev.quorate.spring.LocalTransactionTest.Purchase;
 import dev.quorate.spring.Transactions.Work;
 import dev.quorate.testdatabases.DatabaseProduct;
+import jakarta.persistence.CascadeType;
+import jakarta.persistence.ElementCollection;
+import jakarta.persistence.Embeddable;
+import jakarta.persistence.Embedded;
+import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
+import jakarta.persistence.FetchType;
+import jakarta.persistence.Id;
+import jakarta.persistence.OneToOne;
+import jakarta.persistence.OrderColumn;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.apache.ibatis.annotations.Update;
@@ -30,6 +51,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mybatis.spring.SqlSessionTemplate;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -45,6 +67,7 @@ import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
 import org.springframework.transaction.PlatformTransactionManager;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.TransactionStatus;
+import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
@@ -85,8 +108,50 @@ class SuspensionTest {
     @Bean
     PersistenceManagedTypes managedTypes() {
       return PersistenceManagedTypes.of(
-          Account.class.getName(), Purchase.class.getName(), Price.class.getName());
+          Account.class.getName(),
+          Purchase.class.getName(),
+          Price.class.getName(),
+          Cart.class.getName(),
+          Invoice.class.getName());
     }
+  }
+
+  @Embeddable
+  public static class CartLine {
+    int quantity;
+  }
+
+  @Embeddable
+  public static class Shipping {
+    String city = "Bern";
+
+    @ElementCollection(fetch = FetchType.EAGER)
+    Set<String> options = new HashSet<>();
+  }
+
+  @Entity(name = "invoice")
+  public static class Invoice {
+    @Id String id;
+    @OneToOne Cart cart;
+  }
+
+  @Entity(name = "cart")
+  public static class Cart {
+    @Id String id = UUID.randomUUID().toString();
+    @Embedded Shipping shipping = new Shipping();
+
+    @OneToOne(mappedBy = "cart", cascade = CascadeType.ALL)
+    Invoice invoice;
+
+    @ElementCollection(fetch = FetchType.EAGER)
+    @OrderColumn
+    List<CartLine> lines = new ArrayList<>(List.of(new CartLine()));
+
+    @ElementCollection(fetch = FetchType.EAGER)
+    Set<CartLine> gifts = new HashSet<>(Set.of(new CartLine()));
+
+    @ElementCollection(fetch = FetchType.EAGER)
+    Map<String, CartLine> notes = new HashMap<>(Map.of("note", new CartLine()));
   }
 
   interface Accounts {
@@ -195,6 +260,89 @@ class SuspensionTest {
           Account account = findAccount();
           suspension.accept(() -> credit.accept(account));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"list element", "set element", "map value", "embedded set", "inverse side"})
+  void nestedChangeOfReturnedEntityIsRefused(String attribute) throws Exception {
+    Cart stored = new Cart();
+    transactions.runLocal(() -> entities.persist(stored));
+    entities.clear();
+
+    for (boolean isMergedFirst : List.of(false, true)) {
+      transactions.runGlobalAndLocal(() -> findCartOutside(stored.id, isMergedFirst));
+      assertThatThrownBy(
+              () ->
+                  transactions.runGlobalAndLocal(
+                      () -> changeCart(findCartOutside(stored.id, isMergedFirst), attribute)))
+          .hasMessageContaining("Cart would be lost");
+    }
+  }
+
+  private static Cart findCartOutside(String id, boolean isMerged) throws Exception {
+    AtomicReference<Cart> cart = new AtomicReference<>();
+    transactions.runOutside(() -> cart.set(entities.find(Cart.class, id)));
+    if (isMerged) {
+      entities.merge(cart.get());
+    }
+    return cart.get();
+  }
+
+  private static void changeCart(Cart cart, String attribute) {
+    switch (attribute) {
+      case "list element" -> cart.lines.get(0).quantity = 5;
+      case "set element" -> cart.gifts.iterator().next().quantity = 5;
+      case "map value" -> cart.notes.get("note").quantity = 5;
+      case "embedded set" -> cart.shipping.options.add("express");
+      default -> cart.invoice = new Invoice();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"persist", "merge", "remove"})
+  void callbackDoesNotWriteInTheSessionOfTheCompletingThread(String operation) throws Exception {
+    Consumer<Account> write =
+        account -> {
+          switch (operation) {
+            case "persist" -> entities.persist(new Cart());
+            case "merge" -> entities.merge(new Cart());
+            default -> entities.remove(account);
+          }
+        };
+    Work completion =
+        () -> {
+          CompletableFuture<Account> shared = new CompletableFuture<>();
+          CompletableFuture<Void> stage = shared.thenAccept(write);
+          shared.complete(findAccount());
+          assertThatThrownBy(stage::join).hasMessageContaining("dependent stage");
+        };
+
+    assertThatThrownBy(() -> transactions.runGlobalAndLocal(completion))
+        .isInstanceOf(UnexpectedRollbackException.class);
+    assertThatThrownBy(() -> TransactionContext.runLocal(() -> transactions.runLocal(completion)))
+        .isInstanceOf(UnexpectedRollbackException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"close", "rollback", "failed commit"})
+  void rollbackOfTheClientDetachesTheRequestsEntities(String end) throws Exception {
+    QuorateClient client = application.getBean(QuorateClient.class);
+    try (GlobalTransaction transaction = client.begin(Applications.TIMEOUT)) {
+      transactions.runLocal(() -> findAccount().balance -= 10);
+      if (end.equals("rollback")) {
+        transaction.rollback();
+      } else if (end.equals("failed commit")) {
+        transaction.getContext().markRollbackOnly();
+        assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+      }
+    }
+    try (GlobalTransaction transaction = client.begin(Applications.TIMEOUT)) {
+      transactions.runLocal(() -> findAccount().balance -= 10);
+      transaction.commit();
+    }
+
+    assertThat(readSettledBalance()).isEqualTo(90);
   }
 
   @Test

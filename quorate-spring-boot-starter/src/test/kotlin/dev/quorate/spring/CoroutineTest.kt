@@ -33,6 +33,7 @@ import kotlinx.coroutines.asCoroutineDispatcher
 import kotlinx.coroutines.async
 import kotlinx.coroutines.delay
 import kotlinx.coroutines.reactor.awaitSingle
+import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
 import kotlinx.coroutines.withContext
 import org.assertj.core.api.Assertions.assertThat
@@ -135,6 +136,26 @@ internal class CoroutineTest {
 
     assertThat(readEntries(handler))
         .containsExactlyInAnyOrder("$handler-committed 1", "$handler-committed 2")
+  }
+
+  @Test
+  fun siblingCoroutineDoesNotJoinThroughNestedRunBlocking() {
+    val siblingEnd = CompletableDeferred<Throwable?>()
+
+    runBlocking {
+      launch {
+        siblingEnd.complete(
+          runCatching { transactions.runGlobal { insertEntry(database, "sibling") } }.exceptionOrNull()
+        )
+      }
+      runCatching {
+        transactions.runAndFail {
+          runBlocking(Dispatchers.IO + captureScope()) { siblingEnd.await() }
+        }
+      }
+
+      assertThat(siblingEnd.await()).hasStackTraceContaining("nested runBlocking")
+    }
   }
 
   @Test

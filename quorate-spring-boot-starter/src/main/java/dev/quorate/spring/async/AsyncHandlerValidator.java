@@ -95,6 +95,11 @@ public final class AsyncHandlerValidator implements SmartInitializingSingleton {
     }
   }
 
+  /** Returns whether a bean of this service can begin a global transaction. */
+  public boolean beginsTransactions() {
+    return beginsTransactions.get();
+  }
+
   /** Follows each run of {@code handler}, which is a route of the bean {@code beanName}. */
   public void verifyRouteResponse(
       String beanName, HandlerFunction<?> handler, @Nullable ServerResponse response) {

@@ -71,8 +71,8 @@ public final class TransactionalFuture<T extends @Nullable Object> extends Compl
   /** The value belongs to the transaction of the thread that calls this method, if it has one. */
   @Override
   public TransactionalFuture<T> completeAsync(Supplier<? extends T> supplier, Executor executor) {
-    executor.execute(
-        TransactionContext.wrap(
+    TransactionContext.wrapExecutor(executor)
+        .execute(
             () -> {
               try {
                 T value = supplier.get();
@@ -80,7 +80,7 @@ public final class TransactionalFuture<T extends @Nullable Object> extends Compl
               } catch (RuntimeException | Error failure) {
                 completeExceptionally(failure);
               }
-            }));
+            });
     return this;
   }
 

@@ -3,8 +3,9 @@ package dev.quorate.spring.executor;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.context.GuardedTask;
 import java.lang.reflect.Method;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -40,61 +41,55 @@ final class CircuitBreakerAdvisor extends StaticMethodMatcherPointcutAdvisor {
     return factory.getProxy();
   }
 
-  @SuppressWarnings("unchecked") // The fallback is a Function<Throwable, T>.
+  /**
+   * After a rejection the supplier's writes are missing, and after a timeout the caller takes them
+   * for missing. The supplier's own exception rolls back if it follows a write.
+   */
   private static @Nullable Object invokeWithScope(MethodInvocation call) throws Throwable {
     @Nullable Object[] arguments = call.getArguments();
     if (!call.getMethod().getName().equals("run")
-        || !(arguments[0] instanceof Supplier<?> supplier)
-        || supplier.getClass().getName().startsWith(FEIGN_PACKAGE)) {
+        || !(arguments[0] instanceof Supplier<?> supplier)) {
       return call.proceed();
     }
-    BoundSupplier boundSupplier = new BoundSupplier(supplier);
-    arguments[0] = boundSupplier;
-    if (arguments.length > 1 && arguments[1] instanceof Function<?, ?> fallback) {
-      Function<Throwable, ?> observedFallback =
-          failure -> {
-            boundSupplier.recordBreakerFailure();
-            return ((Function<Throwable, ?>) fallback).apply(failure);
-          };
-      arguments[1] = observedFallback;
+    if (supplier.getClass().getName().startsWith(FEIGN_PACKAGE)) {
+      GuardedTask invoked = GuardedTask.findInvoked();
+      if (invoked != null) {
+        observeFallback(arguments, invoked::recordCallerFailure);
+      }
+      return call.proceed();
     }
+    TransactionContext context = TransactionContext.getCurrent();
+    GuardedTask task = new GuardedTask();
+    arguments[0] = (Supplier<@Nullable Object>) () -> runSupplier(task, supplier);
+    Consumer<Throwable> failureListener =
+        failure -> {
+          task.recordCallerFailure(failure);
+          if (context != null && task.isResultLost()) {
+            context.markRollbackOnly("a circuit breaker rejected a call or timed out");
+          }
+        };
+    observeFallback(arguments, failureListener);
     try {
       return call.proceed();
     } catch (Throwable failure) {
-      boundSupplier.recordBreakerFailure();
+      failureListener.accept(failure);
       throw failure;
     }
   }
 
-  private static final class BoundSupplier implements Supplier<@Nullable Object> {
-    private final @Nullable TransactionContext context = TransactionContext.getCurrent();
-    private final Supplier<TransactionContext.Scope> binding = TransactionContext.captureBinding();
-    private final Supplier<?> delegate;
-    private volatile boolean hasThrown;
-
-    BoundSupplier(Supplier<?> delegate) {
-      this.delegate = delegate;
+  @SuppressWarnings("unchecked") // The fallback is a Function<Throwable, T>.
+  private static void observeFallback(@Nullable Object[] arguments, Consumer<Throwable> listener) {
+    if (arguments.length > 1 && arguments[1] instanceof Function<?, ?> fallback) {
+      Function<Throwable, ?> observedFallback =
+          failure -> {
+            listener.accept(failure);
+            return ((Function<Throwable, ?>) fallback).apply(failure);
+          };
+      arguments[1] = observedFallback;
     }
+  }
 
-    @Override
-    public @Nullable Object get() {
-      hasThrown = false; // A circuit breaker may retry.
-      try (TransactionScope ignored = TransactionScope.restoreBinding(binding)) {
-        return delegate.get();
-      } catch (Throwable failure) {
-        hasThrown = true;
-        throw failure;
-      }
-    }
-
-    /**
-     * After a rejection the supplier's writes are missing, and after a timeout the caller takes
-     * them for missing. The supplier's own exception counts as it does without a circuit breaker.
-     */
-    void recordBreakerFailure() {
-      if (context != null && !hasThrown) {
-        context.markRollbackOnly("a circuit breaker rejected a call or timed out");
-      }
-    }
+  private static @Nullable Object runSupplier(GuardedTask task, Supplier<?> supplier) {
+    return task.<@Nullable Object, RuntimeException>runAttempt(supplier::get);
   }
 }

@@ -164,7 +164,7 @@ public final class ExecutorPostProcessor implements BeanPostProcessor {
   private static TaskDecorator extendDecorator(Object executor) {
     return new DirectFieldAccessor(executor).getPropertyValue("taskDecorator")
             instanceof TaskDecorator existing
-        ? task -> new PropagatedTask(existing.decorate(task))
+        ? task -> new PropagatedTask(task, existing.decorate(task))
         : PropagatedTask::new;
   }
 

@@ -1,29 +1,27 @@
 package dev.quorate.spring.executor;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.client.internal.participant.IndependentWork;
+import dev.quorate.client.internal.participant.BoundTask;
 import dev.quorate.spring.internal.context.CallbackTasks;
-import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A task that belongs to the global transaction of the thread that creates it, or to none. */
 final class PropagatedTask implements Runnable {
-  private final @Nullable TransactionContext context = TransactionContext.getCurrent();
-  private final @Nullable PendingWork work =
-      context == null ? null : PendingWork.beginWork(context);
-  private final Supplier<TransactionContext.Scope> binding = TransactionContext.captureBinding();
   private final CompletableFuture<Boolean> completion = CallbackTasks.registerTask();
+  private final BoundTask task;
   private final Runnable delegate;
 
   PropagatedTask(Runnable delegate) {
+    this(delegate, delegate);
+  }
+
+  /** {@code delegate} decorates {@code submittedTask}, which may have a future. */
+  PropagatedTask(Runnable submittedTask, Runnable delegate) {
+    task = BoundTask.beginTask(submittedTask);
     this.delegate = delegate;
-    if (context == null) {
-      IndependentWork.recordStart();
-    }
   }
 
   void submitTo(Executor executor) {
@@ -37,11 +35,13 @@ final class PropagatedTask implements Runnable {
 
   /** Stops the transaction from waiting for this task. */
   void recordRejection() {
-    endTask();
+    task.recordRejection();
+    completion.complete(true);
   }
 
   /** Rolls the transaction back, because nothing tells its code that this task never runs. */
   void recordDiscard() {
+    TransactionContext context = task.getContext();
     if (context != null) {
       context.markRollbackOnly("an executor discarded a task");
     }
@@ -50,17 +50,15 @@ final class PropagatedTask implements Runnable {
 
   @Override
   public void run() {
-    try (TransactionScope ignored = TransactionScope.restoreBinding(binding)) {
-      delegate.run();
+    try {
+      TransactionScope.<@Nullable Void, RuntimeException>callTask(
+          task,
+          () -> {
+            delegate.run();
+            return null;
+          });
     } finally {
-      endTask();
+      completion.complete(true);
     }
-  }
-
-  private void endTask() {
-    if (work != null) {
-      work.endWork();
-    }
-    completion.complete(true);
   }
 }

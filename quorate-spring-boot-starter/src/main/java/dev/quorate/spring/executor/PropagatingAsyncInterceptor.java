@@ -2,12 +2,14 @@ package dev.quorate.spring.executor;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.IndependentWork;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.spring.internal.context.BeanCopies;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.events.CurrentDelivery;
 import dev.quorate.spring.internal.transaction.GlobalTransactionAdvisor;
 import java.lang.reflect.Method;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
@@ -46,6 +48,21 @@ final class PropagatingAsyncInterceptor extends AnnotationAsyncExecutionIntercep
         : super.invoke(invocation);
   }
 
+  /** Spring only logs the exception of a method without a future. */
+  @Override
+  protected void handleError(Throwable failure, Method method, @Nullable Object... arguments)
+      throws Exception {
+    TransactionContext context = TransactionContext.getCurrent();
+    PendingWork task =
+        context == null || GlobalTransactionAdvisor.leavesCallerTransaction(method)
+            ? null
+            : context.findRunningTask();
+    if (task != null) {
+      task.recordFailure();
+    }
+    super.handleError(failure, method, arguments);
+  }
+
   @Override
   protected @Nullable AsyncTaskExecutor determineAsyncExecutor(Method method) {
     AsyncTaskExecutor executor = super.determineAsyncExecutor(method);
@@ -65,7 +82,13 @@ final class PropagatingAsyncInterceptor extends AnnotationAsyncExecutionIntercep
   private static Executor wrapWithoutWaiting(Executor executor) {
     return task -> {
       IndependentWork.recordStart();
-      Runnable boundTask = TransactionContext.wrap(task);
+      Supplier<TransactionContext.Scope> binding = TransactionContext.captureBinding();
+      Runnable boundTask =
+          () -> {
+            try (TransactionContext.Scope ignored = binding.get()) {
+              task.run();
+            }
+          };
       try (TransactionScope ignored = TransactionScope.suspendContext()) {
         executor.execute(boundTask);
       }

@@ -2,7 +2,10 @@ package dev.quorate.spring.executor;
 
 import java.util.List;
 import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Runs each task in the global transaction of the thread that submits it. */
@@ -16,6 +19,16 @@ final class PropagatingExecutorService extends AbstractExecutorService {
   @Override
   public void execute(Runnable task) {
     new PropagatedTask(task).submitTo(delegate);
+  }
+
+  @Override
+  protected <T> RunnableFuture<T> newTaskFor(Callable<T> task) {
+    return new ObservedFutureTask<>(task);
+  }
+
+  @Override
+  protected <T> RunnableFuture<T> newTaskFor(Runnable task, T value) {
+    return newTaskFor(Executors.callable(task, value));
   }
 
   @Override

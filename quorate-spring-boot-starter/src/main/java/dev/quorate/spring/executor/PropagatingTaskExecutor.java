@@ -1,6 +1,10 @@
 package dev.quorate.spring.executor;
 
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.ObservedFuture;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -22,7 +26,7 @@ record PropagatingTaskExecutor(AsyncTaskExecutor delegate, UnaryOperator<Executo
   /** The future is inside the propagated task, which therefore also ends after a cancellation. */
   @Override
   public <T> Future<T> submit(Callable<T> task) {
-    FutureTask<T> future = new FutureTask<>(task);
+    FutureTask<T> future = new ObservedFutureTask<>(task);
     propagation
         .apply(
             propagated -> {
@@ -30,5 +34,24 @@ record PropagatingTaskExecutor(AsyncTaskExecutor delegate, UnaryOperator<Executo
             })
         .execute(future);
     return future;
+  }
+
+  /** As with Spring's own, the future's stages get the task's exception without a wrapper. */
+  @Override
+  public <T> CompletableFuture<T> submitCompletable(Callable<T> task) {
+    if (TransactionContext.getCurrent() == null) {
+      return AsyncTaskExecutor.super.submitCompletable(task);
+    }
+    CompletableFuture<T> future = new ObservedFuture<>();
+    return future.completeAsync(
+        () -> {
+          try {
+            return task.call();
+          } catch (Exception failure) {
+            future.completeExceptionally(failure);
+            throw new CompletionException(failure);
+          }
+        },
+        this);
   }
 }

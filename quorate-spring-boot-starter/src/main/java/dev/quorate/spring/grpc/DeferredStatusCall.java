@@ -6,17 +6,31 @@ import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Defers a status that a handler sets inside a global transaction until the handler returns. A
  * transactional handler completes its observer before it commits, and the commit may still fail.
+ * The messages of a transaction that this service has begun follow its commit.
  */
 class DeferredStatusCall<RequestT, ResponseT>
     extends SimpleForwardingServerCall<RequestT, ResponseT> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeferredStatusCall.class);
+
   private volatile @Nullable Thread callbackThread;
   private volatile @Nullable DeferredStatus deferredStatus;
   private volatile boolean hasHandlerFailed;
+
+  /** Completes after the last deferred message. gRPC's contract orders the calls that set it. */
+  private volatile CompletableFuture<?> lastOutput = CompletableFuture.completedFuture(true);
+
+  /** Whether a message was discarded although its transaction may have committed. */
+  private volatile boolean hasUnknownOutcome;
 
   private record DeferredStatus(Status status, Metadata trailers, boolean isFromCallback) {}
 
@@ -25,12 +39,49 @@ class DeferredStatusCall<RequestT, ResponseT>
   }
 
   @Override
-  public void close(Status status, Metadata trailers) {
-    if (status.isOk()
-        && DecisionListeners.tryAddListener(isCommitted -> handleDecision(isCommitted, trailers))) {
+  public void sendMessage(ResponseT message) {
+    List<DecisionListeners> initiators = DecisionListeners.listUndecided();
+    if (initiators.isEmpty() && lastOutput.isDone()) {
+      super.sendMessage(message);
       return;
     }
-    if (isInCallback() && TransactionContext.getCurrent() != null) {
+    enqueueOutput(
+        initiators,
+        isCommitted -> {
+          if (isCommitted) {
+            super.sendMessage(message);
+          } else if (initiators.stream().noneMatch(DecisionListeners::isRolledBack)) {
+            hasUnknownOutcome = true;
+          }
+        });
+  }
+
+  /**
+   * Runs {@code output} after all earlier output, with whether {@code initiators} have committed.
+   */
+  private void enqueueOutput(List<DecisionListeners> initiators, Consumer<Boolean> output) {
+    lastOutput =
+        lastOutput
+            .thenAcceptBoth(
+                DecisionListeners.combineDecisions(initiators),
+                (previous, isCommitted) -> output.accept(isCommitted))
+            .exceptionally(
+                failure -> {
+                  LOGGER.debug("Sending the deferred output of a gRPC call failed", failure);
+                  return null;
+                });
+  }
+
+  @Override
+  public void close(Status status, Metadata trailers) {
+    List<DecisionListeners> initiators = DecisionListeners.listUndecided();
+    if (status.isOk() && (!initiators.isEmpty() || !lastOutput.isDone() || hasUnknownOutcome)) {
+      if (initiators.isEmpty()) {
+        deferredStatus = null;
+      }
+      enqueueOutput(
+          initiators, isCommitted -> handleDecision(isCommitted && !hasUnknownOutcome, trailers));
+    } else if (isInCallback() && TransactionContext.getCurrent() != null) {
       deferStatus(status, trailers);
     } else {
       // A handler that catches the commit's exception replaces the deferred status.
@@ -59,6 +110,11 @@ class DeferredStatusCall<RequestT, ResponseT>
 
   final boolean hasStatus() {
     return deferredStatus != null;
+  }
+
+  final boolean hasStatusFromCallback() {
+    DeferredStatus deferred = deferredStatus;
+    return deferred != null && deferred.isFromCallback();
   }
 
   /** Runs a callback of the handler, and then sends the status that it has set. */

@@ -2,7 +2,7 @@ package dev.quorate.spring.grpc;
 
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
-import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.IncomingCall;
 import io.grpc.Context;
@@ -32,7 +32,7 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
       incoming.prepareResponse(HttpURLConnection.HTTP_OK);
     }
     if (incoming.findHeaderRefusal() == null) {
-      super.sendMessage(message);
+      delegate().sendMessage(message);
     }
   }
 
@@ -82,6 +82,9 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
 
   @Override
   Status prepareStatus(Status status, Metadata trailers) {
+    if (hasStatusFromCallback()) {
+      incoming.recordReturn();
+    }
     incoming.waitForPendingWork();
     if (incoming.prepareResponse(
         convertHandlerStatus(status, GrpcProtocol.convertToHttpStatus(status)))) {

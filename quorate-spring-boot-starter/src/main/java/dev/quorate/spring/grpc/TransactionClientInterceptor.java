@@ -1,7 +1,7 @@
 package dev.quorate.spring.grpc;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
@@ -16,6 +16,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Propagates the calling thread's global transaction through a gRPC channel. */
@@ -41,10 +42,12 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
     TransactionContext context = TransactionContext.getCurrent();
     if (context == null) {
       hosts.checkCallWithoutTransaction(next.authority());
-      return next.newCall(method, options);
+      return removeForwardedHeader(next.newCall(method, options), next.authority());
     }
-    if (options.getOption(IS_INTERCEPTED) || !hosts.isParticipant(context, next.authority())) {
+    if (options.getOption(IS_INTERCEPTED)) {
       return next.newCall(method, options);
+    } else if (!hosts.isParticipant(context, next.authority())) {
+      return removeForwardedHeader(next.newCall(method, options), next.authority());
     }
     return new SimpleForwardingClientCall<>(
         next.newCall(method, options.withOption(IS_INTERCEPTED, true))) {
@@ -61,11 +64,43 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
       @Override
       public void start(Listener<ResponseT> listener, Metadata headers) {
         RemoteCall call = new RemoteCall(context);
+        headers.discardAll(GrpcProtocol.TRANSACTION_KEY);
         headers.put(GrpcProtocol.TRANSACTION_KEY, call.getHeaderValue());
+        CompletableFuture<Boolean> response = new CompletableFuture<>();
+        if (isFutureStub(options, listener)) {
+          call.setFuture(response);
+        }
         super.start(
             new ResponseListener<>(
-                listener, context, call, messageCounts, method.getType().serverSendsOneMessage()),
+                listener,
+                context,
+                call,
+                response,
+                messageCounts,
+                method.getType().serverSendsOneMessage()),
             headers);
+      }
+    };
+  }
+
+  /**
+   * A generated stub sets an option, whose accessor is internal and throws if it is absent. A
+   * direct use of {@code ClientCalls} shows only in its {@code listener}.
+   */
+  private static boolean isFutureStub(CallOptions options, ClientCall.Listener<?> listener) {
+    return listener.getClass().getName().endsWith("ClientCalls$UnaryStreamToFuture")
+        || options.toString().contains("internal-stub-type, FUTURE");
+  }
+
+  private <RequestT, ResponseT> ClientCall<RequestT, ResponseT> removeForwardedHeader(
+      ClientCall<RequestT, ResponseT> call, String authority) {
+    return new SimpleForwardingClientCall<>(call) {
+      @Override
+      public void start(Listener<ResponseT> listener, Metadata headers) {
+        if (headers.containsKey(GrpcProtocol.TRANSACTION_KEY) && !hosts.acceptsHeader(authority)) {
+          headers.discardAll(GrpcProtocol.TRANSACTION_KEY);
+        }
+        super.start(listener, headers);
       }
     };
   }
@@ -104,6 +139,10 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
   private static final class ResponseListener<T> extends SimpleForwardingClientCallListener<T> {
     private final TransactionContext context;
     private final RemoteCall call;
+
+    /** It stands for the future of a future stub, which completes just after it. */
+    private final CompletableFuture<Boolean> response;
+
     private final MessageCounts messageCounts;
     private final boolean isSingleResponse;
     private final List<T> undeliveredMessages = new ArrayList<>(1);
@@ -112,11 +151,13 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
         ClientCall.Listener<T> delegate,
         TransactionContext context,
         RemoteCall call,
+        CompletableFuture<Boolean> response,
         MessageCounts messageCounts,
         boolean isSingleResponse) {
       super(delegate);
       this.context = context;
       this.call = call;
+      this.response = response;
       this.messageCounts = messageCounts;
       this.isSingleResponse = isSingleResponse;
     }
@@ -143,6 +184,7 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
           GrpcProtocol.convertToHttpStatus(status),
           trailers.containsKey(GrpcProtocol.ROLLBACK_ONLY_KEY),
           trailers.get(GrpcProtocol.RECEIPT_KEY));
+      response.complete(true);
       try (TransactionScope ignored = TransactionScope.bindContext(context)) {
         super.onClose(deliverMessages(status), trailers);
       } catch (RuntimeException | Error failure) {

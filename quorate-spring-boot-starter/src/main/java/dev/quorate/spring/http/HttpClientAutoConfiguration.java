@@ -3,6 +3,7 @@ package dev.quorate.spring.http;
 import dev.quorate.spring.internal.remote.ClientPostProcessor;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import feign.Capability;
+import io.micrometer.observation.ObservationRegistry;
 import java.net.http.HttpClient;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
@@ -47,6 +48,9 @@ public final class HttpClientAutoConfiguration {
           return new TransactionRequestInterceptor(hosts.getObject()).enlistBuilder(builder);
         } else if (bean instanceof RestTemplate template) {
           new TransactionRequestInterceptor(hosts.getObject()).enlistTemplate(template);
+        } else if (bean instanceof ObservationRegistry registry) {
+          // A customizer can give it to a client after the starter's has run.
+          var unused = RestFailures.observeRegistry(registry);
         } else if (TemplateBuilderProxies.isBuilder(bean)) {
           return TemplateBuilderProxies.wrapBuilder(
               bean, new TransactionRequestInterceptor(hosts.getObject()));

@@ -25,9 +25,11 @@ import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.core.Ordered;
 import org.springframework.util.function.SingletonSupplier;
+import org.springframework.web.context.request.async.AsyncRequestTimeoutException;
 import org.springframework.web.servlet.HandlerExceptionResolver;
 import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
+import org.springframework.web.util.WebUtils;
 
 /** Joins incoming requests to their callers' transactions. */
 @AutoConfiguration
@@ -86,6 +88,12 @@ public final class HttpServerAutoConfiguration {
   @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
   @ConditionalOnClass(HandlerExceptionResolver.class)
   static class ExceptionObserver implements HandlerExceptionResolver, Ordered, WebMvcConfigurer {
+    private final ObjectProvider<AsyncHandlerValidator> validator;
+
+    ExceptionObserver(ObjectProvider<AsyncHandlerValidator> validator) {
+      this.validator = validator;
+    }
+
     @Bean
     static BeanPostProcessor quorateRouteObserver(ObjectProvider<AsyncHandlerValidator> validator) {
       return new RouteObserver(SingletonSupplier.of(validator::getObject));
@@ -109,6 +117,15 @@ public final class HttpServerAutoConfiguration {
         @Nullable Object handler,
         Exception exception) {
       TransactionFilter.recordException(request, exception);
+      // Any thread can still commit the request's work, and no task of it names the request.
+      if (exception instanceof AsyncRequestTimeoutException
+          && validator.getObject().beginsTransactions()) {
+        InitiatorResponse initiatorResponse =
+            WebUtils.getNativeResponse(response, InitiatorResponse.class);
+        if (initiatorResponse != null) {
+          initiatorResponse.recordUnknownOutcome();
+        }
+      }
       return null;
     }
   }

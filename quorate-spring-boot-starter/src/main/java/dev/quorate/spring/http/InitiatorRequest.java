@@ -13,6 +13,7 @@ import org.springframework.util.ReflectionUtils;
 /** A request without a transaction. Its asynchronous end waits for one that the service began. */
 final class InitiatorRequest extends HttpServletRequestWrapper {
   private final InitiatorResponse response;
+  private volatile boolean hasStartedAsync;
 
   InitiatorRequest(HttpServletRequest request, InitiatorResponse response) {
     super(request);
@@ -26,7 +27,13 @@ final class InitiatorRequest extends HttpServletRequestWrapper {
 
   @Override
   public AsyncContext startAsync(ServletRequest asyncRequest, ServletResponse asyncResponse) {
+    hasStartedAsync = true;
     return wrapContext(super.startAsync(asyncRequest, asyncResponse));
+  }
+
+  /** Unlike {@link #isAsyncStarted}, it stays true after a dispatch. */
+  boolean hasStartedAsync() {
+    return hasStartedAsync;
   }
 
   /** Without a context, Spring's mock request returns null where a container throws. */

@@ -43,6 +43,9 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   /** Whether the last transaction that deferred the output is known to have rolled back. */
   private volatile boolean wasOutputRolledBack;
 
+  /** Whether the request has timed out, while its work may still commit. */
+  private volatile boolean hasUnknownOutcome;
+
   private record OutputSize(long byteCount, int outputCount) {}
 
   private interface Output {
@@ -68,6 +71,50 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
         return super.checkError() || (isCommitted() && target.checkError());
       }
     };
+  }
+
+  /** Replaces a later status 503, which would tell the client that nothing can commit. */
+  void recordUnknownOutcome() {
+    hasUnknownOutcome = true;
+  }
+
+  @Override
+  public void setStatus(int status) {
+    super.setStatus(convertStatus(status));
+  }
+
+  @Override
+  public void sendError(int status) throws IOException {
+    super.sendError(convertStatus(status));
+  }
+
+  @Override
+  public void sendError(int status, String message) throws IOException {
+    super.sendError(convertStatus(status), message);
+  }
+
+  private int convertStatus(int status) {
+    if (!hasUnknownOutcome || status != SC_SERVICE_UNAVAILABLE) {
+      return status;
+    }
+    UnknownOutcomes.setStatus(this);
+    return SC_GATEWAY_TIMEOUT;
+  }
+
+  /**
+   * Follows the end of a synchronous request. A transaction of {@code QuorateClient.begin} can
+   * outlive it, and the container reuses the response.
+   */
+  void endRequest(boolean isSuccess) {
+    lock.lock();
+    try {
+
+      if (deferredOutputs != null) {
+        sendOrDiscardOutput(isSuccess);
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   @Override
@@ -214,12 +261,18 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
 
   private void handleDecision(DecisionListeners outermost, boolean isTransactionCommitted) {
     wasOutputRolledBack = outermost.isRolledBack();
+    sendOrDiscardOutput(isTransactionCommitted);
+  }
+
+  private void sendOrDiscardOutput(boolean isTransactionCommitted) {
     Consumer<Boolean> end;
     lock.lock();
     try {
-      if (!isTransactionCommitted) {
+      if (deferredOutputs == null) {
+        LOGGER.debug("A request has ended before the decision of its transaction");
+      } else if (!isTransactionCommitted) {
         setContentLengthLong(-1);
-      } else if (deferredOutputs != null) {
+      } else {
         if (body.getByteCount() > 0) {
           body.writeTo(super.getOutputStream());
         }

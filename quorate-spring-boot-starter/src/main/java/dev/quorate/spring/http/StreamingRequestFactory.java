@@ -72,6 +72,8 @@ final class StreamingRequestFactory extends InterceptingClientHttpRequestFactory
       for (ClientHttpRequestInterceptor interceptor : interceptors) {
         if (interceptor instanceof TransactionRequestInterceptor ownInterceptor) {
           ownInterceptor.checkCallWithoutTransaction(uri);
+          return ForwardedHeaders.wrapRequest(
+              ownInterceptor.createHeaderPolicy(uri), target.createRequest(uri, method));
         }
       }
       return target.createRequest(uri, method);

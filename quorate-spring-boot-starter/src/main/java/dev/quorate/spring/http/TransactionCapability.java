@@ -1,9 +1,10 @@
 package dev.quorate.spring.http;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.context.GuardedTask;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
+import dev.quorate.spring.internal.remote.TransactionHeaders;
 import feign.AsyncClient;
 import feign.Capability;
 import feign.Client;
@@ -20,6 +21,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,7 @@ public final class TransactionCapability implements Capability {
     return (request, options) -> {
       try (RemoteCall call = beginCall(participants, request)) {
         if (call == null) {
-          return client.execute(request, options);
+          return client.execute(removeForwardedHeaders(participants, request), options);
         }
         Response response = client.execute(addHeader(request, call), disableRedirects(options));
         recordResponse(call, response);
@@ -67,7 +69,7 @@ public final class TransactionCapability implements Capability {
     return (request, options, requestContext) -> {
       RemoteCall call = beginCall(participants, request);
       return call == null
-          ? client.execute(request, options, requestContext)
+          ? client.execute(removeForwardedHeaders(participants, request), options, requestContext)
           : call.sendAsync(
               () ->
                   client.execute(
@@ -99,10 +101,11 @@ public final class TransactionCapability implements Capability {
         BoundHandler boundHandler = new BoundHandler(methodHandler, method.isDefault());
         Map<Method, MethodHandler> boundHandlers = Map.of(method, boundHandler);
         try {
-          return factory.create(target, boundHandlers).invoke(proxy, method, arguments);
+          InvocationHandler handler = factory.create(target, boundHandlers);
+          return boundHandler.task.callBreaker(() -> handler.invoke(proxy, method, arguments));
         } finally {
           if (context != null
-              && !boundHandler.isFinished
+              && (boundHandler.hasFailedBeforeClient || boundHandler.task.isResultLost())
               && hosts.get().isParticipant(context, findAuthority(target.url(), arguments))) {
             context.markRollbackOnly(
                 "a circuit breaker or an interceptor rejected or abandoned a call");
@@ -124,23 +127,28 @@ public final class TransactionCapability implements Capability {
       handler.hasReachedClient = true;
     }
     TransactionContext context = TransactionContext.getCurrent();
-    return context == null && !TransactionContext.isInUnscopedCoroutine()
-        ? null
-        : participants.beginCall(context, getAuthority(request.url()));
+    RemoteCall call =
+        context == null && !TransactionContext.isInUnscopedCoroutine()
+            ? null
+            : participants.beginCall(context, getAuthority(request.url()));
+    if (handler != null) {
+      handler.lastCall = call;
+    }
+    return call;
   }
 
   /** An absolute {@code URI} among the {@code arguments} replaces {@code targetUrl}. */
   private static @Nullable String findAuthority(String targetUrl, Object @Nullable [] arguments) {
     for (Object argument : arguments == null ? new Object[0] : arguments) {
       if (argument instanceof URI uri && uri.isAbsolute()) {
-        return uri.getRawAuthority();
+        return ParticipantHosts.getAuthority(uri);
       }
     }
     return getAuthority(targetUrl);
   }
 
   private static @Nullable String getAuthority(String url) {
-    return URI.create(url).getRawAuthority();
+    return ParticipantHosts.getAuthority(URI.create(url));
   }
 
   private static Request.Options disableRedirects(Request.Options options) {
@@ -153,11 +161,30 @@ public final class TransactionCapability implements Capability {
   }
 
   private static Request addHeader(Request request, RemoteCall call) {
-    Map<String, Collection<String>> headers = new LinkedHashMap<>(request.headers());
+    Map<String, Collection<String>> headers = copyOtherHeaders(request);
     call.addHttpHeaders(
         request.httpMethod().name(),
         URI.create(request.url()),
         (name, value) -> headers.put(name, List.of(value)));
+    return replaceHeaders(request, headers);
+  }
+
+  private static Request removeForwardedHeaders(ParticipantHosts participants, Request request) {
+    if (request.headers().keySet().stream()
+            .noneMatch(TransactionContext.TRANSACTION_ID_HEADER::equalsIgnoreCase)
+        || participants.acceptsHeader(getAuthority(request.url()))) {
+      return request;
+    }
+    return replaceHeaders(request, copyOtherHeaders(request));
+  }
+
+  private static Map<String, Collection<String>> copyOtherHeaders(Request request) {
+    Map<String, Collection<String>> headers = new LinkedHashMap<>(request.headers());
+    headers.keySet().removeIf(TransactionHeaders::isHeaderName);
+    return headers;
+  }
+
+  private static Request replaceHeaders(Request request, Map<String, Collection<String>> headers) {
     return Request.create(
         request.httpMethod(),
         request.url(),
@@ -198,13 +225,15 @@ public final class TransactionCapability implements Capability {
   /** Runs one method call in its caller's transaction, on any thread. */
   private static final class BoundHandler implements MethodHandler {
 
-    private final Supplier<TransactionContext.Scope> binding = TransactionContext.captureBinding();
+    private final GuardedTask task = new GuardedTask();
     private final MethodHandler delegate;
     private final boolean isDefaultMethod;
     private boolean hasReachedClient;
 
-    /** Whether the method has returned, or a {@link RemoteCall} has judged its failure. */
-    private volatile boolean isFinished;
+    private @Nullable RemoteCall lastCall;
+
+    /** Whether the method has thrown, and no {@link RemoteCall} has judged that failure. */
+    private volatile boolean hasFailedBeforeClient;
 
     BoundHandler(MethodHandler delegate, boolean isDefaultMethod) {
 
@@ -213,15 +242,21 @@ public final class TransactionCapability implements Capability {
     }
 
     @Override
-    public Object invoke(Object[] arguments) throws Throwable {
+    public @Nullable Object invoke(Object[] arguments) throws Throwable {
       BoundHandler outerHandler = RUNNING_HANDLER.get();
       RUNNING_HANDLER.set(this);
-      try (TransactionScope ignored = TransactionScope.restoreBinding(binding)) {
-        Object result = delegate.invoke(arguments);
-        isFinished = true;
-        return result;
+      try {
+        Object result =
+            task.<@Nullable Object, Throwable>runAttempt(() -> delegate.invoke(arguments));
+        hasFailedBeforeClient = false;
+        return lastCall != null && result instanceof CompletableFuture<?> future
+            ? lastCall.observeResult(future)
+            : result;
       } catch (Throwable failure) {
-        isFinished = hasReachedClient || isDefaultMethod;
+        hasFailedBeforeClient = !hasReachedClient && !isDefaultMethod;
+        if (lastCall != null) {
+          lastCall.recordCallerFailure();
+        }
         throw failure;
       } finally {
         RUNNING_HANDLER.set(outerHandler);

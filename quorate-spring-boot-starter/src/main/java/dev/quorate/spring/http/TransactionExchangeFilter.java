@@ -3,32 +3,26 @@ package dev.quorate.spring.http;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
+import dev.quorate.spring.internal.remote.TransactionHeaders;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.reactivestreams.Publisher;
 import org.springframework.util.function.SingletonSupplier;
 import org.springframework.web.reactive.function.client.ClientRequest;
 import org.springframework.web.reactive.function.client.ClientResponse;
 import org.springframework.web.reactive.function.client.ExchangeFilterFunction;
 import org.springframework.web.reactive.function.client.ExchangeFunction;
 import org.springframework.web.reactive.function.client.WebClient;
-import reactor.core.publisher.Flux;
-import reactor.core.publisher.Hooks;
 import reactor.core.publisher.Mono;
-import reactor.util.context.Context;
 import reactor.util.context.ContextView;
 
 /**
- * Propagates the subscriber's global transaction through a WebClient.
- *
- * <p>Every request of a chain but the first starts on a Reactor thread. A Reactor hook therefore
- * copies the transaction into the subscriber's context. It also records the absence of one, because
- * a thread of another transaction may continue the chain.
+ * Propagates the subscriber's global transaction through a WebClient. Reactor hooks copy it into
+ * the subscriber's context.
  */
 public final class TransactionExchangeFilter implements ExchangeFilterFunction {
   static {
-    Hooks.onLastOperator(
-        TransactionExchangeFilter.class.getName(), TransactionExchangeFilter::captureTransaction);
+    SubscriberBinding.installHooks();
   }
 
   private static final ExchangeFilterFunction RESPONSE_OBSERVER =
@@ -36,9 +30,6 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
 
   private final ParticipantHosts hosts;
   private final Supplier<WebClientRedirects> redirects;
-
-  private record SubscriberBinding(
-      Supplier<TransactionContext.Scope> binding, boolean hasTransaction) {}
 
   /** Creates a filter that sends the transaction to {@code quorate.participant-hosts}. */
   public TransactionExchangeFilter() {
@@ -97,18 +88,42 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
   public Mono<ClientResponse> filter(ClientRequest request, ExchangeFunction next) {
     return Mono.deferContextual(
         view -> {
-          RemoteCall call =
-              view.<SubscriberBinding>getOrEmpty(SubscriberBinding.class)
-                  .map(subscriber -> beginCall(subscriber, request))
-                  .orElse(null);
-          return call == null ? next.exchange(request) : exchangeInTransaction(request, next, call);
+          SubscriberBinding subscriber = SubscriberBinding.resolveBinding(view);
+          RemoteCall call = beginCall(subscriber, request);
+          if (call == null) {
+            return next.exchange(addHeaderPolicy(request));
+          }
+          Future<?> future = subscriber.future();
+          if (future != null) {
+            call.setFuture(future);
+          }
+          return exchangeInTransaction(request, next, call);
         });
   }
 
   private @Nullable RemoteCall beginCall(SubscriberBinding subscriber, ClientRequest request) {
     try (TransactionContext.Scope ignored = subscriber.binding().get()) {
-      return hosts.beginCall(TransactionContext.getCurrent(), request.url().getRawAuthority());
+      return hosts.beginCall(
+          TransactionContext.getCurrent(), ParticipantHosts.getAuthority(request.url()));
     }
+  }
+
+  /** The innermost filter applies it, because an application's filter may add headers. */
+  private ClientRequest addHeaderPolicy(ClientRequest request) {
+    return ClientRequest.from(request)
+        .attribute(
+            TransactionHeaders.class.getName(),
+            new TransactionHeaders(hosts, ParticipantHosts.getAuthority(request.url())))
+        .build();
+  }
+
+  private static ClientRequest removeForwardedHeaders(ClientRequest request) {
+    return request.attributes().get(TransactionHeaders.class.getName())
+                instanceof TransactionHeaders policy
+            && policy.requiresRemoval(
+                request.headers().getFirst(TransactionContext.TRANSACTION_ID_HEADER))
+        ? ClientRequest.from(request).headers(ForwardedHeaders::removeHeaders).build()
+        : request;
   }
 
   private Mono<ClientResponse> exchangeInTransaction(
@@ -119,6 +134,7 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
             response ->
                 call.recordHttpResponse(
                     response.statusCode().value(), response.headers().asHttpHeaders()::getFirst))
+        .map(response -> DecodedResponses.observeResponse(response, call))
         .doOnTerminate(call::close)
         .doOnCancel(call::close);
   }
@@ -149,7 +165,8 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
             Mono.fromDirect(
                 subscriber -> {
                   try (TransactionContext.Scope ignored = bindWithoutTransaction(view)) {
-                    Mono.defer(() -> next.exchange(request)).subscribe(subscriber);
+                    Mono.defer(() -> next.exchange(removeForwardedHeaders(request)))
+                        .subscribe(subscriber);
                   }
                 }));
   }
@@ -172,25 +189,5 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
             response ->
                 call.observeHttpResponse(
                     response.statusCode().value(), response.headers().asHttpHeaders()::getFirst));
-  }
-
-  /** An inner subscription keeps its chain's transaction, whichever thread makes it. */
-  private static Publisher<Object> captureTransaction(Publisher<Object> publisher) {
-    SubscriberBinding subscriber =
-        new SubscriberBinding(
-            TransactionContext.captureBinding(), TransactionContext.getCurrent() != null);
-    if (publisher instanceof Mono<Object> mono) {
-      return mono.contextWrite(context -> putIfAbsent(context, subscriber));
-    }
-    if (publisher instanceof Flux<Object> flux) {
-      return flux.contextWrite(context -> putIfAbsent(context, subscriber));
-    }
-    return publisher;
-  }
-
-  private static Context putIfAbsent(Context context, SubscriberBinding subscriber) {
-    return context.hasKey(SubscriberBinding.class)
-        ? context
-        : context.put(SubscriberBinding.class, subscriber);
   }
 }

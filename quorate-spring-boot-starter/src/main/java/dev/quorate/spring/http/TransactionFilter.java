@@ -106,8 +106,15 @@ final class TransactionFilter extends HttpFilter {
     try {
       if (request.getDispatcherType() == DispatcherType.REQUEST) {
         InitiatorResponse initiatorResponse = new InitiatorResponse(response);
+        InitiatorRequest initiatorRequest = new InitiatorRequest(request, initiatorResponse);
         try (RequestDispatch ignored = RequestDispatch.beginDispatch()) {
-          chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
+          chain.doFilter(initiatorRequest, initiatorResponse);
+        } catch (IOException | ServletException | RuntimeException failure) {
+          initiatorResponse.endRequest(/* isSuccess= */ false);
+          throw failure;
+        }
+        if (!initiatorRequest.hasStartedAsync()) {
+          initiatorResponse.endRequest(/* isSuccess= */ true);
         }
       } else {
         chain.doFilter(request, response);
@@ -163,6 +170,10 @@ final class TransactionFilter extends HttpFilter {
       return;
     }
     if (!deferred.isAsynchronous()) {
+      // A task may have caused an asynchronous dispatch, before its own future completes.
+      if (request.getDispatcherType() == DispatcherType.REQUEST) {
+        deferred.getCall().recordReturn();
+      }
       deferred.sendResponse();
     }
   }

@@ -4,6 +4,8 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
+import dev.quorate.spring.internal.remote.TransactionHeaders;
+import io.micrometer.observation.ObservationRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,9 +58,20 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     return new BuilderProxies<>(
             RestClient.Builder.class,
             RestClient.class,
-            target -> target.requestInterceptors(this::insertFirst),
+            // The argument of apply is Spring's builder, even if target is a proxy.
+            target ->
+                target
+                    .requestInterceptors(this::insertFirst)
+                    .apply(TransactionRequestInterceptor::observeFailures),
             StreamingRequestFactory::installInClient)
         .wrapBuilder(builder);
+  }
+
+  private static void observeFailures(RestClient.Builder builder) {
+    if (TransportMembers.findOptionalField(builder, "observationRegistry")
+        instanceof ObservationRegistry registry) {
+      builder.observationRegistry(RestFailures.observeRegistry(registry));
+    }
   }
 
   void enlistTemplate(RestTemplate template) {
@@ -66,6 +79,8 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     insertFirst(interceptors);
     template.setInterceptors(interceptors);
     StreamingRequestFactory.installInTemplate(template);
+    template.setObservationRegistry(
+        RestFailures.observeRegistry(template.getObservationRegistry()));
     template.getClientHttpRequestInitializers().add(request -> verifyTemplate(template, request));
   }
 
@@ -83,7 +98,7 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     TransactionContext context = TransactionContext.getCurrent();
     if (context == null) {
       checkCallWithoutTransaction(request.getURI());
-    } else if (hosts.isParticipant(context, request.getURI().getRawAuthority())) {
+    } else if (hosts.isParticipant(context, ParticipantHosts.getAuthority(request.getURI()))) {
       context.markRollbackOnly("a call through a RestTemplate without propagation");
       throw new IllegalTransactionStateException(
           "setInterceptors has removed the TransactionRequestInterceptor of this RestTemplate. Call TransactionRequestInterceptor.addTo afterwards");
@@ -98,8 +113,13 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     }
     HttpRequest outerRequest = ACTIVE_REQUEST.get();
     try (RemoteCall call =
-        hosts.beginCall(TransactionContext.getCurrent(), request.getURI().getRawAuthority())) {
+        hosts.beginCall(
+            TransactionContext.getCurrent(), ParticipantHosts.getAuthority(request.getURI()))) {
       if (call == null) {
+        // The innermost interceptor applies it too, because the application's may add headers.
+        TransactionHeaders policy = createHeaderPolicy(request.getURI());
+        request.getAttributes().put(TransactionHeaders.class.getName(), policy);
+        ForwardedHeaders.applyPolicy(policy, request);
         return execution.execute(request, body);
       }
       RestRedirects.configureExecution(execution, call);
@@ -130,14 +150,19 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
         && active.getURI().equals(request.getURI());
   }
 
+  TransactionHeaders createHeaderPolicy(URI uri) {
+    return new TransactionHeaders(hosts, ParticipantHosts.getAuthority(uri));
+  }
+
   void checkCallWithoutTransaction(URI uri) {
-    hosts.checkCallWithoutTransaction(uri.getRawAuthority());
+    hosts.checkCallWithoutTransaction(ParticipantHosts.getAuthority(uri));
   }
 
   /** A call to a participant that is closed without a response marks its transaction. */
   void recordUnsentCall(HttpRequest request) {
     RemoteCall call =
-        hosts.beginCall(TransactionContext.getCurrent(), request.getURI().getRawAuthority());
+        hosts.beginCall(
+            TransactionContext.getCurrent(), ParticipantHosts.getAuthority(request.getURI()));
     if (call != null) {
       call.close();
     }
@@ -182,6 +207,10 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
   private static ClientHttpResponse observeResponse(
       HttpRequest request, byte[] body, ClientHttpRequestExecution execution) throws IOException {
     if (!(request.getAttributes().get(RemoteCall.class.getName()) instanceof RemoteCall call)) {
+      if (request.getAttributes().get(TransactionHeaders.class.getName())
+          instanceof TransactionHeaders policy) {
+        ForwardedHeaders.applyPolicy(policy, request);
+      }
       return execution.execute(request, body);
     }
     call.beginAttempt();

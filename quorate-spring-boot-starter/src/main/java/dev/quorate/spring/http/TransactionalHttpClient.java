@@ -3,6 +3,7 @@ package dev.quorate.spring.http;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
+import dev.quorate.spring.internal.remote.TransactionHeaders;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.Authenticator;
@@ -55,7 +56,8 @@ public final class TransactionalHttpClient extends HttpClient {
       throws IOException, InterruptedException {
     try (RemoteCall call = beginCall(request)) {
       if (call == null) {
-        return selectClient(request).send(request, handler);
+        HttpRequest checked = removeForwardedHeaders(request);
+        return selectClient(checked).send(checked, handler);
       }
       HttpResponse<T> response =
           JdkRedirects.getNonRedirectingClient(delegate)
@@ -74,16 +76,18 @@ public final class TransactionalHttpClient extends HttpClient {
   public <T> CompletableFuture<HttpResponse<T>> sendAsync(
       HttpRequest request, BodyHandler<T> handler, @Nullable PushPromiseHandler<T> pushHandler) {
     RemoteCall call = beginCall(request);
-    return call == null
-        ? selectClient(request).sendAsync(request, handler, pushHandler)
-        : call.sendAsync(
-            () ->
-                JdkRedirects.getNonRedirectingClient(delegate)
-                    .sendAsync(
-                        addHeader(request, call),
-                        ObservedBodies.observeHandler(handler, call),
-                        pushHandler),
-            response -> recordResponse(call, response));
+    if (call == null) {
+      HttpRequest checked = removeForwardedHeaders(request);
+      return selectClient(checked).sendAsync(checked, handler, pushHandler);
+    }
+    return call.sendAsync(
+        () ->
+            JdkRedirects.getNonRedirectingClient(delegate)
+                .sendAsync(
+                    addHeader(request, call),
+                    ObservedBodies.observeHandler(handler, call),
+                    pushHandler),
+        response -> recordResponse(call, response));
   }
 
   @Override
@@ -165,10 +169,26 @@ public final class TransactionalHttpClient extends HttpClient {
   }
 
   private @Nullable RemoteCall beginCall(HttpRequest request) {
-    return request.headers().allValues(TransactionContext.TRANSACTION_ID_HEADER).stream()
-            .anyMatch(RemoteCall::isOpenCall)
+    return isCallOfOuterLayer(request)
         ? null
-        : hosts.beginCall(TransactionContext.getCurrent(), request.uri().getRawAuthority());
+        : hosts.beginCall(
+            TransactionContext.getCurrent(), ParticipantHosts.getAuthority(request.uri()));
+  }
+
+  private static boolean isCallOfOuterLayer(HttpRequest request) {
+    return request.headers().allValues(TransactionContext.TRANSACTION_ID_HEADER).stream()
+        .anyMatch(RemoteCall::isOpenCall);
+  }
+
+  private HttpRequest removeForwardedHeaders(HttpRequest request) {
+    String headerValue =
+        request.headers().firstValue(TransactionContext.TRANSACTION_ID_HEADER).orElse(null);
+    return !isCallOfOuterLayer(request)
+            && new TransactionHeaders(hosts, ParticipantHosts.getAuthority(request.uri()))
+                .requiresRemoval(headerValue)
+        ? HttpRequest.newBuilder(request, (name, value) -> !TransactionHeaders.isHeaderName(name))
+            .build()
+        : request;
   }
 
   private static HttpRequest addHeader(HttpRequest request, RemoteCall call) {

@@ -100,7 +100,9 @@ final class UploadRequest extends HttpRequestWrapper
     }
     ClientHttpResponse response;
     try {
-      response = executeRequest(createStreamingRequest(), 0);
+      ClientHttpRequest request = createStreamingRequest();
+      response = executeRequest(request, 0);
+      getAttributes().putAll(request.getAttributes()); // For RestFailures.
     } catch (IOException | RuntimeException failure) {
       content.discardBytes();
       throw failure;

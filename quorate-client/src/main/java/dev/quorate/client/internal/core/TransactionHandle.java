@@ -9,7 +9,9 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.IndependentWork;
 import dev.quorate.client.internal.participant.OpenBranches;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -81,10 +83,18 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public void commit() {
+    recordReturn();
     deliverBlockingResult(this::validateAndAwaitCommit);
+    IndependentWork.recordStart();
+  }
+
+  private void recordReturn() {
+    PendingWork.endCallingWork(context);
+    PendingWork.recordReturn(context);
   }
 
   private void validateAndAwaitCommit() {
+    PendingWork.waitUntilFinished(context);
     Exception cause = null;
     try {
       context.validateReads();
@@ -106,11 +116,15 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public CompletableFuture<Void> commitAsync() {
+    recordReturn();
+    IndependentWork.recordStart();
     return deliverResult(context.trackCommit(validateAndRequestCommit()));
   }
 
   /** Like {@link #commitAsync}, for a transaction that gets its id from {@code begin}. */
   CompletableFuture<Void> commitAfterBegin(CompletableFuture<?> begin) {
+    recordReturn();
+    IndependentWork.recordStart();
     return deliverResult(
         context.trackCommit(
             dispatcher.trackDelayedCommit(
@@ -118,7 +132,9 @@ final class TransactionHandle implements GlobalTransaction {
   }
 
   private CompletableFuture<Void> validateAndRequestCommit() {
-    if (!context.hasPendingReads() && !OpenBranches.hasBranches(context)) {
+    if (!context.hasPendingReads()
+        && !OpenBranches.hasBranches(context)
+        && !PendingWork.hasWork(context)) {
       return requestCommit();
     }
     endPhaseOne();

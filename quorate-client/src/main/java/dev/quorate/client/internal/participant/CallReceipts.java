@@ -52,6 +52,14 @@ public final class CallReceipts {
     return context.getAttachment(CallReceipts.class, () -> new CallReceipts(0));
   }
 
+  /**
+   * Returns whether the callee that has sent {@code receipt}, or one of its callees, has written.
+   */
+  public static boolean reportsBranches(@Nullable String receipt) {
+    // The count follows the call's id, and has no leading zero.
+    return receipt != null && !receipt.startsWith("0", receipt.indexOf('-') + 1);
+  }
+
   public void markInitiator() {
     isInitiator = true;
   }

@@ -71,14 +71,10 @@ public final class HeaderVerification {
 
   /**
    * Precedes work that commits by itself, and so sends no signed request. Applies {@link
-   * #verifyHeader} to the calling thread's context and to those that it has suspended.
+   * #verifyHeader} to each context of {@link TransactionContext#listUnverified}.
    */
   public static void verifyBoundHeaders() {
-    TransactionContext current = TransactionContext.getCurrent();
-    if (current != null) {
-      verifyHeader(current);
-    }
-    TransactionContext.listSuspended().forEach(HeaderVerification::verifyHeader);
+    TransactionContext.listUnverified().forEach(HeaderVerification::verifyHeader);
   }
 
   private static HeaderVerification forContext(TransactionContext context) {

@@ -6,6 +6,7 @@ import dev.quorate.client.internal.participant.IndependentWork;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,22 @@ public final class RequestAdmission implements AutoCloseable {
     @Nullable Object runTransaction() throws Throwable;
   }
 
+  /** The admission of one transaction. */
+  @FunctionalInterface
+  public interface Permit {
+    Permit UNCOUNTED = (isSuccess, failure) -> {};
+
+    /** Any thread may call it, and only the first call counts. */
+    void releasePermit(boolean isSuccess, @Nullable Throwable failure);
+  }
+
   private final ServiceAdmission service;
   private final int busyThreadCount;
   private final IndependentWork independentWork = IndependentWork.beginTracking();
   private int transactionCount;
   private boolean isAdmitted;
-  private boolean hasOverloadFailure;
+  private volatile boolean hasOverloadFailure;
+  private Permit firstPermit = Permit.UNCOUNTED;
 
   private RequestAdmission(ServiceAdmission service, int busyThreadCount) {
     this.service = service;
@@ -49,8 +60,21 @@ public final class RequestAdmission implements AutoCloseable {
    *     overloaded
    */
   public static @Nullable Object runIfAdmitted(TransactionBody body) throws Throwable {
+    Permit permit = acquirePermit();
+    try {
+      Object result = body.runTransaction();
+      permit.releasePermit(/* isSuccess= */ true, null);
+      return result;
+    } catch (Throwable failure) {
+      permit.releasePermit(/* isSuccess= */ false, failure);
+      throw failure;
+    }
+  }
+
+  /** Like {@link #runIfAdmitted}, for a transaction that ends in another method. */
+  public static Permit acquirePermit() {
     RequestAdmission request = CURRENT.get();
-    return request == null ? body.runTransaction() : request.runTransaction(body);
+    return request == null ? Permit.UNCOUNTED : request.admitTransaction();
   }
 
   /**
@@ -68,14 +92,15 @@ public final class RequestAdmission implements AutoCloseable {
 
   @Override
   public void close() {
+    firstPermit.releasePermit(/* isSuccess= */ false, null);
     independentWork.close();
     CURRENT.remove();
   }
 
-  private @Nullable Object runTransaction(TransactionBody body) throws Throwable {
+  private Permit admitTransaction() {
     if (isAdmitted || independentWork.hasStarted()) {
       transactionCount++;
-      return body.runTransaction();
+      return Permit.UNCOUNTED;
     }
     if (!service.tryStartTransaction(busyThreadCount)) {
       hasOverloadFailure = true;
@@ -86,17 +111,15 @@ public final class RequestAdmission implements AutoCloseable {
     hasOverloadFailure = false;
     transactionCount++;
     long startNanos = service.getTimeNanos();
-    boolean isSuccess = false;
-    try {
-      Object result = body.runTransaction();
-      isSuccess = true;
-      return result;
-    } catch (Throwable failure) {
-      hasOverloadFailure = isOverload(failure);
-      throw failure;
-    } finally {
-      service.recordEnd(service.getTimeNanos() - startNanos, isSuccess);
-    }
+    AtomicBoolean isReleased = new AtomicBoolean();
+    firstPermit =
+        (isSuccess, failure) -> {
+          if (isReleased.compareAndSet(false, true)) {
+            hasOverloadFailure = failure != null && isOverload(failure);
+            service.recordEnd(service.getTimeNanos() - startNanos, isSuccess);
+          }
+        };
+    return firstPermit;
   }
 
   /** An overload can also be the cause of an unknown outcome. */

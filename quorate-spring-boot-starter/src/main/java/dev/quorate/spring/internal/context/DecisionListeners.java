@@ -42,20 +42,6 @@ public final class DecisionListeners {
     return initiators;
   }
 
-  /**
-   * Adds {@code listener} to all undecided initiators of the calling thread, or returns false if
-   * there is none. The listener runs after the last decision, and gets true only if each is a
-   * confirmed commit.
-   */
-  public static boolean tryAddListener(Consumer<Boolean> listener) {
-    List<DecisionListeners> initiators = listUndecided();
-    if (initiators.isEmpty()) {
-      return false;
-    }
-    var unused = combineDecisions(initiators).thenAccept(listener);
-    return true;
-  }
-
   /** The result gets true if each of {@code initiators} has a confirmed commit. */
   public static CompletableFuture<Boolean> combineDecisions(
       Collection<DecisionListeners> initiators) {

@@ -125,7 +125,7 @@ public final class TransactionOutcome {
             .queryOutcomeAsync(context.getTransactionId())
             .exceptionally(failure -> isClientClosed(failure) ? Outcome.EXPIRED : Outcome.UNDECIDED)
             .thenAcceptAsync(
-                known -> completeOrSchedulePoll(known, nextDelayMs), PendingWork.WAIT_EXECUTOR);
+                known -> completeOrSchedulePoll(known, nextDelayMs), WaitThreads.EXECUTOR);
   }
 
   private static boolean isClientClosed(Throwable failure) {

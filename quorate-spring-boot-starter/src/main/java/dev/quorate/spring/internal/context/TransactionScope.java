@@ -1,6 +1,7 @@
 package dev.quorate.spring.internal.context;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.BoundTask;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.MDC;
@@ -15,9 +16,9 @@ public final class TransactionScope implements AutoCloseable {
 
   private final @Nullable TransactionContext outerContext = LOGGED_CONTEXT.get();
   private final @Nullable String outerId = MDC.get(LOGGING_KEY);
-  private final TransactionContext.Scope binding;
+  private final TransactionContext.@Nullable Scope binding;
 
-  private TransactionScope(TransactionContext.Scope binding) {
+  private TransactionScope(TransactionContext.@Nullable Scope binding) {
     this.binding = binding;
     setLoggedContext(TransactionContext.getCurrent(), null);
   }
@@ -54,6 +55,17 @@ public final class TransactionScope implements AutoCloseable {
     return new TransactionScope(binding.get());
   }
 
+  /** Runs {@code action} as {@code task}, with its transaction in the logging context. */
+  public static <T extends @Nullable Object, E extends Throwable> T callTask(
+      BoundTask task, TransactionContext.LocalCallable<T, E> action) throws E {
+    return task.<T, E>callBound(
+        () -> {
+          try (TransactionScope ignored = new TransactionScope(null)) {
+            return action.call();
+          }
+        });
+  }
+
   /** Like {@link TransactionContext#suspendTransaction}, so it permits local writes. */
   public static TransactionScope suspendContext() {
     return new TransactionScope(TransactionContext.suspendTransaction());
@@ -61,7 +73,9 @@ public final class TransactionScope implements AutoCloseable {
 
   @Override
   public void close() {
-    binding.close();
+    if (binding != null) {
+      binding.close();
+    }
     setLoggedContext(outerContext, outerId);
   }
 

@@ -2,23 +2,21 @@ package dev.quorate.spring.internal.hibernate;
 
 import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.hibernate.Hibernate;
 import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
-import org.hibernate.collection.spi.PersistentCollection;
+import org.hibernate.engine.spi.CascadeStyles;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.persister.entity.EntityPersister;
 import org.hibernate.type.CollectionType;
+import org.hibernate.type.ComponentType;
 import org.hibernate.type.Type;
 import org.jspecify.annotations.Nullable;
-import org.springframework.util.ObjectUtils;
 
 /** Dirty checks that also work after their session has closed. */
 public final class ManagedEntities {
@@ -48,6 +46,7 @@ public final class ManagedEntities {
   static BooleanSupplier createCheckOfLaterChanges(Object entity, SessionImplementor session) {
     EntityPersister persister = session.getEntityPersister(null, entity);
     List<BooleanSupplier> checks = new ArrayList<>();
+    AttributeValues values = new AttributeValues(session.getFactory());
     Type[] types = persister.getPropertyTypes();
     for (int index = 0; index < types.length; index++) {
       int propertyIndex = index;
@@ -55,41 +54,36 @@ public final class ManagedEntities {
       if (!Hibernate.isPropertyInitialized(entity, persister.getPropertyNames()[index])) {
         continue;
       }
-      if (type instanceof CollectionType) {
-        Object saved = copyElements(persister.getValue(entity, index));
-        checks.add(() -> !saved.equals(copyElements(persister.getValue(entity, propertyIndex))));
-      } else if (persister.getPropertyUpdateability()[index]) {
-        Object saved = type.deepCopy(persister.getValue(entity, index), session.getFactory());
-        checks.add(() -> !type.isSame(saved, persister.getValue(entity, propertyIndex)));
+      if (isSaved(persister, index)) {
+        Predicate<@Nullable Object> isUnchanged =
+            values.createMatcher(type, persister.getValue(entity, index));
+        checks.add(() -> !isUnchanged.test(persister.getValue(entity, propertyIndex)));
       }
     }
     return () -> checks.stream().anyMatch(BooleanSupplier::getAsBoolean);
   }
 
-  private static Object copyElements(@Nullable Object collection) {
-    if (collection == null || !Hibernate.isInitialized(collection)) {
-      return List.of();
-    } else if (collection instanceof Map<?, ?> map) {
-      return new HashMap<>(map);
-    }
-    return Arrays.asList(
-        collection instanceof Collection<?> elements
-            ? elements.toArray()
-            : ObjectUtils.toObjectArray(collection).clone());
+  /** Returns whether a flush saves a change of the attribute, if only through a cascade. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isSaved(EntityPersister persister, int index) {
+    Type type = persister.getPropertyTypes()[index];
+    return type instanceof CollectionType
+        || type instanceof ComponentType
+        || persister.getPropertyUpdateability()[index]
+        || persister.getPropertyCascadeStyles()[index] != CascadeStyles.NONE;
   }
 
   @SuppressWarnings("ReferenceEquality")
   private static boolean isDirty(Object entity, Object[] savedState, EntityPersister persister) {
+    AttributeValues values = new AttributeValues(persister.getFactory());
     for (int index = 0; index < savedState.length; index++) {
       Object saved = savedState[index];
       Type type = persister.getPropertyTypes()[index];
-      boolean isWritable =
-          type instanceof CollectionType || persister.getPropertyUpdateability()[index];
-      if (saved == LazyPropertyInitializer.UNFETCHED_PROPERTY || !isWritable) {
+      if (saved == LazyPropertyInitializer.UNFETCHED_PROPERTY || !isSaved(persister, index)) {
         continue;
       }
       Object current = persister.getValue(entity, index);
-      if ((current instanceof PersistentCollection<?> collection && collection.isDirty())
+      if (values.hasDirtyCollection(type, current)
           || (current != saved && !type.isSame(saved, current))) {
         return true;
       }

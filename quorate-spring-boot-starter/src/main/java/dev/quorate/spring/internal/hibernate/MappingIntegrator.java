@@ -27,6 +27,7 @@ public final class MappingIntegrator implements Integrator {
         .appendListener(new MergeObserver());
     WrappedDatabases databases = findDatabases(factory);
     if (!databases.isEmpty()) {
+      WriteVerifier.registerListeners(factory.getEventEngine().getListenerRegistry());
       VersionColumns.declareColumns(metadata, databases);
       SecondLevelCache.disableForUndoableTables(metadata, databases);
       factory.addObserver(

@@ -2,8 +2,8 @@ package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.HeaderVerification;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.spring.internal.context.Invocation;
-import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.events.CallbackPolicy;
 import dev.quorate.spring.internal.events.SeparateEvents;
@@ -49,7 +49,10 @@ final class EnclosedTransaction {
       resumeGlobalTransaction();
       throw failure;
     }
-    work = isIndependent ? null : PendingWork.beginWork(context);
+    if (!isIndependent) {
+      work = PendingWork.beginWork(context);
+      work.assignCallingThread();
+    }
   }
 
   void commit(DefaultTransactionStatus status, Invocation original, CallbackPolicy policy)

@@ -9,6 +9,7 @@ import static org.springframework.transaction.support.TransactionSynchronization
 import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.spring.internal.context.CallbackTasks;
 import dev.quorate.spring.internal.context.TransactionOutcome;
@@ -97,7 +98,14 @@ public final class OutcomeCallbacks implements SmartLifecycle, AutoCloseable {
       // The context has no branch, and a forged header may name another caller's transaction.
       Registration refused = new Registration();
       refused.callbacks.add(callback);
-      executor.execute(() -> runCallbacks(context.toString(), refused, STATUS_ROLLED_BACK));
+      executor.execute(
+          () -> {
+            // The callbacks suspend it. An unverified header then still refuses their writes.
+            try (TransactionContext.Scope ignored =
+                HeaderVerification.isUnverified(context) ? context.bind() : null) {
+              runCallbacks(context.toString(), refused, STATUS_ROLLED_BACK);
+            }
+          });
       return;
     }
     registrations.compute(

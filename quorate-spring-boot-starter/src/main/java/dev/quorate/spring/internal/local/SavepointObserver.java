@@ -3,8 +3,8 @@ package dev.quorate.spring.internal.local;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.OpenBranches;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.spring.LocalSynchronization;
-import dev.quorate.spring.internal.context.PendingWork;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 

@@ -6,11 +6,12 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.client.internal.participant.OpenBranches;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.spring.internal.context.ParticipantFailures;
-import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionOutcome;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
+import dev.quorate.spring.internal.context.WaitThreads;
 import java.net.HttpURLConnection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,8 +89,24 @@ public final class IncomingCall {
     return PendingWork.beginWork(context);
   }
 
+  /** If there is work, another thread waits for it, because the calling thread may perform it. */
   public void runAfterPendingWork(Runnable action) {
-    PendingWork.runWhenFinished(context, action);
+    if (!PendingWork.hasWork(context)) {
+      action.run();
+      return;
+    }
+    WaitThreads.EXECUTOR.execute(
+        () -> {
+          PendingWork.waitUntilFinished(context);
+          action.run();
+        });
+  }
+
+  /**
+   * Notes that the handler has returned with its response; see {@link PendingWork#recordReturn}.
+   */
+  public void recordReturn() {
+    PendingWork.recordReturn(context);
   }
 
   /** Waits for the work of the request, and then verifies that it has lost no change. */

@@ -1,6 +1,7 @@
 package dev.quorate.spring.internal.remote;
 
 import dev.quorate.client.TransactionContext;
+import java.net.URI;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -103,6 +104,42 @@ public record ParticipantHosts(
       throw new IllegalTransactionStateException(
           "Transaction %s calls %s, which is in neither quorate.participant-hosts nor quorate.external-hosts"
               .formatted(context, address));
+    }
+    return participantLength > externalLength;
+  }
+
+  /** Returns the host and the port of {@code url}, which may be the default of its scheme. */
+  public static @Nullable String getAuthority(URI url) {
+    String authority = url.getRawAuthority();
+    if (authority == null
+        || authority.lastIndexOf(':')
+            > Math.max(authority.lastIndexOf(']'), authority.lastIndexOf('@'))) {
+      return authority;
+    }
+    String scheme = String.valueOf(url.getScheme()).toLowerCase(Locale.ROOT);
+    return switch (scheme) {
+      case "http" -> authority + ":80";
+      case "https" -> authority + ":443";
+      default -> authority;
+    };
+  }
+
+  /**
+   * Returns whether {@code authority} may get a transaction header that this client has not added.
+   *
+   * @throws IllegalTransactionStateException if no pattern matches, because a participant without
+   *     the header would commit by itself
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean acceptsHeader(@Nullable String authority) {
+    ParticipantHosts hosts = this == OF_CONTEXT ? mergeApplicationHosts() : this;
+    String address = getAddress(authority);
+    int participantLength = findLongestMatch(hosts.participantPatterns, address);
+    int externalLength = findLongestMatch(hosts.externalPatterns, address);
+    if (participantLength == 0 && externalLength == 0) {
+      throw new IllegalTransactionStateException(
+          "A request to %s has the header %s, which is a credential. Remove the header, or list the host in quorate.participant-hosts or quorate.external-hosts"
+              .formatted(address, TransactionContext.TRANSACTION_ID_HEADER));
     }
     return participantLength > externalLength;
   }

@@ -2,14 +2,17 @@ package dev.quorate.spring.internal.remote;
 
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.PendingWork;
+import dev.quorate.spring.internal.context.ObservedFuture;
 import dev.quorate.spring.internal.context.TransactionScope;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -26,7 +29,7 @@ public final class RemoteCall implements AutoCloseable {
 
   public static final String REQUEST_PATH_HEADER = "Quorate-Request-Path";
 
-  private static final Set<String> OPEN_HEADER_VALUES = ConcurrentHashMap.newKeySet();
+  private static final Map<String, RemoteCall> OPEN_CALLS = new ConcurrentHashMap<>();
 
   /** The requests of Spring's test support reach no network. */
   private static final String[] MOCK_TRANSPORT_PATTERNS = {
@@ -44,6 +47,7 @@ public final class RemoteCall implements AutoCloseable {
   private final String headerValue;
   private final AtomicBoolean isHttpCall = new AtomicBoolean();
   private volatile @Nullable Runnable clientErrorRecorder;
+  private volatile boolean hasClientErrorStatus;
 
   public RemoteCall(TransactionContext context) {
     this(context, List.of());
@@ -60,7 +64,13 @@ public final class RemoteCall implements AutoCloseable {
 
   /** Returns whether a client in an outer layer has begun a call with {@code headerValue}. */
   public static boolean isOpenCall(String headerValue) {
-    return OPEN_HEADER_VALUES.contains(headerValue);
+    TransactionContext current = TransactionContext.getCurrent();
+    RemoteCall call = OPEN_CALLS.get(headerValue);
+    // The handler of a call to this process has another context, and may forward the header.
+    return call != null
+        && (current == null
+            || current.equals(call.context)
+            || !current.hasSameTransaction(call.context));
   }
 
   static boolean isServerError(int httpStatus) {
@@ -97,7 +107,7 @@ public final class RemoteCall implements AutoCloseable {
 
   public void addHttpHeaders(String method, URI url, BiConsumer<String, String> headerSetter) {
     if (isHttpCall.compareAndSet(false, true)) {
-      OPEN_HEADER_VALUES.add(headerValue);
+      OPEN_CALLS.put(headerValue, this);
     }
     String asciiUrl = url.toASCIIString();
     String path = (asciiUrl.equals(url.toString()) ? url : URI.create(asciiUrl)).getRawPath();
@@ -110,6 +120,30 @@ public final class RemoteCall implements AutoCloseable {
   public void recordBodyFailure() {
     context.markRollbackOnly(
         "the response body of a call to a participant failed or was cancelled");
+  }
+
+  /**
+   * Notes that the caller gets an exception instead of the result, as when the body cannot be
+   * decoded. Only the exception for a 4xx status tells the caller what the participant has
+   * answered.
+   */
+  public void recordCallerFailure() {
+    if (!hasClientErrorStatus) {
+      context.markRollbackOnly("a call to a participant ended with an exception for its caller");
+    }
+  }
+
+  /** Notes the {@code future} from which the caller gets the result. */
+  public void setFuture(Future<?> future) {
+    work.setFuture(future);
+  }
+
+  /** Returns the future to give the caller instead of {@code result}. */
+  public <T> CompletableFuture<T> observeResult(CompletableFuture<T> result) {
+    // A call that times out rolls back whether or not its receipt reports a write.
+    ObservedFuture<T> observed = ObservedFuture.observeFuture(result, work::recordWrite);
+    setFuture(observed);
+    return observed;
   }
 
   /** {@code headers} returns the first value of a response header, or null. */
@@ -148,7 +182,11 @@ public final class RemoteCall implements AutoCloseable {
               ? "a call to a participant failed with HTTP status " + httpStatus
               : "a participant reported a failure");
     }
+    hasClientErrorStatus = httpStatus >= MIN_CLIENT_ERROR_STATUS && !isServerError(httpStatus);
     call.recordReceipt(receipt);
+    if (CallReceipts.reportsBranches(receipt)) {
+      work.recordWrite();
+    }
     endCall();
   }
 
@@ -164,9 +202,8 @@ public final class RemoteCall implements AutoCloseable {
     }
     CompletableFuture<T> result =
         response.thenApply(recorder).whenComplete((value, failure) -> close());
-    // The caller can fail the result itself, through cancel or orTimeout.
-    var unused = result.whenComplete((value, failure) -> close());
-    return result;
+    var unused = result.whenComplete((value, failure) -> close()); // For a cancellation.
+    return observeResult(result);
   }
 
   /** Ends the call. Without a response it is a failure. */
@@ -181,7 +218,7 @@ public final class RemoteCall implements AutoCloseable {
   }
 
   private void endCall() {
-    OPEN_HEADER_VALUES.remove(headerValue);
+    OPEN_CALLS.remove(headerValue);
     work.endWork();
   }
 }

@@ -40,6 +40,7 @@ public final class AnnotationValidator implements BeanPostProcessor {
     if (bean instanceof TransactionDefinition template && RequiresNew.appliesTo(template)) {
       requireSetting("Bean '" + beanName + "'");
     } else if (bean instanceof Advised proxy) {
+      AdviceOrder.encloseLocalTransactions(proxy);
       checkRetryOrder(proxy, beanName);
       for (Advisor advisor : proxy.getAdvisors()) {
         if (advisor.getAdvice() instanceof TransactionInterceptor interceptor) {
@@ -56,7 +57,7 @@ public final class AnnotationValidator implements BeanPostProcessor {
         .dropWhile(advisor -> !(advisor instanceof GlobalTransactionAdvisor))
         .anyMatch(AnnotationValidator::isRetry)) {
       throw new IllegalStateException(
-          "Bean '%s' would retry inside its global transaction. Give the retry advice an order below %d"
+          "Bean '%s' would retry inside its global transaction. Give the retry advice an order below %d, and below that of @EnableTransactionManagement"
               .formatted(beanName, GlobalTransactionAdvisor.ORDER));
     }
   }

@@ -49,8 +49,14 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
     TransactionContext current = TransactionContext.getCurrent();
 
     return switch (annotation.propagation()) {
-      case REQUIRED ->
-          current == null ? runInNew(call, annotation, key) : runInCurrent(call, current);
+      case REQUIRED -> {
+        if (CommonPoolTasks.isInUnscopedTask()) {
+          throw MethodResults.createRefusal(
+              call,
+              "runs in a task of the common pool, which has lost any transaction of its submitter. Submit it to an executor bean, or through TransactionContext.wrapExecutor. If it belongs to no transaction, call it inside TransactionContext.runLocal");
+        }
+        yield current == null ? runInNew(call, annotation, key) : runInCurrent(call, current);
+      }
       case REQUIRES_NEW -> runInNew(call, annotation, key);
       case NOT_SUPPORTED -> runOutside(call);
       case MANDATORY -> {

@@ -14,9 +14,9 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.DeferredId;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.internal.context.DecisionListeners;
-import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionOutcome;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
@@ -59,7 +59,7 @@ public final class Initiator {
       Observations observations,
       ParticipantHosts hosts,
       Duration defaultTimeout) {
-    this.client = client;
+    this.client = ManagedClient.unwrapClient(client);
     this.callbacks = callbacks;
     this.observations = observations;
     this.hosts = hosts;
@@ -219,6 +219,7 @@ public final class Initiator {
       result = invokeMethod(call);
       if (!MethodResults.isFailedResult(call, result)) {
         MethodResults.refuseDeferredWork(call, result);
+        PendingWork.recordReturn(transaction.getContext());
         PendingWork.waitUntilFinished(transaction.getContext());
         UnmanagedEntities.forContext(transaction.getContext()).verifyInnerEntities();
         commit();
@@ -229,7 +230,11 @@ public final class Initiator {
     private @Nullable Object invokeMethod(ProxyMethodInvocation call) throws Throwable {
       try {
         return SynchronizationScope.runSeparately(
-            transaction.getContext(), callbacks, call::proceed);
+            transaction.getContext(),
+            callbacks,
+            () ->
+                ResultArguments.proceedWithSubstitutes(
+                    call, DecisionListeners.attachToInitiator(transaction.getContext())));
       } catch (Throwable failure) {
         transaction.getContext().markRollbackOnly(failure.getClass().getName());
         if (failure instanceof OutcomeUnknownException unknown

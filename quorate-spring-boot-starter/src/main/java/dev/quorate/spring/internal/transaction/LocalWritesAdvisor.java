@@ -39,6 +39,9 @@ public final class LocalWritesAdvisor extends StaticMethodMatcherPointcutAdvisor
   }
 
   private static @Nullable Object invokeInLocalScope(MethodInvocation call) throws Throwable {
+    if (CommonPoolTasks.isInUnscopedTask()) {
+      return call.proceed(); // Its queries need no scope, and its writes are refused.
+    }
     Object result = TransactionContext.<@Nullable Object, Throwable>callLocal(call::proceed);
     Class<?> type = call.getMethod().getReturnType();
     // A proxy would hide the other interfaces and the injected fields of anything but a lambda.

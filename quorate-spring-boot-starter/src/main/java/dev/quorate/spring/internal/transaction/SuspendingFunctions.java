@@ -2,9 +2,9 @@ package dev.quorate.spring.internal.transaction;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.spring.GlobalTransactional.Propagation;
 import dev.quorate.spring.internal.context.ParticipantFailures;
-import dev.quorate.spring.internal.context.PendingWork;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import reactor.core.publisher.Mono;

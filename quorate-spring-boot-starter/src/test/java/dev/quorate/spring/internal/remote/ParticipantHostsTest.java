@@ -3,6 +3,7 @@ package dev.quorate.spring.internal.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.TransactionContext;
+import java.net.URI;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -33,6 +34,15 @@ class ParticipantHostsTest {
   })
   void longestPatternApplies(String authority, boolean expectedResult) {
     assertThat(HOSTS.isParticipant(context, authority)).isEqualTo(expectedResult);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"http://wallet/, true", "http://user:secret@wallet/, true", "https://wallet/, false"})
+  void patternMatchesTheDefaultPort(URI url, boolean expectedResult) {
+    ParticipantHosts hosts = new ParticipantHosts(List.of("wallet:80"), List.of("*"));
+
+    assertThat(hosts.isParticipant(context, ParticipantHosts.getAuthority(url)))
+        .isEqualTo(expectedResult);
   }
 
   @Property(seed = "1", tries = 200)

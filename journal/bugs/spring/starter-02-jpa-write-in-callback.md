@@ -1,0 +1,11 @@
+# A JPA write in a future's callback followed another request
+
+**Found** by a model, testing the real system. 20 of 20 rows had the outcome of the transaction that completed the future.
+
+**Cause.** The stack was inspected when SQL was sent. The callback only added the entity to the completing thread's session.
+
+**Fix.** `WriteVerifier` verifies the scope at `persist`, `merge` and `remove`, also if the completing thread has a local scope. EclipseLink, and a change of an entity that the callback has loaded, remain open.
+
+**Test.** `SuspensionTest.callbackDoesNotWriteInTheSessionOfTheCompletingThread`
+
+**Cost.** One inspection of the stack for each of these calls, and none for their cascades.

@@ -1,0 +1,11 @@
+# An unverified header gave a local scope to tasks and rollback listeners
+
+**Found** by a model, testing the real system. 5 of 5 forged requests committed a row through each.
+
+**Cause.** The verification looked only at the contexts of the writing thread.
+
+**Fix.** A captured binding carries the unverified contexts of its source, and the callbacks of a refused call run under that call's context. The handler still starts before the verification, which saves a wait for each call.
+
+**Test.** `HeaderVerificationTest.forgedCallGivesOtherThreadsNoScope`
+
+**Cost.** None for a checkout.

@@ -1,0 +1,287 @@
+package dev.quorate.client.internal.participant;
+
+import dev.quorate.client.TransactionContext;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A task, handler callback, local transaction or remote call of a global transaction. The service's
+ * response or commit request waits for it, because a write that follows the decision is refused.
+ *
+ * <p>Work counts by what its caller saw. If it writes, and the caller gets a timeout or an
+ * exception instead of its result, or returns without waiting for its future, the transaction rolls
+ * back. Thread-safe. See journal/decisions/spring/lost-results.md.
+ */
+public final class PendingWork {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PendingWork.class);
+
+  /**
+   * A task may signal its caller, as through a latch, just before its future completes. It counts
+   * as awaited if it then ends within this time, and without a write.
+   */
+  private static final long END_GRACE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final String FAILURE_REASON =
+      "a task or call has written, and its caller got a timeout or an exception instead of its result";
+  private static final String UNAWAITED_REASON =
+      "a task or call has written, and its caller did not wait until its future was complete";
+
+  /** A future that knows whether its consumers have given up on it, or on one of its stages. */
+  public interface ObservedResult {
+    boolean isAbandoned();
+
+    /** Returns false if a consumer can wait without this object's knowledge, as through anyOf. */
+    boolean observesAllWaits();
+  }
+
+  /** The work of one context that nobody has waited for yet. */
+  private record Registry(Queue<PendingWork> queue, AtomicInteger begunCount) {}
+
+  /** The moment at which the caller went on without the result. */
+  private record Abandonment(long timeNanos, String reason) {}
+
+  private final CountDownLatch completion = new CountDownLatch(1);
+  private final TransactionContext context;
+
+  /** The task that has begun this work. It has the writes of this work too. */
+  private final @Nullable PendingWork parent;
+
+  private volatile @Nullable Thread runningThread;
+  private volatile @Nullable Future<?> future;
+  private volatile @Nullable Abandonment abandonment;
+  private volatile @Nullable String lossReason;
+  private volatile boolean hasWrites;
+
+  private PendingWork(TransactionContext context) {
+    this.context = context;
+    parent = context.findRunningTask();
+  }
+
+  public static PendingWork beginWork(TransactionContext context) {
+    PendingWork work = new PendingWork(context);
+    Registry registry =
+        context.getAttachment(
+            Registry.class, () -> new Registry(new ConcurrentLinkedQueue<>(), new AtomicInteger()));
+    registry.begunCount().incrementAndGet();
+    registry.queue().add(work);
+    return work;
+  }
+
+  /**
+   * Creates work whose caller blocks for it or reports its loss, so that no commit waits for it.
+   */
+  static PendingWork createBlockingWork(TransactionContext context) {
+    return new PendingWork(context);
+  }
+
+  /** Includes the work that has ended. */
+  public static int countBegunWork(TransactionContext context) {
+    Registry registry = context.findAttachment(Registry.class);
+    return registry == null ? 0 : registry.begunCount().get();
+  }
+
+  /** Returns false if {@link #waitUntilFinished} has nothing to do. */
+  public static boolean hasWork(TransactionContext context) {
+    Registry registry = context.findAttachment(Registry.class);
+    return registry != null && !registry.queue().isEmpty();
+  }
+
+  /**
+   * Precedes a commit or a receipt that a task of {@code context} may request. It ends the calling
+   * thread's own work, and the tasks that may be waiting for that thread.
+   */
+  public static void endCallingWork(TransactionContext context) {
+    Registry registry = context.findAttachment(Registry.class);
+    if (registry == null) {
+      return;
+    }
+    Set<Thread> threads = new HashSet<>();
+    threads.add(Thread.currentThread());
+    for (PendingWork task = context.findRunningTask(); task != null; task = task.parent) {
+      Thread thread = task.runningThread;
+      if (thread != null && !task.isEnded()) {
+        threads.add(thread);
+      }
+    }
+    for (PendingWork work : registry.queue()) {
+      if (!work.isEnded() && threads.contains(work.runningThread)) {
+        work.future = null;
+        work.endWork();
+      }
+    }
+  }
+
+  /**
+   * Notes that the code which holds the futures of {@code context} has returned. Only a task that
+   * is still running can see the result of an incomplete one. It does not block.
+   */
+  public static void recordReturn(TransactionContext context) {
+    Registry registry = context.findAttachment(Registry.class);
+    if (registry == null) {
+      return;
+    }
+    for (PendingWork work : registry.queue()) {
+      // In this order, because a task ends after the futures that it waits for.
+      if (work.hasUnobservedFuture() && !work.hasRunningAncestor() && !work.isFutureDone()) {
+        work.recordAbandonment(UNAWAITED_REASON);
+        if (work.isEnded() && !work.isFutureDone()) {
+          work.recordLoss(UNAWAITED_REASON);
+        }
+      }
+    }
+  }
+
+  /**
+   * Waits for all work of {@code context}, including the work that it starts meanwhile. Marks the
+   * context rollback-only if the transaction's timeout comes first, or if a result was lost.
+   */
+  public static void waitUntilFinished(TransactionContext context) {
+    Registry registry = context.findAttachment(Registry.class);
+    if (registry == null) {
+      return;
+    }
+    Queue<PendingWork> queue = registry.queue();
+    for (PendingWork work : queue) {
+      if (work.future != null && !work.hasRunningAncestor()) {
+        work.checkFuture(); // The rollback need not wait for the work.
+      }
+    }
+    for (PendingWork work = queue.peek();
+        work != null && !context.isRollbackOnly();
+        work = queue.peek()) {
+      if (work.isEnded() || context.waitForWork(work.completion)) {
+        work.checkFuture();
+        queue.remove(work);
+      } else if (context.getRemainingTime().isZero()) {
+        LOGGER.warn(
+            "Transaction {} timed out while waiting for a task or call that it started. Start work that outlives it from an after-commit listener or a NOT_SUPPORTED method",
+            context);
+      }
+    }
+  }
+
+  /** Gives this work the {@code future} from which its caller gets the result. */
+  public void setFuture(Future<?> future) {
+    this.future = future;
+    if (future instanceof CompletableFuture<?> stage && !(future instanceof ObservedResult)) {
+      // A thread that waits for a future can run its callbacks too.
+      Thread caller = Thread.currentThread();
+      var unused =
+          stage.whenComplete(
+              (value, failure) -> {
+                Thread completer = Thread.currentThread();
+                if (!completer.equals(runningThread) && !completer.equals(caller) && !isEnded()) {
+                  recordAbandonment(FAILURE_REASON);
+                }
+              });
+    }
+  }
+
+  /** Notes that the calling thread performs this work until it ends. */
+  public void assignCallingThread() {
+    runningThread = Thread.currentThread();
+  }
+
+  /** Notes a write of this work, or of a participant that it has called. */
+  public void recordWrite() {
+    for (PendingWork work = this; work != null; work = work.parent) {
+      work.hasWrites = true;
+      Abandonment earlier = work.abandonment;
+      String reason = earlier != null ? earlier.reason() : work.lossReason;
+      if (reason != null) {
+        context.markRollbackOnly(reason);
+      }
+    }
+  }
+
+  /** Notes that the caller gets a timeout or an exception instead of the result. */
+  public void recordFailure() {
+    recordLoss(FAILURE_REASON);
+  }
+
+  /** It is idempotent. */
+  public void endWork() {
+    Abandonment earlier = abandonment;
+    if (earlier != null
+        && !isEnded()
+        && System.nanoTime() - earlier.timeNanos() > END_GRACE_PERIOD_NANOS) {
+      recordLoss(earlier.reason());
+    }
+    completion.countDown();
+  }
+
+  private void recordAbandonment(String reason) {
+    if (abandonment == null) {
+      abandonment = new Abandonment(System.nanoTime(), reason);
+    }
+  }
+
+  private void recordLoss(String reason) {
+    lossReason = reason;
+    if (hasWrites) {
+      context.markRollbackOnly(reason);
+    }
+  }
+
+  private void checkFuture() {
+    Future<?> result = future;
+    if (result != null
+        && ((result instanceof ObservedResult observed && observed.isAbandoned())
+            || hasFailed(result))) {
+      recordFailure();
+    }
+  }
+
+  private static boolean hasFailed(Future<?> result) {
+    if (result instanceof CompletableFuture<?> stage) {
+      return stage.isCompletedExceptionally();
+    }
+    try {
+      if (result.isDone()) {
+        result.get();
+      }
+      return false;
+    } catch (ExecutionException | CancellationException failure) {
+      return true;
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      return true;
+    }
+  }
+
+  private boolean hasUnobservedFuture() {
+    Future<?> result = future;
+    return result != null
+        && !(result instanceof ObservedResult observed && observed.observesAllWaits());
+  }
+
+  private boolean isFutureDone() {
+    Future<?> result = future;
+    return result == null || result.isDone();
+  }
+
+  private boolean isEnded() {
+    return completion.getCount() == 0;
+  }
+
+  private boolean hasRunningAncestor() {
+    for (PendingWork task = parent; task != null; task = task.parent) {
+      if (!task.isEnded()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,517 @@
+package dev.quorate.spring;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.internal.participant.CallReceipts;
+import io.github.resilience4j.timelimiter.TimeLimiterConfig;
+import io.github.resilience4j.timelimiter.TimeLimiterRegistry;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.cloud.client.circuitbreaker.CircuitBreakerFactory;
+import org.springframework.cloud.openfeign.CircuitBreakerNameResolver;
+import org.springframework.cloud.openfeign.EnableFeignClients;
+import org.springframework.cloud.openfeign.FallbackFactory;
+import org.springframework.cloud.openfeign.FeignClient;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.scheduling.annotation.EnableAsync;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.client.RestClient;
+import org.springframework.web.client.RestTemplate;
+import org.springframework.web.reactive.function.client.WebClient;
+
+/** A call or a task whose caller has not got its result does not commit its writes. */
+@SuppressWarnings("removal") // Spring Boot 4.2 deprecates RestTemplate.
+class LostResultTest {
+  private static ConfigurableApplicationContext application;
+  private static Transactions transactions;
+  private static DataSource database;
+  private static String baseUrl;
+
+  /** A slow debit starts its write after it. */
+  private static volatile CompletableFuture<Boolean> release;
+
+  private static volatile Runnable fallback;
+
+  private final String orderId = UUID.randomUUID().toString();
+  private final CompletableFuture<Boolean> taskStart = new CompletableFuture<>();
+
+  record Debit(int amount) {}
+
+  @FeignClient(name = "debits", url = "http://127.0.0.1", fallbackFactory = Fallback.class)
+  public interface DebitClient {
+    @GetMapping
+    void sendSlowDebit(URI url);
+
+    @GetMapping
+    Debit sendDebit(URI url);
+  }
+
+  static class Fallback implements FallbackFactory<DebitClient> {
+    @Override
+    public DebitClient create(Throwable cause) {
+      return new DebitClient() {
+        @Override
+        public void sendSlowDebit(URI url) {
+          fallback.run();
+        }
+
+        @Override
+        public Debit sendDebit(URI url) {
+          return new Debit(0);
+        }
+      };
+    }
+  }
+
+  static class Tasks {
+    @Async("jdkPool")
+    public CompletableFuture<Boolean> startWithStage(Runnable task) {
+      task.run();
+      return CompletableFuture.completedFuture(true);
+    }
+
+    @Async("jdkPool")
+    public Future<Boolean> startWithFuture(Runnable task) {
+      return startWithStage(task);
+    }
+
+    @Async("jdkPool")
+    public void startWithoutFuture(Runnable task) {
+      task.run();
+    }
+  }
+
+  @EnableAutoConfiguration
+  @EnableAsync
+  @EnableFeignClients(clients = DebitClient.class)
+  @Import({Transactions.class, WebSecurity.class, Fallback.class, Tasks.class})
+  @RestController
+  static class Service {
+    @Bean
+    static ExecutorService jdkPool() {
+      return Executors.newCachedThreadPool();
+    }
+
+    @Bean
+    static HttpClient httpClient() {
+      return HttpClient.newHttpClient();
+    }
+
+    @Bean
+    static RestTemplate restTemplate() {
+      return new RestTemplate();
+    }
+
+    @Bean
+    static CircuitBreakerNameResolver breakerNames() {
+      return (clientName, target, method) -> method.getName();
+    }
+
+    @GetMapping("/slow-debit/{orderId}")
+    String debitSlowly(@PathVariable String orderId) {
+      release.join();
+      return debitWallet(orderId);
+    }
+
+    @GetMapping(path = "/debit/{orderId}", produces = "application/json")
+    String debitWallet(@PathVariable String orderId) {
+      Applications.insertEntry(database, orderId);
+      return "no JSON";
+    }
+  }
+
+  @BeforeAll
+  static void startService(@TempDir Path directory) {
+    application =
+        Applications.startWithEntryTable(
+            Service.class,
+            directory,
+            "lost-results",
+            "spring.main.web-application-type=servlet",
+            "spring.cloud.openfeign.circuitbreaker.enabled=true",
+            "resilience4j.timelimiter.configs.default.timeout-duration=60s",
+            "quorate.participant-hosts=127.0.0.1");
+    transactions = application.getBean(Transactions.class);
+    database = application.getBean(DataSource.class);
+    baseUrl = Applications.getBaseUrl(application);
+    TimeLimiterConfig shortTimeout =
+        TimeLimiterConfig.custom().timeoutDuration(Duration.ofMillis(50)).build();
+    application.getBean(TimeLimiterRegistry.class).timeLimiter("sendSlowDebit", shortTimeout);
+    application.getBean(TimeLimiterRegistry.class).timeLimiter("slow", shortTimeout);
+  }
+
+  @AfterAll
+  static void stopService() {
+    application.close();
+  }
+
+  @BeforeEach
+  void blockSlowDebits() {
+    release = new CompletableFuture<>();
+  }
+
+  @AfterEach
+  void releaseSlowDebits() {
+    release.complete(true);
+  }
+
+  @Test
+  void feignCallThatEndsDuringItsFallbackRollsBack() {
+    fallback =
+        () -> {
+          release.complete(true);
+          waitForDebit();
+        };
+
+    assertUndone(
+        () -> application.getBean(DebitClient.class).sendSlowDebit(createUrl("/slow-debit/")));
+  }
+
+  @Test
+  void interruptedSupplierIsNoFailureOfItsOwn() {
+    Supplier<String> supplier =
+        () -> {
+          try {
+            return release.get().toString();
+          } catch (Exception interruption) {
+            throw new IllegalStateException(interruption);
+          }
+        };
+
+    // The supplier's exception races with the fallback.
+    for (int attempt = 0; attempt < 20; attempt++) {
+      transactions.assertRollback(() -> runInBreaker("slow", supplier));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Feign", "RestClient", "RestTemplate", "WebClient", "WebClient stream"})
+  void undecodableResponseRollsBack(String client) {
+    URI url = createUrl("/debit/");
+    Runnable call =
+        switch (client) {
+          case "Feign" -> () -> application.getBean(DebitClient.class).sendDebit(url);
+          case "RestClient" ->
+              () ->
+                  application
+                      .getBean(RestClient.Builder.class)
+                      .build()
+                      .get()
+                      .uri(url)
+                      .retrieve()
+                      .body(Debit.class);
+          case "RestTemplate" ->
+              () -> application.getBean(RestTemplate.class).getForObject(url, Debit.class);
+          case "WebClient" -> () -> retrieveResponse(url).bodyToMono(Debit.class).block();
+          default -> () -> retrieveResponse(url).bodyToFlux(Debit.class).blockLast();
+        };
+
+    assertUndone(
+        () -> {
+          var unused = catchThrowable(call::run);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HttpClient, get",
+    "HttpClient, orTimeout on a stage",
+    "HttpClient, completeOnTimeout on a stage",
+    "WebClient, orTimeout",
+    "@Async stage, get",
+    "@Async stage, orTimeout on a stage",
+    "@Async future, get",
+    "submit, get",
+    "runAsync, orTimeout"
+  })
+  void workThatEndsDuringItsFallbackRollsBack(String source, String timeout) {
+    assertUndone(
+        () -> {
+          waitForTimeout(startSlowDebit(source), timeout);
+          release.complete(true);
+          waitForDebit();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HttpClient, allOf",
+    "WebClient, get",
+    "@Async stage, allOf",
+    "runAsync, get",
+    "runAsync, completeOnTimeout on a stage",
+    "wrapCallable, get"
+  })
+  void workThatOutlastsItsFallbackRollsBack(String source, String timeout) {
+    assertUndone(
+        () -> {
+          waitForTimeout(startSlowDebit(source), timeout);
+          CommitWaits.runWhenCommitWaits(() -> release.complete(true));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A timed get leaves no trace in a future that the application has created",
+      withExceptions = AssertionError.class)
+  void timedGetOfPlainFutureWhoseTaskEndsDuringTheFallbackRollsBack() {
+    assertUndone(
+        () -> {
+          CompletableFuture<?> debit = (CompletableFuture<?>) startSlowDebit("runAsync");
+          waitForTimeout(debit, "get");
+          release.complete(true);
+          Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HttpClient", "@Async stage", "@Async future", "submit", "runAsync"})
+  void callerThatPollsUntilTheResultCommits(String source) throws Exception {
+    transactions.runGlobal(
+        () -> {
+          Future<?> debit = startSlowDebit(source);
+          waitForTimeout(debit, "get");
+          release.complete(true);
+          debit.get();
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @Test
+  void timeoutOfTaskWithoutWriteCommits() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          waitForTimeout(CompletableFuture.supplyAsync(release::join, getPool()), "orTimeout");
+          release.complete(true);
+          Applications.insertEntry(database, orderId);
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"execute", "submit", "runAsync", "@Async", "circuit breaker"})
+  void exceptionAfterWriteRollsBack(String source) {
+    Runnable step =
+        () -> {
+          Applications.insertEntry(database, orderId);
+          throw new IllegalStateException("Intended failure");
+        };
+
+    assertUndone(
+        () -> {
+          switch (source) {
+            case "execute" -> getPool().execute(step);
+            case "submit" -> assertThatThrownBy(getPool().submit(step)::get);
+            case "runAsync" ->
+                assertThatThrownBy(CompletableFuture.runAsync(step, getPool())::join);
+            case "@Async" -> application.getBean(Tasks.class).startWithoutFuture(step);
+            default ->
+                runInBreaker(
+                    "failing",
+                    () -> {
+                      step.run();
+                      return "";
+                    });
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"wrapExecutor", "bindExecutor", "wrap", "submit"})
+  void commitWaitsForTaskWithoutConsumer(String wrapper) throws Exception {
+    Executor plain = task -> new Thread(task).start();
+
+    transactions.runGlobal(
+        () -> {
+          switch (wrapper) {
+            case "wrapExecutor" ->
+                TransactionContext.wrapExecutor(plain).execute(this::debitSlowly);
+            case "bindExecutor" ->
+                TransactionContext.getCurrent().bindExecutor(plain).execute(this::debitSlowly);
+            case "wrap" -> plain.execute(TransactionContext.wrap(this::debitSlowly));
+            default -> assertThat(startSlowDebit("submit")).isNotDone();
+          }
+          CommitWaits.runWhenCommitWaits(() -> release.complete(true));
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @Test
+  void clientsCommitWaitsForTask() {
+    try (GlobalTransaction transaction = beginTransaction()) {
+      getPool().execute(this::debitSlowly);
+      CommitWaits.runWhenCommitWaits(() -> release.complete(true));
+      transaction.commit();
+    }
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @Test
+  void clientsAsynchronousCommitWaitsForTask() {
+    try (GlobalTransaction transaction = beginTransaction()) {
+      getPool().execute(this::debitSlowly);
+      CompletableFuture<Void> commit = transaction.commitAsync();
+      release.complete(true);
+      commit.join();
+    }
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @Test
+  void clientsCommitRefusesUnawaitedFuture() {
+    try (GlobalTransaction transaction = beginTransaction()) {
+      assertThat(startSlowDebit("runAsync")).isNotDone();
+      CommitWaits.runWhenCommitWaits(() -> release.complete(true));
+      assertThatThrownBy(transaction::commit)
+          .isInstanceOf(TransactionRolledBackException.class)
+          .hasMessageContaining("did not wait");
+    }
+  }
+
+  @Test
+  void taskThatCommitsDoesNotWaitForItself() throws Exception {
+    try (GlobalTransaction transaction = beginTransaction()) {
+      Runnable commit =
+          () -> {
+            Applications.insertEntry(database, orderId);
+            transaction.commit();
+          };
+      getPool()
+          .submit(
+              () ->
+                  CompletableFuture.runAsync(commit, TransactionContext.wrapExecutor(getPool()))
+                      .join())
+          .get();
+    }
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  private Future<?> startSlowDebit(String source) {
+    URI url = createUrl("/slow-debit/");
+    return switch (source) {
+      case "HttpClient" ->
+          application
+              .getBean(HttpClient.class)
+              .sendAsync(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
+      case "WebClient" -> retrieveResponse(url).bodyToMono(String.class).toFuture();
+      case "@Async stage" -> application.getBean(Tasks.class).startWithStage(this::debitSlowly);
+      case "@Async future" -> application.getBean(Tasks.class).startWithFuture(this::debitSlowly);
+      case "submit" -> getPool().submit(this::debitSlowly);
+      case "wrapCallable" -> {
+        FutureTask<Object> task =
+            new FutureTask<>(
+                TransactionContext.wrapCallable(Executors.callable(this::debitSlowly)));
+        new Thread(task).start();
+        yield task;
+      }
+      default -> {
+        CompletableFuture<Void> debit = CompletableFuture.runAsync(this::debitSlowly, getPool());
+        taskStart.join(); // A task whose future is already complete does not run.
+        yield debit;
+      }
+    };
+  }
+
+  private static void waitForTimeout(Future<?> result, String timeout) {
+    if (timeout.equals("get")) {
+      assertThatThrownBy(() -> result.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+      return;
+    }
+    CompletableFuture<?> future = (CompletableFuture<?>) result;
+    CompletableFuture<?> limited =
+        switch (timeout) {
+          case "orTimeout" -> future.orTimeout(1, MILLISECONDS);
+          case "allOf" -> CompletableFuture.allOf(future).orTimeout(1, MILLISECONDS);
+          case "orTimeout on a stage" ->
+              future.thenApply(String::valueOf).orTimeout(1, MILLISECONDS);
+          default -> future.thenApply(String::valueOf).completeOnTimeout("", 1, MILLISECONDS);
+        };
+    limited.handle((value, failure) -> true).join();
+  }
+
+  private void debitSlowly() {
+    taskStart.complete(true);
+    release.join();
+    Applications.insertEntry(database, orderId);
+  }
+
+  /** It stands for a slow fallback. */
+  private static void waitForDebit() {
+    TransactionContext context = TransactionContext.getCurrent();
+    Applications.waitUntilAsserted(
+        () ->
+            assertThat(
+                    context.isRollbackOnly()
+                        || CallReceipts.forContext(context).hasPreparedBranches())
+                .isTrue());
+  }
+
+  private void assertUndone(Transactions.Work work) {
+    transactions.assertRollback(work);
+    Applications.waitForEntryCount(database, orderId, 0);
+  }
+
+  private URI createUrl(String path) {
+    return URI.create(baseUrl + path + orderId);
+  }
+
+  private static WebClient.ResponseSpec retrieveResponse(URI url) {
+    return application.getBean(WebClient.Builder.class).build().get().uri(url).retrieve();
+  }
+
+  private static void runInBreaker(String id, Supplier<String> supplier) {
+    CircuitBreakerFactory<?, ?> factory = application.getBean(CircuitBreakerFactory.class);
+    factory.create(id).run(supplier, failure -> "fallback");
+  }
+
+  private static GlobalTransaction beginTransaction() {
+    return application.getBean(QuorateClient.class).begin(Applications.TIMEOUT);
+  }
+
+  private static ExecutorService getPool() {
+    return application.getBean("jdkPool", ExecutorService.class);
+  }
+}
