@@ -10,6 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MemoryBudget {
   private final int nodeId;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong businessKeyBytes = new AtomicLong();
+  private final AtomicLong resourceCount = new AtomicLong();
   private volatile long limitBytes;
   private volatile long cacheBytesPerGroup;
 
@@ -40,6 +42,21 @@ public final class MemoryBudget {
 
   public long getCacheBytesPerGroup() {
     return cacheBytesPerGroup;
+  }
+
+  /** Returns the part of {@link #getUsedBytes} that business keys take. */
+  public long getBusinessKeyBytes() {
+    return businessKeyBytes.get();
+  }
+
+  /** Returns the number of resources in all replicas of the node. */
+  public long getResourceCount() {
+    return resourceCount.get();
+  }
+
+  public void addLongLivedState(long keyChangeBytes, long resourceCountChange) {
+    businessKeyBytes.addAndGet(keyChangeBytes);
+    resourceCount.addAndGet(resourceCountChange);
   }
 
   public void addUsedBytes(long changeBytes) {

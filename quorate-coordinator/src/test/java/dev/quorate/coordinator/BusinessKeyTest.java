@@ -21,6 +21,7 @@ class BusinessKeyTest {
 
   private TestCluster cluster = new TestCluster(new CoordinatorSettings(RETENTION, 1_000, 250_000));
   private long nextToken;
+  private int timeoutMs = TestCluster.TIMEOUT_MS;
 
   @Test
   void retryWaitsAndLearnsTheCommit() {
@@ -111,6 +112,35 @@ class BusinessKeyTest {
   }
 
   @Test
+  void keysLeaveTheReserveThatABacklogHasLeft() {
+    long budgetBytes = 512 << 10;
+    cluster = new TestCluster(CoordinatorSettings.DEFAULTS, budgetBytes);
+    cluster.memoryBudget.addUsedBytes(budgetBytes * 8 / 10);
+    long key = KEY;
+    for (Reply reply; (reply = beginWithKey(key++).getReply()).getStatus() == Status.OK; ) {
+      commitTransaction(reply.getTransactionId(), nextToken);
+    }
+
+    assertThat(key).isGreaterThan(100);
+    assertThat(cluster.memoryBudget.getUsedBytes()).isLessThan(budgetBytes * 95 / 100);
+    assertThat(cluster.commit(cluster.begin()).getStatus()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void retentionStartsAtTheCommitAndNotAtTheDeadline() {
+    timeoutMs = 3_600_000;
+    long transactionId = beginWithKey(KEY).getReply().getTransactionId();
+    cluster.runFor(3 * RETENTION.toMillis());
+    commitTransaction(transactionId, /* token= */ 1);
+    cluster.runFor(RETENTION.toMillis() - 1_000);
+    assertThat(beginWithKey(KEY).getStatus()).isEqualTo(Status.COMMITTED);
+
+    cluster.runFor(RETENTION.toMillis());
+
+    assertThat(beginWithKey(KEY).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
   void keyIsRefusedBeforeTheFormatSwitchAndInAnotherGroup() {
     cluster = TestCluster.startAtFormatVersion(FormatVersions.V3);
     assertThat(beginWithKey(KEY).getStatus()).isEqualTo(Status.INVALID_REQUEST);
@@ -129,7 +159,7 @@ class BusinessKeyTest {
   private TestClient.Call sendBegin(BusinessKeyHash.Builder hash) {
     BeginRequest.Builder begin =
         BeginRequest.newBuilder()
-            .setTimeoutMs(TestCluster.TIMEOUT_MS)
+            .setTimeoutMs(timeoutMs)
             .setTransactionToken(++nextToken)
             .setBusinessKey(hash);
     return cluster.connectToHome().call((batch, id) -> batch.addBegins(begin.setRequestId(id)));

@@ -48,6 +48,17 @@ class CoveredMemberTest {
   }
 
   @Test
+  void groupKeepsNoMoreEndedBranchesThanATransactionCanHave() {
+    prepareBranch(COVERING_ID);
+    for (long branchId = 1; branchId <= 1_500; branchId++) {
+      sendVote(4 * branchId, Vote.COVERED);
+    }
+
+    var resource = orders.group.coordinator.getState().findResource(orders.resource.computeId());
+    assertThat(resource.find(transactionId).endedBranchIds()).hasSize(1_100);
+  }
+
+  @Test
   void branchOfAParticipantCoversNothing() {
     long participantId = BranchIds.createId(1_000, /* isReceipted= */ true);
     prepareBranch(participantId);

@@ -2,14 +2,17 @@ package dev.quorate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.coordinator.TestClient.Call;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.MemoryReport;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +55,45 @@ class MemoryBudgetTest {
     assertThat(cluster.memoryBudget.getUsedBytes())
         .isBetween(emptyBytes, emptyBytes + OUTCOME_HISTORY_BYTES);
     assertThat(requestBegin().getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void declarationsLeaveMemoryForTransactions() {
+    List<Status> statuses = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      TestInstance instance = new TestInstance(cluster, 1, "declared-" + index);
+      Call declare =
+          instance.call(
+              (batch, id) ->
+                  batch
+                      .addDeclaresBuilder()
+                      .setRequestId(id)
+                      .setResourceId(instance.resource.computeId())
+                      .setContent("x".repeat(250_000)));
+      cluster.runFor(20);
+      statuses.add(declare.getStatus());
+    }
+
+    assertThat(statuses).startsWith(Status.OK).endsWith(Status.OVERLOADED);
+    assertThat(cluster.commit(wallet.prepare(1)).getStatus()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void resourceIsRefusedOnceResourcesFillHalfOfTheBudget() {
+    cluster.memoryBudget.addLongLivedState(0, 1_024);
+    cluster.runFor(20);
+    String name =
+        Stream.iterate(0, index -> index + 1)
+            .map(index -> "tenant-" + index)
+            .filter(each -> new ResourceName(each).computeGroupId(TestCluster.GROUP_COUNT) == 1)
+            .findFirst()
+            .orElseThrow();
+
+    Call attach =
+        stock.call(
+            (batch, id) -> batch.addAttachesBuilder().setRequestId(id).setResourceName(name));
+
+    assertThat(attach.getStatus()).isEqualTo(Status.LIMIT_EXCEEDED);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
+import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.DatabaseClaim;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
@@ -299,6 +300,22 @@ class ResourceMoveTest {
     assertThat(source.group.coordinator.getStatistics().resources())
         .singleElement()
         .satisfies(resource -> assertThat(resource.delivery().writeObstacle()).contains("frozen"));
+  }
+
+  @Test
+  void amountsOfWaitingRequestsCountAgainstTheLimitOfAMove() {
+    source.prepare(1);
+    AcquireRequest.Builder acquire =
+        source
+            .createAcquire(cluster.begin())
+            .setWaitMs(TestInstance.WAIT_MS)
+            .addAllReservationKeys(TestInstance.createKeys(1));
+    for (int id = 1; id <= 90_000; id++) {
+      acquire.addAmountsBuilder().setId(id).setKey(id).setDebit(1);
+    }
+    assertThat(source.acquire(acquire).isAnswered()).isFalse();
+
+    assertThat(startMove(1, 2).refusal()).contains("the limit is 8 MiB");
   }
 
   @Test

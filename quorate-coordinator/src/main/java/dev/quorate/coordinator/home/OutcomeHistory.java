@@ -125,7 +125,7 @@ public final class OutcomeHistory {
     }
   }
 
-  private boolean hasDecisionsOnlyBefore(long timeMs) {
+  boolean hasDecisionsOnlyBefore(long timeMs) {
     Map.Entry<Long, Segment> oldest = segmentsByFirstSequence.firstEntry();
     return oldest != null && oldest.getValue().lastDecisionMs < timeMs;
   }
@@ -140,6 +140,7 @@ public final class OutcomeHistory {
         + unacknowledgedOutcomes.estimateSizeBytes();
   }
 
+  /** {@code deadlineMs} bounds the decision, unless {@link #recordCommit} will follow a commit. */
   void recordBegin(long sequence, long timeMs, long deadlineMs) {
     Segment segment = newest;
     if (segment == null
@@ -151,8 +152,13 @@ public final class OutcomeHistory {
     }
     segment.count++;
     outcomeCount++;
-    // A commit precedes the deadline, so only a rollback can move this bound later.
     segment.lastDecisionMs = Math.max(segment.lastDecisionMs, deadlineMs);
+  }
+
+  void recordCommit(long sequence, long timeMs) {
+    if (findSegment(sequence) instanceof Segment segment) {
+      segment.lastDecisionMs = Math.max(segment.lastDecisionMs, timeMs);
+    }
   }
 
   void recordRollback(long sequence, long timeMs) {
@@ -174,8 +180,10 @@ public final class OutcomeHistory {
         : Status.COMMITTED;
   }
 
-  void dropDecisionsBefore(long timeMs, LongPredicate isSequenceUndecided) {
-    while (hasDecisionsOnlyBefore(timeMs)) {
+  /** Keeps the segment of {@code retainedSequence} and all later ones. */
+  void dropDecisionsBefore(long timeMs, long retainedSequence, LongPredicate isSequenceUndecided) {
+    while (hasDecisionsOnlyBefore(timeMs)
+        && segmentsByFirstSequence.firstEntry().getValue().getEndSequence() <= retainedSequence) {
       Segment segment = segmentsByFirstSequence.pollFirstEntry().getValue();
       outcomeCount -= segment.count;
       for (int offset : segment.unacknowledgedOffsets) {

@@ -157,7 +157,10 @@ public final class TransactionTable {
     }
     addTransaction(transaction);
     undecidedCount++;
-    outcomes.recordBegin(sequence, timeMs, transaction.getDeadlineMs());
+    outcomes.recordBegin(
+        sequence,
+        timeMs,
+        formatVersion >= FormatVersions.V5 ? timeMs : transaction.getDeadlineMs());
     outcomes.setAcknowledged(sequence, formatVersion < SAVED_COMMIT_FORMAT_VERSION);
     return transaction;
   }
@@ -361,8 +364,19 @@ public final class TransactionTable {
   }
 
   public void dropOutcomes(long retentionMs) {
+    long retainedSequence = Long.MAX_VALUE;
+    if (formatVersion >= FormatVersions.V5
+        && outcomes.hasDecisionsOnlyBefore(timeMs - retentionMs)) {
+      retainedSequence =
+          streamTransactions()
+              .filter(transaction -> !transaction.isDecided())
+              .mapToLong(transaction -> TransactionIds.getSequence(transaction.getId()))
+              .min()
+              .orElse(retainedSequence);
+    }
     outcomes.dropDecisionsBefore(
         timeMs - retentionMs,
+        retainedSequence,
         sequence ->
             find(TransactionIds.create(groupId, sequence)) instanceof Transaction transaction
                 && !transaction.isDecided());
@@ -525,6 +539,9 @@ public final class TransactionTable {
 
   private void markCommitted(Transaction transaction) {
     transaction.markCommitted();
+    if (formatVersion >= FormatVersions.V5) {
+      outcomes.recordCommit(TransactionIds.getSequence(transaction.getId()), timeMs);
+    }
     undecidedCount--;
     observer.onDecision(transaction);
   }

@@ -57,6 +57,8 @@ public final class GroupCoordinator {
   private final Counters counters = new Counters();
   private GroupState state;
   private long chargedBytes;
+  private long chargedKeyBytes;
+  private int chargedResourceCount;
 
   /** The last estimate of the state's size, or -1 if the state has changed since. */
   private long stateBytes = -1;
@@ -192,6 +194,18 @@ public final class GroupCoordinator {
     long sizeBytes = estimateSizeBytes();
     budget.addUsedBytes(sizeBytes - chargedBytes);
     chargedBytes = sizeBytes;
+    chargeLongLivedState(
+        state.getTransactions().getBusinessKeys().estimateSizeBytes(), state.getResources().size());
+  }
+
+  private void chargeLongLivedState(long keyBytes, int resourceCount) {
+    if (keyBytes != chargedKeyBytes || resourceCount != chargedResourceCount) {
+      runtime
+          .getMemoryBudget()
+          .addLongLivedState(keyBytes - chargedKeyBytes, resourceCount - chargedResourceCount);
+      chargedKeyBytes = keyBytes;
+      chargedResourceCount = resourceCount;
+    }
   }
 
   /**

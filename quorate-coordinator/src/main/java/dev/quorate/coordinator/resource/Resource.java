@@ -51,6 +51,10 @@ public final class Resource {
   /** From this format version on, an order names its branches, and a commit is verified. */
   private static final int BRANCH_IDS_FORMAT_VERSION = 3;
 
+  /** No transaction has more branches. Ignoring the end of one only leaves its barrier. */
+  private static final int MAX_ENDED_BRANCH_COUNT =
+      Limits.MAX_BRANCH_COUNT + Limits.MAX_COVERED_BRANCH_COUNT;
+
   /** The rest of a longer backlog has no {@link GrantHistory}, which saves memory. */
   private static final int MAX_PENDING_HISTORY_COUNT = 4_096;
 
@@ -271,10 +275,12 @@ public final class Resource {
   }
 
   /** Schedules the deletion of the branch's barrier, after any undo that can write it (R3). */
-  public void endBranch(long transactionId, long branchId) {
+  public void endBranch(long transactionId, long branchId, int formatVersion) {
+    int maxCount = formatVersion >= FormatVersions.V5 ? MAX_ENDED_BRANCH_COUNT : Integer.MAX_VALUE;
     switch (findOpenForUpdate(transactionId) instanceof Open holder
         ? holder
         : find(transactionId)) {
+      case Participation holder when holder.endedBranchIds().length >= maxCount -> {}
       case Open holder -> open.put(transactionId, holder.withEndedBranch(branchId));
       case Pending holder -> putPending(holder.withEndedBranch(branchId));
       case null -> addBarrierCleanup(transactionId, branchId);

@@ -30,6 +30,7 @@ public final class WaitQueues {
   private final Long2IntOpenHashMap waiterCountsByTransaction = new Long2IntOpenHashMap();
   private int waiterCount;
   private long slotCount;
+  private long markAndAmountBytes;
 
   private record BranchKey(long transactionId, long branchId) {
     BranchKey(Acquire request) {
@@ -89,7 +90,15 @@ public final class WaitQueues {
   }
 
   long estimateSizeBytes() {
-    return HeapSizes.WAITER * getWaiterCount() + HeapSizes.AWAITED_KEY * slotCount;
+    return HeapSizes.WAITER * getWaiterCount()
+        + HeapSizes.AWAITED_KEY * slotCount
+        + markAndAmountBytes;
+  }
+
+  /** A waiter counts with what its grant will hold. */
+  private static long estimateMarkAndAmountBytes(Waiter waiter) {
+    return HeapSizes.HELD_KEY * waiter.request().marks().length
+        + (HeapSizes.ESCROW_COUNTER + HeapSizes.HELD_AMOUNT) * waiter.request().amounts().size();
   }
 
   void add(Waiter waiter) {
@@ -99,6 +108,7 @@ public final class WaitQueues {
     waitersByTransaction.add(waiter.getTransactionId(), waiter);
     waitersByBranch.add(new BranchKey(waiter.request()), waiter);
     slotCount += waiter.getKeyCount();
+    markAndAmountBytes += estimateMarkAndAmountBytes(waiter);
     for (int index = 0; index < waiter.getKeyCount(); index++) {
       (waiter.isWriteKey(index) ? writersByKey : reserversByKey).add(waiter.getKey(index), waiter);
       waiterCountsByKey.addTo(waiter.getKey(index), 1);
@@ -114,6 +124,7 @@ public final class WaitQueues {
     waitersByTransaction.remove(waiter.getTransactionId(), waiter);
     waitersByBranch.remove(new BranchKey(waiter.request()), waiter);
     slotCount -= waiter.getKeyCount();
+    markAndAmountBytes -= estimateMarkAndAmountBytes(waiter);
     for (int index = 0; index < waiter.getKeyCount(); index++) {
       (waiter.isWriteKey(index) ? writersByKey : reserversByKey)
           .remove(waiter.getKey(index), waiter);

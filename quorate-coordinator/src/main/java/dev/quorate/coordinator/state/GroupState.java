@@ -481,7 +481,7 @@ public final class GroupState {
     for (int branchIndex = 0; branchIndex < commands.getEndedBranchesCount(); branchIndex++) {
       Branch branch = commands.getEndedBranches(branchIndex);
       getResource(branch.getResourceId())
-          .endBranch(branch.getTransactionId(), branch.getBranchId());
+          .endBranch(branch.getTransactionId(), branch.getBranchId(), commands.getFormatVersion());
     }
     for (int cancelIndex = 0; cancelIndex < commands.getCancelledWaitsCount(); cancelIndex++) {
       CancelWait cancel = commands.getCancelledWaits(cancelIndex);

@@ -116,7 +116,7 @@ class CompactParticipationsTest {
       } else if (choice < 96) {
         each.discard(transactionId);
       } else if (choice < 97) {
-        each.endBranch(transactionId, 1);
+        each.endBranch(transactionId, 1, FormatVersions.LATEST);
       } else {
         each.setObserver(ResourceObserver.NONE);
       }

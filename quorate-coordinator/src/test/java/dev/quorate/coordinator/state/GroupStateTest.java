@@ -76,10 +76,10 @@ class GroupStateTest {
 
   @Test
   void entryOfALaterFormatIsRefused() {
-    CommandBatch entry = CommandBatch.newBuilder().setFormatVersion(5).build();
+    CommandBatch entry = CommandBatch.newBuilder().setFormatVersion(6).build();
 
     assertThatThrownBy(() -> new GroupState(0).apply(1, 1, 1, entry, CommandCallbacks.NONE))
-        .hasMessageContaining("format version 5");
+        .hasMessageContaining("format version 6");
   }
 
   /** The files were written by the first release and must never be regenerated. */

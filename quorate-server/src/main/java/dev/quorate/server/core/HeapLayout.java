@@ -28,7 +28,7 @@ public final class HeapLayout {
 
   private final long heapBytes;
   private final long stateBytes;
-  private final int groupCount;
+  private int groupCount;
 
   /** An even share for the nodes in the node's file, which may be outdated or incomplete. */
   private final int expectedReplicaCount;
@@ -63,11 +63,13 @@ public final class HeapLayout {
     if (!canHostReplicas(requiredCount)) {
       throw new IllegalArgumentException(describeRequiredHeap(requiredCount));
     }
+    groupCount = Math.max(groupCount, directory.getGroupCount());
     setReplicaCount(directory.listInitialReplicas().size());
   }
 
   /** Counts a replica that a leader offers, unless the heap is too small for another one. */
-  synchronized boolean tryAddReplica() {
+  synchronized boolean tryAddReplica(int currentGroupCount) {
+    groupCount = Math.max(groupCount, currentGroupCount);
     if (canHostReplicas(replicaCount + 1)) {
       setReplicaCount(replicaCount + 1);
       return true;

@@ -380,7 +380,7 @@ public final class LoopCore {
         && (route.getTerm() <= abandonedTerm
             || List.of(config.nodeId()).containsAll(route.getMemberNodeIdsList()))
         && !deletingGroupIds.get(groupId)
-        && heap.tryAddReplica()) {
+        && heap.tryAddReplica(Math.max(groupId + 1, getGroupCount()))) {
       // The route of a founder that has lost its disk must not supersede the new one's.
       long term = Math.max(route.getTerm(), abandonedTerm) + 1;
       openGroup(
@@ -654,7 +654,7 @@ public final class LoopCore {
     if (groupsById[groupId] == null
         && message.isInvitation()
         && !deletingGroupIds.get(groupId)
-        && heap.tryAddReplica()) {
+        && heap.tryAddReplica(Math.max(groupId + 1, getGroupCount()))) {
       openGroup(new ReplicaOptions(groupId, config.nodeId(), Membership.EMPTY, 0, config.raft()));
     }
     HostedGroup group = groupsById[groupId];

@@ -41,6 +41,16 @@ class HeapLayoutTest {
   }
 
   @Test
+  void addedGroupsCountAgainstTheHeap() throws IOException {
+    HeapLayout layout = createLayout(3, 12, 512);
+
+    long groupCount =
+        IntStream.range(12, 1_800).takeWhile(id -> layout.tryAddReplica(id + 1)).count();
+
+    assertThat(12 + groupCount).isBetween(200L, 240L);
+  }
+
+  @Test
   void leadersReduceTheBudgetByTheNumberOfHostedGroups() throws IOException {
     assertThat(getBudgetMib(createLayout(3, 12, 2_400))).isEqualTo(1_136);
     assertThat(getBudgetMib(createLayout(3, 512, 2_400))).isEqualTo(1_136 - 504);
@@ -123,7 +133,7 @@ class HeapLayoutTest {
 
   /** Returns how many were accepted. */
   private static int offerReplicas(HeapLayout layout, int count) {
-    return IntStream.range(0, count).map(_ -> layout.tryAddReplica() ? 1 : 0).sum();
+    return IntStream.range(0, count).map(_ -> layout.tryAddReplica(0) ? 1 : 0).sum();
   }
 
   private static long getBudgetMib(HeapLayout layout) {

@@ -20,6 +20,20 @@ public final class MemoryAdmission {
   /** Business keys stay for the whole outcome retention, so they leave room for other state. */
   private static final double BUSINESS_KEY_SHARE = 0.5;
 
+  /**
+   * Business keys, declarations and resources stay for long, so they stop short of the begin share.
+   * One backlog stops at 85%.
+   */
+  private static final double LONG_LIVED_SHARE = 0.88;
+
+  /** What a leader's empty tables take for a resource, and the share of all of them. */
+  private static final long LED_RESOURCE_BYTES = 24 << 10;
+
+  private static final double RESOURCE_SHARE = 0.5;
+
+  /** These fit the part of the heap that is outside the budget. */
+  private static final int MIN_RESOURCE_COUNT = 1_024;
+
   /** A backlog stops growing before the begin share is full. */
   private static final int MAX_BACKLOG_PER_FREE_BYTE = 16;
 
@@ -78,26 +92,39 @@ public final class MemoryAdmission {
         (long) HEAP_BYTES_PER_LOG_BYTE * BEGIN_LOG_BYTES * waitingCount);
   }
 
-  /**
-   * Refuses {@code begin} and returns false, unless the group may store another business key. Keys
-   * spread evenly, so a group below its part of their share is not refused for other state.
-   */
+  /** Refuses {@code begin} and returns false, unless the node may store another business key. */
   public boolean checkBusinessKey(Request begin) {
     long limitBytes =
         context.nowMs < reportExpiryMs
             ? Math.min(budget.getLimitBytes(), followerReport.getLimitBytes())
             : budget.getLimitBytes();
-    long keyBytes = context.state.getTransactions().getBusinessKeys().estimateSizeBytes();
-    boolean hasFreeMemory =
-        keyBytes * context.groupCount < BUSINESS_KEY_SHARE * limitBytes
-            || computeFreeBytes(BUSINESS_KEY_SHARE) > 0;
-    if (!hasFreeMemory) {
+    if (budget.getBusinessKeyBytes() >= BUSINESS_KEY_SHARE * limitBytes) {
       context.counters.increment(Counter.OVERLOAD_REFUSALS);
       begin.refuse(
           Status.OVERLOADED,
           "Business keys have filled their half of a node's memory budget. Shorten outcome_retention or enlarge the heap");
+      return false;
     }
-    return hasFreeMemory;
+    return checkLongLivedState(begin, 0);
+  }
+
+  /** Refuses {@code attach} and returns false, unless the node may store another resource. */
+  public boolean checkNewResource(Request attach) {
+    if (budget.getResourceCount() >= MIN_RESOURCE_COUNT
+        && budget.getResourceCount() * LED_RESOURCE_BYTES
+            >= RESOURCE_SHARE * budget.getLimitBytes()) {
+      attach.refuse(
+          Status.LIMIT_EXCEEDED,
+          "The %d resources of node %d fill half of its memory budget; enlarge its heap, or see `quorate resources retire`"
+              .formatted(budget.getResourceCount(), budget.getNodeId()));
+      return false;
+    }
+    return true;
+  }
+
+  /** Refuses {@code request} and returns false, unless {@code addedBytes} may stay for long. */
+  public boolean checkLongLivedState(Request request, long addedBytes) {
+    return checkShare(request, LONG_LIVED_SHARE, addedBytes);
   }
 
   /**

@@ -240,6 +240,9 @@ public final class AttachedResources {
       return;
     }
     if (resource == null) {
+      if (!context.memory.checkNewResource(request)) {
+        return;
+      }
       context.proposals.add(name.value().length()).addRegisteredResourceNames(name.value());
       resource = addResource(context.state.prepareResource(name));
     } else if (!resource.state.getName().equals(name)) {

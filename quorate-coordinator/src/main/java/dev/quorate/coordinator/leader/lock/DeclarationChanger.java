@@ -82,7 +82,8 @@ public final class DeclarationChanger {
       request.refuse(Status.INVALID_REQUEST, "The declarations have a control character");
     } else if (proposalBytes >= MAX_PROPOSAL_BYTES) {
       request.reply(Status.OVERLOADED);
-    } else {
+    } else if (message.getContent().length() <= resource.getDeclarations().getContent().length()
+        || context.memory.checkLongLivedState(request, message.getSerializedSize())) {
       proposalBytes += message.getSerializedSize();
       proposals.add(
           new Proposal(

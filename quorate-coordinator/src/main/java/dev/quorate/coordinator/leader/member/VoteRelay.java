@@ -84,7 +84,9 @@ public final class VoteRelay {
             vote.getTransactionId(),
             vote.getBranchId(),
             convertVote(vote.getVote()));
-    if (relayed.vote() == Vote.COVERED) {
+    if (relayed.vote() == Vote.COVERED && context.proposals.isFull()) {
+      request.reply(Status.OVERLOADED);
+    } else if (relayed.vote() == Vote.COVERED) {
       endBranch(request, vote.getResourceId(), relayed);
     } else if (relayed.vote() != Vote.PREPARED_IMPLIED || !tryHoldVote(request, branch)) {
       relayVote(request, vote.getResourceId(), relayed);

@@ -1,0 +1,11 @@
+# The amounts and marks of waiting requests were not counted
+
+**Found by** a model that tested the real system (input/02 and input/04).
+
+**Symptom.** Twelve waiting requests passed the size check of a move with 38 MB, which stopped nodes for good. Fifty ended nodes with `OutOfMemoryError`.
+
+**Cause.** A waiter's estimate had only its keys.
+
+**Fix.** It also has the marks and amounts that its grant will hold.
+
+**Test.** `ResourceMoveTest.amountsOfWaitingRequestsCountAgainstTheLimitOfAMove`.
