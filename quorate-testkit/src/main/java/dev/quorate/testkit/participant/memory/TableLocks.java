@@ -38,9 +38,15 @@ public final class TableLocks {
     debitNamespace = "debit of " + tableName;
     writeMarks = List.of(Mark.ofTable(LockKey.inNamespace(tableName).build(), INDEX_LIST_HASH));
     LockKey reservation = LockKey.inNamespace("reservation in " + tableName).build();
-    debitMarks = List.of(Mark.ofCounter(reservation), Mark.ofTable(reservation, INDEX_LIST_HASH));
+    List<Mark> reservationMarks =
+        List.of(Mark.ofCounter(reservation), Mark.ofTable(reservation, INDEX_LIST_HASH));
+    Mark reservableColumnsMark =
+        Mark.ofTable(
+            LockKey.inNamespace("reservable columns of " + tableName).build(), INDEX_LIST_HASH);
+    debitMarks = Stream.concat(reservationMarks.stream(), Stream.of(reservableColumnsMark)).toList();
     creditMarks =
-        Stream.concat(debitMarks.stream(), debitMarks.stream().map(CreditMarks::convertDebitMark))
+        Stream.concat(
+                debitMarks.stream(), reservationMarks.stream().map(CreditMarks::convertDebitMark))
             .toList();
   }
 
