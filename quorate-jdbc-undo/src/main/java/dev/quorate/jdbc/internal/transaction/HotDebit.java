@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * runs as an ordinary step. See journal/decisions/hot-rows/combined-debits.md.
  */
 public final class HotDebit {
-  /** A leader may wait for a lock that a follower holds, which no deadlock detector can see. */
-  private static final long GROUP_TIMEOUT_MS = 1_000;
-
   /** What the leader's transaction has done with a follower's debit. */
   enum Outcome {
     /** The leader has ended or waits without the row's lock, so the debit joins another group. */
@@ -188,7 +185,9 @@ public final class HotDebit {
   /** A debit that holds a connection must not wait for one that needs a connection. */
   private void runWithPermit(LocalTransaction transaction) throws SQLException {
     startNanos = null;
-    hasPermit = !hasConnection() && requireNonNull(row).acquirePermit(GROUP_TIMEOUT_MS);
+    hasPermit =
+        !hasConnection()
+            && requireNonNull(row).acquirePermit(participant.hotRows().getGroupTimeoutMs());
     startNanos = System.nanoTime();
     try {
       runPostponedStep(transaction, true);
@@ -327,7 +326,8 @@ public final class HotDebit {
   private Outcome awaitOutcome(HotRows.Group joined) {
     do {
       try {
-        return FutureWaits.getResult(outcome, GROUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        return FutureWaits.getResult(
+            outcome, participant.hotRows().getGroupTimeoutMs(), TimeUnit.MILLISECONDS);
       } catch (InterruptedException interruption) {
         Thread.currentThread().interrupt();
       } catch (ExecutionException | TimeoutException ignored) {
@@ -343,7 +343,8 @@ public final class HotDebit {
   private boolean isStalled() {
     Long start = startNanos;
     return start != null
-        && System.nanoTime() - start >= TimeUnit.MILLISECONDS.toNanos(GROUP_TIMEOUT_MS);
+        && System.nanoTime() - start
+            >= TimeUnit.MILLISECONDS.toNanos(participant.hotRows().getGroupTimeoutMs());
   }
 
   private void runPostponedStep(LocalTransaction transaction, boolean precedesCommit)

@@ -26,8 +26,20 @@ public final class HotRows {
   /** The groups whose leader has not locked its row yet. */
   private final Map<Target, Group> openGroups = new HashMap<>();
 
+  /** A leader may wait for a lock that a follower holds, which no deadlock detector can see. */
+  private volatile long groupTimeoutMs = 1_000;
+
   public HotRows(List<String> tablesWithCombinableTriggers) {
     this.tablesWithCombinableTriggers = tablesWithCombinableTriggers;
+  }
+
+  long getGroupTimeoutMs() {
+    return groupTimeoutMs;
+  }
+
+  /** Lets a test hold a group together for as long as it needs. */
+  public void setGroupTimeoutMs(long timeoutMs) {
+    groupTimeoutMs = timeoutMs;
   }
 
   /** Returns whether {@code debit} may run on the connection of another transaction. */

@@ -8,11 +8,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.servers.SqlWrite;
 import dev.quorate.jdbc.servers.WrappedDatabase;
+import java.lang.reflect.Field;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -66,6 +69,36 @@ final class CombinedDebitTest {
             DataSourceOptions.builder()
                 .addReservableColumn("stock", "quantity", 0)
                 .addVersionColumn("stock", "version"));
+    disableGroupTimeout();
+  }
+
+  /** On a busy machine, forming a group can take longer than its followers would wait. */
+  private void disableGroupTimeout() throws ReflectiveOperationException {
+    setGroupTimeout(Duration.ofMinutes(5));
+  }
+
+  private void setGroupTimeout(Duration timeout) throws ReflectiveOperationException {
+    Field field = QuorateDataSource.class.getDeclaredField("participant");
+    field.setAccessible(true);
+    ((Participant) field.get(wrapped.getInstance().getDataSource()))
+        .hotRows()
+        .setGroupTimeoutMs(timeout.toMillis());
+  }
+
+  @Test
+  void followerLeavesAStalledLeader() throws Exception {
+    setGroupTimeout(Duration.ofMillis(10));
+    List<Buyer> buyers = List.of(new Buyer(1, 0), new Buyer(1, 0), new Buyer(4, 0));
+    try (Connection holder = DriverManager.getConnection(database.getUrl())) {
+      holder.setAutoCommit(false);
+      Queries.executeSql(holder, "SELECT * FROM stock FOR UPDATE");
+      for (int index = 0; index < buyers.size(); index++) {
+        buyers.get(index).startDebitAtRow(index + 1);
+      }
+    }
+
+    commitOthers(buyers, -1);
+    assertSold(6);
   }
 
   @AfterEach
@@ -125,6 +158,7 @@ final class CombinedDebitTest {
                       .containsExactly(1);
                 }));
         if (amount <= 2) {
+          createWait().until(() -> thread.isDone() && isInFrame(thread.join(), "attemptStep"));
           waitForRowLockWaiters(amount);
         } else {
           createWait()
@@ -154,7 +188,9 @@ final class CombinedDebitTest {
       holder.setAutoCommit(false);
       Queries.executeSql(holder, "UPDATE stock SET quantity = 0");
       for (int count = 1; count <= 2; count++) {
-        creditors.add(new Creditor());
+        Creditor creditor = new Creditor();
+        creditors.add(creditor);
+        createWait().until(() -> creditor.isInMethod("attemptStep"));
         waitForRowLockWaiters(count);
       }
       creditors.add(new Creditor());
@@ -203,16 +239,17 @@ final class CombinedDebitTest {
             database,
             pool -> {},
             isCombinable ? options.declareTriggersCombinable("stock") : options);
+    disableGroupTimeout();
     List<Buyer> buyers = List.of(new Buyer(1, 0), new Buyer(1, 0), new Buyer(1, 0));
     try (Connection holder = DriverManager.getConnection(database.getUrl())) {
       holder.setAutoCommit(false);
       Queries.executeSql(holder, "SELECT * FROM stock FOR UPDATE");
       for (int index = 0; index < buyers.size(); index++) {
-        buyers.get(index).startDebit();
         if (isCombinable && index == 2) {
+          buyers.get(index).startDebit();
           createWait().until(buyers.get(index)::isWaitingOrDone);
         } else {
-          waitForRowLockWaiters(index + 1);
+          buyers.get(index).startDebitAtRow(index + 1);
         }
       }
     }
@@ -289,8 +326,7 @@ final class CombinedDebitTest {
     try (Connection holder = DriverManager.getConnection(database.getUrl())) {
       holder.setAutoCommit(false);
       Queries.executeSql(holder, "SELECT * FROM stock FOR UPDATE");
-      buyers.get(0).startDebit();
-      waitForRowLockWaiters(1);
+      buyers.get(0).startDebitAtRow(1);
       buyers.get(1).startDebit();
       assertThatThrownBy(buyers.get(1).work::join).rootCause().hasMessage("injected failure");
     }
@@ -470,8 +506,7 @@ final class CombinedDebitTest {
       holder.setAutoCommit(false);
       Queries.executeSql(holder, "SELECT * FROM stock FOR UPDATE");
       for (int index = 0; index < 2; index++) {
-        buyers.get(index).startDebit();
-        waitForRowLockWaiters(index + 1);
+        buyers.get(index).startDebitAtRow(index + 1);
       }
       for (Buyer follower : followers) {
         follower.startDebit();
@@ -544,6 +579,7 @@ final class CombinedDebitTest {
     final int minQuantity;
     WrappedDatabase.ConnectionAction ending = COMMIT;
     CompletableFuture<Void> work;
+    final CompletableFuture<Thread> thread = new CompletableFuture<>();
     volatile Thread endingThread;
 
     Buyer(int amount, int minQuantity) {
@@ -561,6 +597,7 @@ final class CombinedDebitTest {
           wrapped.runAsync(
               transaction,
               connection -> {
+                thread.complete(Thread.currentThread());
                 connection.setAutoCommit(false);
                 assertThat(debit.execute(connection)).containsExactly(1);
                 endingThread = Thread.currentThread();
@@ -568,20 +605,24 @@ final class CombinedDebitTest {
               });
     }
 
+    /** The server's list alone can also show a statement that precedes the debit's group. */
+    void startDebitAtRow(int waiterCount) {
+      startDebit();
+      createWait().until(() -> thread.isDone() && isInFrame(thread.join(), "attemptStep"));
+      waitForRowLockWaiters(waiterCount);
+    }
+
     boolean hasSucceeded() {
       return work.isDone() && !work.isCompletedExceptionally();
     }
 
-    /**
-     * A commit waits in a group, or at the row once it leads or has left one. Another ending blocks
-     * in the test's own code, or at the row.
-     */
+    /** Another ending than the commit blocks in the test's own code, or at the row. */
     boolean isWaitingOrDone() {
       if (work.isDone() || endingThread == null) {
         return work.isDone();
       }
       return ending.equals(COMMIT)
-          ? isInFrame(endingThread, "awaitOutcome") || isInFrame(endingThread, "runWithPermit")
+          ? isInFrame(endingThread, "awaitOutcome")
           : endingThread.getState() == Thread.State.TIMED_WAITING
               || wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections() > 3;
     }

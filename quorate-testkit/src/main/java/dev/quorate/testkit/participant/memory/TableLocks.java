@@ -43,7 +43,8 @@ public final class TableLocks {
     Mark reservableColumnsMark =
         Mark.ofTable(
             LockKey.inNamespace("reservable columns of " + tableName).build(), INDEX_LIST_HASH);
-    debitMarks = Stream.concat(reservationMarks.stream(), Stream.of(reservableColumnsMark)).toList();
+    debitMarks =
+        Stream.concat(reservationMarks.stream(), Stream.of(reservableColumnsMark)).toList();
     creditMarks =
         Stream.concat(
                 debitMarks.stream(), reservationMarks.stream().map(CreditMarks::convertDebitMark))
