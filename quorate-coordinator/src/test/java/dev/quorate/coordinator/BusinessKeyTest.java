@@ -117,8 +117,10 @@ class BusinessKeyTest {
     cluster = new TestCluster(CoordinatorSettings.DEFAULTS, budgetBytes);
     cluster.memoryBudget.addUsedBytes(budgetBytes * 8 / 10);
     long key = KEY;
-    for (Reply reply; (reply = beginWithKey(key++).getReply()).getStatus() == Status.OK; ) {
+    Reply reply = beginWithKey(key).getReply();
+    while (reply.getStatus() == Status.OK) {
       commitTransaction(reply.getTransactionId(), nextToken);
+      reply = beginWithKey(++key).getReply();
     }
 
     assertThat(key).isGreaterThan(100);
