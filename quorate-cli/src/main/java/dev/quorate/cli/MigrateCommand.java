@@ -51,7 +51,8 @@ final class MigrateCommand extends Subcommand {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description = "The wait for unsettled writes. The default is ${DEFAULT-VALUE}.")
+      description =
+          "The wait for unsettled writes, and for statements that outlast the program. The default is ${DEFAULT-VALUE}.")
   private int timeoutSeconds = 60;
 
   private int exitCode = ExitCode.SOFTWARE;
@@ -74,7 +75,7 @@ final class MigrateCommand extends Subcommand {
                   }
                 }));
     try {
-      OutsideMigration.runMigration(
+      OutsideMigration.runProgram(
           account.createDataSource(jdbcUrl), Duration.ofSeconds(timeoutSeconds), this::runProcess);
       return exitCode;
     } catch (CancellationException cancellation) {
@@ -83,15 +84,16 @@ final class MigrateCommand extends Subcommand {
               "quorate migrate: %s, so its statement or a child process may still run, and the database rejects global writes. Once they have ended, run the migration again, or `quorate migrate JDBC_URL -- true`%n",
               cancellation.getMessage())
           .flush();
-      return exitCode;
+      return exitCode == ExitCode.OK ? ExitCode.SOFTWARE : exitCode;
     } finally {
       completion.complete(true);
     }
   }
 
-  private void runProcess() {
+  /** Returns whether the program has succeeded. */
+  private boolean runProcess() {
     if (Thread.interrupted()) {
-      return;
+      return false;
     }
     Process process;
     try {
@@ -113,5 +115,6 @@ final class MigrateCommand extends Subcommand {
             && exitCode <= SIGNAL_EXIT_CODE_BASE + MAX_SIGNAL_NUMBER)) {
       throw new CancellationException("A signal ended the program with exit code " + exitCode);
     }
+    return exitCode == ExitCode.OK;
   }
 }

@@ -11,10 +11,12 @@ import dev.quorate.jdbc.internal.core.DurabilityCheck;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.migration.UndoFence;
 import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
@@ -58,6 +60,11 @@ final class DatabaseCheck implements CatalogReader {
     if (options.checksDurability()) {
       DurabilityCheck.listRisks(connection, dialect)
           .forEach(risk -> addProblem("server", "a committed branch can be lost in " + risk));
+    }
+    if (UndoFence.isFenced(connection, dialect)) {
+      addProblem(
+          UndoTable.NAME,
+          "global writes fail, because `quorate migrate` is running or was interrupted");
     }
     DatabaseMetaData metadata = connection.getMetaData();
     String catalog = connection.getCatalog();

@@ -10,6 +10,7 @@ import java.sql.SQLWarning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,13 @@ import org.jspecify.annotations.Nullable;
 public final class InformationSchema {
   /** ER_WARN_I_S_SKIPPED_TABLE. */
   private static final int SKIPPED_TABLE = 1684;
+
+  /**
+   * The errors that MariaDB turns into warnings while it omits a table: a lock wait timeout, a
+   * deadlock, an interrupted query, an exceeded statement time and a killed connection.
+   */
+  private static final Set<Integer> OMISSION_CODES =
+      Set.of(SKIPPED_TABLE, 1205, 1213, 1317, 1969, 1927);
 
   /** The DDL may wait for a lock of this session. */
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -103,7 +111,7 @@ public final class InformationSchema {
 
   private static @Nullable SQLWarning findSkippedTable(@Nullable SQLWarning firstWarning) {
     SQLWarning warning = firstWarning;
-    while (warning != null && warning.getErrorCode() != SKIPPED_TABLE) {
+    while (warning != null && !OMISSION_CODES.contains(warning.getErrorCode())) {
       warning = warning.getNextWarning();
     }
     return warning;

@@ -59,6 +59,9 @@ public final class Capture implements SessionSupplier {
 
     BranchEscrow getEscrow();
 
+    /** Notes that the branch relies on row locks of {@code table} without changing those rows. */
+    void recordLockedTable(TableName table);
+
     /** Refuses {@code table} unless its schema belongs to the branch's resource. */
     void claimSchema(TableName table) throws SQLException;
   }
@@ -121,6 +124,13 @@ public final class Capture implements SessionSupplier {
 
   public Schema getSchema() {
     return schema;
+  }
+
+  /** See {@link BranchState#recordLockedTable}. It does nothing outside a branch. */
+  public void recordLockedTable(TableName table) {
+    if (branch != null) {
+      branch.recordLockedTable(table);
+    }
   }
 
   public @Nullable BranchState getBranch() {

@@ -63,6 +63,12 @@ public final class LockingReadPlan implements Plan {
     return keys != null && keys.size() == 1;
   }
 
+  /** Passes the tables in which the query locks rows to {@link Capture#recordLockedTable}. */
+  public void recordLockedTables(Capture capture) {
+    selectors.forEach(selector -> capture.recordLockedTable(selector.getTable().getName()));
+    nestedPlans.forEach(nested -> nested.recordLockedTables(capture));
+  }
+
   public LockingRead getStatement() {
     return statement;
   }

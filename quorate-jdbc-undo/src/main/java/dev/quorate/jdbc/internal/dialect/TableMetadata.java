@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns the columns of {@code SELECT *} in order, then the hidden ones
  * @param typeNames the type of each column without its arguments; empty if no DDL can change one
+ * @param columnIdentities those of the declared columns, by name
  * @param generationExpressions the SQL expression of each generated column
  * @param primaryKey the columns in index order; empty if the table has none
  * @param uniqueKeys the columns of each other unique index. An indexed expression or prefix is a
@@ -34,6 +35,7 @@ public record TableMetadata(
     TableName name,
     List<Column> columns,
     Map<String, String> typeNames,
+    Map<String, ColumnIdentity> columnIdentities,
     Map<String, String> generationExpressions,
     List<String> primaryKey,
     List<List<String>> uniqueKeys,

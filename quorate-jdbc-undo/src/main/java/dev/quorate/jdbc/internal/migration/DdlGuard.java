@@ -120,11 +120,15 @@ public final class DdlGuard {
           OR (SELECT nspname FROM pg_namespace WHERE oid = relnamespace) <> former ->> 0
           OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = id AND attnum > 0 AND CASE
             WHEN attnum <= (former ->> 2)::int THEN new_ages @> age(a.xmin)::bigint
-            ELSE (attnotnull AND NOT atthasdef) OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = id AND indisunique) END)
+            ELSE (attnotnull AND NOT atthasdef) OR attgenerated <> '' OR NOT EXISTS (
+              SELECT FROM pg_index WHERE indrelid = id AND indisunique AND indpred IS NULL AND indexprs IS NULL
+                AND NOT EXISTS (SELECT FROM pg_attribute k
+                  WHERE k.attrelid = id AND k.attnum = ANY (indkey[0:indnkeyatts - 1]) AND NOT k.attnotnull)) END)
           OR EXISTS (SELECT FROM (
               SELECT xmin FROM pg_constraint WHERE id IN (conrelid, confrelid) AND contype <> 'n' AND conparentid = 0
                 AND former_tables -> %s IS NULL
               UNION ALL SELECT xmin FROM pg_index WHERE indrelid = id AND indisunique
+              UNION ALL SELECT xmin FROM pg_rewrite WHERE ev_class = id
               UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid = id AND NOT tgisinternal AND tgname <> 'quorate_write_guard'
             ) AS definition WHERE new_ages @> age(definition.xmin)::bigint))
       $$
@@ -132,9 +136,47 @@ public final class DdlGuard {
           .formatted(EXISTING_TABLES_SQL, NEW_AGES_SQL, FOREIGN_KEY_SQL);
 
   /**
+   * Lists the tables that the command changes without locking them: those that use a replaced
+   * function directly, a renamed enum value or a changed domain, and those of a renamed schema.
+   */
+  private static final String LIST_DEPENDENT_TABLES_SQL =
+      """
+      CREATE OR REPLACE FUNCTION quorate_guard.list_dependent_tables(command_name text, former_tables jsonb)
+      RETURNS TABLE (schema_name text, table_name text) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+      DECLARE
+        object_ids oid[] := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands());
+        table_ids oid[];
+      BEGIN
+        IF command_name = 'ALTER SCHEMA' THEN
+          RETURN QUERY SELECT former ->> 0, former ->> 1 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+            LATERAL (SELECT former_tables -> c.oid::text) AS entry (former)
+            WHERE n.oid = ANY (object_ids) AND former ->> 0 <> nspname;
+          RETURN;
+        ELSIF command_name IN ('CREATE FUNCTION', 'ALTER FUNCTION') THEN
+          table_ids := ARRAY(SELECT tgrelid FROM pg_trigger WHERE tgfoid = ANY (object_ids) AND tgname <> 'quorate_write_guard'
+            UNION SELECT coalesce(conrelid, indrelid) FROM pg_depend
+              LEFT JOIN pg_constraint k ON classid = 'pg_constraint'::regclass AND k.oid = objid
+              LEFT JOIN pg_index ON classid = 'pg_class'::regclass AND indexrelid = objid
+              WHERE refclassid = 'pg_proc'::regclass AND refobjid = ANY (object_ids));
+        ELSIF command_name = 'ALTER DOMAIN' OR (command_name = 'ALTER TYPE' AND current_query() ~* 'rename') THEN
+          table_ids := ARRAY(WITH RECURSIVE used (id) AS (SELECT unnest(object_ids)
+              UNION SELECT t.oid FROM used JOIN pg_type t ON id IN (typbasetype, typelem))
+            SELECT attrelid FROM pg_attribute JOIN used ON atttypid = id);
+        ELSE
+          RETURN;
+        END IF;
+        RETURN QUERY SELECT nspname::text, relname::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+          WHERE c.oid IN (SELECT coalesce(pg_partition_root(id), id) FROM unnest(table_ids) AS id)
+            AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relname !~* %s;
+      END $$
+      """
+          .formatted(SYSTEM_TABLE_SQL);
+
+  /**
    * The end of a command is checked while it holds its table locks, so no record can follow the
    * check. The wait lets phase two delete the records of committed transactions. A concurrent index
-   * commits before its end, so it is checked at its start.
+   * commits before its end, so it is checked at its start, against all tables if the statement's
+   * text does not show which one it indexes.
    */
   private static final String CHECK_DDL_SQL =
       """
@@ -144,6 +186,7 @@ public final class DdlGuard {
         former_tables text := nullif(current_setting('quorate.former_tables', true), '');
         deadline timestamptz := clock_timestamp() + interval '2 s';
         indexed_name text[];
+        query_text text;
         changed_tables refcursor;
         changed record;
       BEGIN
@@ -155,18 +198,21 @@ public final class DdlGuard {
               coalesce(jsonb_object_agg(id, description), '{}')::text, true)
             FROM (SELECT oid::text AS id, description FROM %1$s
               UNION ALL SELECT %3$s, 'true' FROM pg_constraint WHERE contype = 'f') AS entry;
-          ELSIF TG_TAG = 'CREATE INDEX' THEN
-            indexed_name := parse_ident(substring(current_query() FROM
-              '(?i)unique[[:space:]]+index[[:space:]]+concurrently[^(]*[[:space:]]on[[:space:]]+(?:only[[:space:]]+)?(["_[:alpha:]].*)'), false);
           END IF;
-          IF indexed_name IS NULL THEN RETURN; END IF;
+          IF TG_TAG <> 'CREATE INDEX' THEN RETURN; END IF;
+          query_text := regexp_replace(current_query(), '("[^"]*")|--[^\\n]*|/\\*(?:[^*]|\\*+[^*/])*\\*+/', ' \\1 ', 'g');
+          IF query_text !~* 'unique\\s+index\\s+concurrently' THEN RETURN; END IF;
+          indexed_name := parse_ident(substring(query_text FROM
+            '(?i)concurrently(?:"[^"]*"|[^("])*\\son\\s+(?:only\\s+)?(["_[:alpha:]].*)'), false);
           OPEN changed_tables FOR SELECT description ->> 0 AS schema_name, description ->> 1 AS table_name FROM %1$s
-            WHERE indexed_name IN (ARRAY[description ->> 1], ARRAY[description ->> 0, description ->> 1]);
+            WHERE indexed_name IS NULL OR description ->> 1 = indexed_name[cardinality(indexed_name)]
+              AND description ->> 0 = coalesce(indexed_name[cardinality(indexed_name) - 1], description ->> 0);
         ELSIF TG_EVENT = 'sql_drop' THEN
           OPEN changed_tables FOR SELECT schema_name, object_name AS table_name FROM pg_event_trigger_dropped_objects()
             WHERE object_type = 'table' AND NOT is_temporary AND object_name !~* %2$s;
         ELSE
-          OPEN changed_tables FOR SELECT * FROM quorate_guard.list_changed_tables(former_tables::jsonb);
+          OPEN changed_tables FOR SELECT * FROM quorate_guard.list_changed_tables(former_tables::jsonb)
+            UNION SELECT * FROM quorate_guard.list_dependent_tables(TG_TAG, former_tables::jsonb);
         END IF;
         LOOP
           FETCH changed_tables INTO changed;
@@ -187,8 +233,12 @@ public final class DdlGuard {
 
   private static final String REMOVAL_SQL = "DROP SCHEMA IF EXISTS quorate_guard CASCADE";
 
+  /** Without ALWAYS, {@code session_replication_role} disables a trigger. */
   private static final String TRIGGER_FORMAT =
-      "CREATE EVENT TRIGGER quorate_%1$s ON %1$s EXECUTE FUNCTION quorate_guard.check_ddl()";
+      """
+      CREATE EVENT TRIGGER quorate_%1$s ON %1$s EXECUTE FUNCTION quorate_guard.check_ddl();
+      ALTER EVENT TRIGGER quorate_%1$s ENABLE ALWAYS\
+      """;
 
   private DdlGuard() {}
 
@@ -207,6 +257,7 @@ public final class DdlGuard {
                     "CREATE SCHEMA quorate_guard",
                     HAS_WRITER_SQL,
                     LIST_CHANGED_TABLES_SQL,
+                    LIST_DEPENDENT_TABLES_SQL,
                     CHECK_DDL_SQL,
                     TRIGGER_FORMAT.formatted("ddl_command_start"),
                     TRIGGER_FORMAT.formatted("sql_drop"),
@@ -219,7 +270,8 @@ public final class DdlGuard {
   }
 
   /**
-   * Installs a missing guard if the account is a superuser. The connection is in autocommit mode.
+   * Installs a missing guard, or replaces that of a release up to 0.4, if the account is a
+   * superuser. The connection is in autocommit mode.
    */
   public static void installIfPermitted(Connection connection) throws SQLException {
     if (!shouldInstall(connection)) {
@@ -242,7 +294,8 @@ public final class DdlGuard {
             """
             SELECT current_setting('is_superuser') = 'on' AND current_setting('transaction_read_only') = 'off'
               AND current_setting('quorate.guard', true) IS DISTINCT FROM 'off'
-              AND NOT EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtname = 'quorate_ddl_command_end')
+              AND NOT EXISTS (SELECT FROM pg_catalog.pg_event_trigger
+                WHERE evtname = 'quorate_ddl_command_end' AND evtenabled <> 'O')
             """,
             row -> row.getBoolean(1))
         .get(0);

@@ -18,7 +18,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import javax.sql.DataSource;
 
 /** Runs a migration with connections of its own while no global transaction has written. */
@@ -26,12 +28,17 @@ public final class OutsideMigration {
   private final Connection lockConnection;
   private final Dialect dialect;
   private final UndoFence fence;
+  private final RunningStatements runningStatements;
+  private final Duration timeout;
   private boolean hasFinished;
 
-  private OutsideMigration(DataSource database, Connection lockConnection) throws SQLException {
+  private OutsideMigration(DataSource database, Connection lockConnection, Duration timeout)
+      throws SQLException {
     this.lockConnection = lockConnection;
+    this.timeout = timeout;
     dialect = Dialects.findProvider(lockConnection.getMetaData()).createDialect(lockConnection);
     fence = new UndoFence(database, dialect);
+    runningStatements = new RunningStatements(database, dialect);
   }
 
   /**
@@ -44,12 +51,29 @@ public final class OutsideMigration {
    */
   public static void runMigration(DataSource database, Duration timeout, Runnable migration)
       throws SQLException, IOException {
+    runProgram(
+        database,
+        timeout,
+        () -> {
+          migration.run();
+          return true;
+        });
+  }
+
+  /**
+   * Like {@link #runMigration}, for a {@code program} that returns whether it has succeeded. Then
+   * it waits up to {@code timeout} for the statements that the program may have left on the server.
+   *
+   * @throws CancellationException also if such a statement remains at the timeout
+   */
+  public static void runProgram(DataSource database, Duration timeout, BooleanSupplier program)
+      throws SQLException, IOException {
     try (Connection connection = database.getConnection()) {
-      new OutsideMigration(database, connection).runLocked(database, timeout, migration);
+      new OutsideMigration(database, connection, timeout).runLocked(database, program);
     }
   }
 
-  private void runLocked(DataSource database, Duration timeout, Runnable migration)
+  private void runLocked(DataSource database, BooleanSupplier migration)
       throws SQLException, IOException {
     TableName undoTable = new TableName(dialect.getHomeSchema(), UndoTable.NAME);
     if (dialect.loadTable(lockConnection, undoTable).isEmpty()) {
@@ -87,12 +111,17 @@ public final class OutsideMigration {
     }
   }
 
-  private void runFenced(MigrationGuard guard, Runnable migration) throws SQLException {
+  private void runFenced(MigrationGuard guard, BooleanSupplier migration) throws SQLException {
+    // After an interrupted run, any statement can be one of its program.
+    boolean mayStillRun = fence.exists();
+    Set<String> unrelatedIds = mayStillRun ? Set.of() : runningStatements.listStatements().keySet();
     fence.addFence();
-    boolean mayStillRun = false;
     try {
       guard.awaitCurrentWriters();
-      migration.run();
+      boolean hasSucceeded = migration.getAsBoolean();
+      mayStillRun = true;
+      awaitStatements(unrelatedIds, /* includesQueries= */ !hasSucceeded);
+      mayStillRun = false;
     } catch (CancellationException cancellation) {
       mayStillRun = true;
       throw cancellation;
@@ -104,15 +133,28 @@ public final class OutsideMigration {
     hasFinished = true;
   }
 
+  private void awaitStatements(Set<String> unrelatedIds, boolean includesQueries)
+      throws SQLException {
+    try {
+      runningStatements.awaitStatements(unrelatedIds, includesQueries, timeout);
+    } catch (SQLException failure) {
+      throw createReleaseFailure(failure);
+    }
+  }
+
+  private static SQLException createReleaseFailure(SQLException failure) {
+    return new SQLException(
+        "The migration has ended, but global transactions cannot write until `quorate migrate JDBC_URL -- true` succeeds: "
+            + failure.getMessage(),
+        failure.getSQLState(),
+        failure);
+  }
+
   private void removeFence() throws SQLException {
     try {
       fence.removeFence();
     } catch (SQLException failure) {
-      throw new SQLException(
-          "The migration has ended, but global transactions cannot write until `quorate migrate JDBC_URL -- true` succeeds: "
-              + failure.getMessage(),
-          failure.getSQLState(),
-          failure);
+      throw createReleaseFailure(failure);
     }
   }
 

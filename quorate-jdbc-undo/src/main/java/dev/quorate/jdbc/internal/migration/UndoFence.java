@@ -7,15 +7,16 @@ import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import javax.sql.DataSource;
 
 /**
  * Makes the database reject new undo records, so that no branch commits. Unlike an advisory lock it
  * is durable: it outlives a lost session, a killed process and a failover, as a migration can.
  */
-record UndoFence(DataSource database, Dialect dialect) {
+public record UndoFence(DataSource database, Dialect dialect) {
   /** The server's error for a rejected branch contains this name. */
-  static final String NAME = "quorate_migrate_has_not_finished";
+  static final String NAME = UndoTable.FENCE_NAME;
 
   /** Phase two queues behind the fence's request for the table lock. */
   private static final int DDL_TIMEOUT_SECONDS = 10;
@@ -34,7 +35,7 @@ record UndoFence(DataSource database, Dialect dialect) {
           BEGIN SELECT RAISE(ABORT, '%1$s'); END
           """
               .formatted(NAME, UndoTable.NAME));
-    } else if (!hasConstraint()) {
+    } else if (!exists()) {
       executeDdl(formatAlterTable() + " ADD CONSTRAINT " + NAME + " CHECK (payload IS NULL)");
     }
   }
@@ -42,7 +43,7 @@ record UndoFence(DataSource database, Dialect dialect) {
   void removeFence() throws SQLException {
     if (dialect.getSingleWriter().isPresent()) {
       executeDdl("DROP TRIGGER IF EXISTS " + NAME);
-    } else if (hasConstraint()) {
+    } else if (exists()) {
       executeDdl(formatAlterTable() + " DROP CONSTRAINT " + NAME);
     }
   }
@@ -52,19 +53,40 @@ record UndoFence(DataSource database, Dialect dialect) {
         + dialect.quoteTable(new TableName(dialect.getHomeSchema(), UndoTable.NAME));
   }
 
-  private boolean hasConstraint() throws SQLException {
+  boolean exists() throws SQLException {
     try (Connection connection = database.getConnection()) {
-      return !Queries.queryStrings(
-              connection,
-              """
-              SELECT constraint_name FROM information_schema.table_constraints
-              WHERE table_schema = ? AND table_name = ? AND constraint_name = ?
-              """,
-              dialect.getHomeSchema(),
-              UndoTable.NAME,
-              NAME)
-          .isEmpty();
+      return isFenced(connection, dialect);
     }
+  }
+
+  /** Returns whether the database of {@code connection} has the fence. */
+  public static boolean isFenced(Connection connection, Dialect dialect) throws SQLException {
+    // PostgreSQL's information_schema shows the constraints of fewer tables than the account uses.
+    List<String> rows =
+        switch (dialect.getConstraintControl()) {
+          case SQLITE ->
+              Queries.queryStrings(connection, "SELECT 1 FROM sqlite_schema WHERE name = ?", NAME);
+          case POSTGRESQL ->
+              Queries.queryStrings(
+                  connection,
+                  """
+                  SELECT 1 FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_namespace n ON n.oid = connamespace
+                  WHERE nspname = ? AND conname = ?
+                  """,
+                  dialect.getHomeSchema(),
+                  NAME);
+          case MYSQL ->
+              Queries.queryStrings(
+                  connection,
+                  """
+                  SELECT 1 FROM information_schema.table_constraints
+                  WHERE table_schema = ? AND table_name = ? AND constraint_name = ?
+                  """,
+                  dialect.getHomeSchema(),
+                  UndoTable.NAME,
+                  NAME);
+        };
+    return !rows.isEmpty();
   }
 
   private void executeDdl(String sql) throws SQLException {

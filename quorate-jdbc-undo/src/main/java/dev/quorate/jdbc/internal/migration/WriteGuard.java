@@ -62,6 +62,9 @@ public final class WriteGuard {
           FOR EACH STATEMENT WHEN (session_user NOT IN (%s)) EXECUTE FUNCTION %s
           """
               .formatted(table, String.join(", ", accountLiterals), function));
+      // Otherwise session_replication_role disables it.
+      Queries.executeSql(
+          connection, "ALTER TABLE ONLY " + table + " ENABLE ALWAYS TRIGGER quorate_write_guard");
     }
   }
 

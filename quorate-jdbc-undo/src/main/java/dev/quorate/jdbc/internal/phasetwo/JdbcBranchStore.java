@@ -16,9 +16,7 @@ import dev.quorate.jdbc.internal.undo.EventRows;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.TransactionIds;
-import java.sql.SQLDataException;
 import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -392,10 +390,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
       case CONNECTION -> Kind.UNAVAILABLE;
       case LOCK_TIMEOUT -> Kind.BLOCKED;
       case CONSTRAINT, DUPLICATE_KEY -> Kind.CONFLICT;
-      default ->
-          failure instanceof SQLDataException || failure instanceof SQLFeatureNotSupportedException
-              ? Kind.CONFLICT
-              : Kind.RETRYABLE;
+      default -> PermanentFailures.isPermanent(sqlFailure) ? Kind.CONFLICT : Kind.RETRYABLE;
     };
   }
 

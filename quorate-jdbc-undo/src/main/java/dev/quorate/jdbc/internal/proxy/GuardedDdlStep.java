@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
+import dev.quorate.jdbc.internal.undo.CatalogEffects;
 import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,9 @@ record GuardedDdlStep(DirectStep ddl, MigrationGuard guard) implements Step {
     Dialect dialect = participant.sessions().getDialect();
     SessionHolder holder = connection.getHolder();
     MigrationEffects effects = MigrationEffects.findEffects(sql, dialect.getSyntax());
-    if (!effects.additions().isEmpty()) {
+    if (effects.dependsOnCatalog()) {
       effects =
-          MigrationGuard.resolveAdditions(holder.getSession().getConnection(), dialect, effects);
+          CatalogEffects.resolveEffects(holder.getSession().getConnection(), dialect, effects);
     }
     if (effects.kind() == MigrationEffects.Kind.NONE
         || effects.kind() == MigrationEffects.Kind.QUERY

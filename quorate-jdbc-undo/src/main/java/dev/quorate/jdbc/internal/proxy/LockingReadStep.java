@@ -160,6 +160,9 @@ final class LockingReadStep implements Step, Step.RowQuery {
       }
     }
     query.getTracker().recordLockingRead(capture.getLocks().getWriteKeys());
+    if (!capture.getLocks().getWriteKeys().isEmpty()) {
+      plan.recordLockedTables(capture);
+    }
     acceptHeldRow(capture);
     return isSame;
   }

@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.sql.QueryStructure;
 import dev.quorate.jdbc.internal.sql.Scripts;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.undo.CatalogEffects;
 import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.FormatVersions;
@@ -257,7 +258,7 @@ public final class MigrationConnection extends JdbcProxy {
   }
 
   private MigrationEffects resolveEffects(List<String> statements) throws SQLException {
-    return MigrationGuard.resolveAdditions(
+    return CatalogEffects.resolveEffects(
         delegate, dialect, MigrationEffects.findEffects(statements, dialect.getSyntax()));
   }
 
@@ -284,7 +285,7 @@ public final class MigrationConnection extends JdbcProxy {
   private void replayDdl(MigrationDdlLog log, List<String> nextStatements) throws SQLException {
     List<String> statements = new ArrayList<>(log.getStatements());
     statements.addAll(nextStatements);
-    MigrationEffects effects = MigrationEffects.findEffects(statements, dialect.getSyntax());
+    MigrationEffects effects = resolveEffects(statements);
     for (MigrationEffects.Addition addition : effects.additions()) {
       effects = effects.addDefinitionChange(addition.table());
     }

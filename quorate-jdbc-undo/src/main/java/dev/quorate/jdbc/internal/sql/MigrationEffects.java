@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.sql;
 
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -11,11 +12,14 @@ import java.util.Locale;
 import java.util.Set;
 
 /**
- * How a statement that takes no global locks can invalidate a pending undo.
+ * How a statement that takes no global locks can invalidate a pending undo. A statement that is not
+ * recognized may concern any table. See journal/decisions/migrations/harmless-ddl.md.
  *
  * @param relations the tables or indexes concerned, and possibly other names
  * @param calls the functions that a query, a write or DDL may call
  * @param additions the additive DDL on existing tables, which the other components omit
+ * @param routines the stored routines that it replaces, alters or drops, which the other components
+ *     omit
  * @param hazard the changes of those relations that concern the statement
  */
 public record MigrationEffects(
@@ -23,11 +27,35 @@ public record MigrationEffects(
     List<RelationName> relations,
     List<FunctionCalls.Call> calls,
     List<Addition> additions,
+    List<Identifier> routines,
     UndoHazard hazard) {
   public static final MigrationEffects NONE = new MigrationEffects(Kind.NONE, List.of());
 
   /** The effects of a statement that may concern any table. */
   public static final MigrationEffects UNKNOWN = new MigrationEffects(Kind.UNKNOWN, List.of());
+
+  /** The first words of the statements that change neither rows nor the definition of a table. */
+  private static final String[] HARMLESS_VERBS =
+      """
+      BEGIN START COMMIT END ROLLBACK ABORT SAVEPOINT RELEASE RESET DISCARD USE SHOW DESCRIBE DESC
+      EXPLAIN GET PRAGMA ATTACH DETACH COMMENT SECURITY GRANT REVOKE ANALYZE VACUUM REINDEX CLUSTER
+      OPTIMIZE CHECK CHECKSUM CHECKPOINT FLUSH LOCK UNLOCK PREPARE DEALLOCATE FETCH MOVE CLOSE LISTEN
+      UNLISTEN NOTIFY\
+      """
+          .split("\\s", -1);
+
+  /** The objects on which no undo depends, and whose removal fails if a table depends on them. */
+  private static final String[] INDEPENDENT_OBJECTS =
+      "VIEW SEQUENCE EVENT ROLE USER GROUP PRIVILEGES STATISTICS TABLESPACE SERVER PREPARE"
+          .split(" ", -1);
+
+  /** The objects that no existing table can use at the time of their creation. */
+  private static final String[] REFERENCED_OBJECTS =
+      "TYPE DOMAIN SCHEMA DATABASE EXTENSION COLLATION SEARCH AGGREGATE OPERATOR".split(" ", -1);
+
+  private static final String[] OTHER_OBJECTS =
+      "TABLE TABLES INDEX TRIGGER RULE POLICY FUNCTION PROCEDURE ROUTINE PUBLICATION SUBSCRIPTION CAST OWNED PACKAGE"
+          .split(" ", -1);
 
   /** The forms of such a statement. The handling of each also suits the earlier ones. */
   public enum Kind {
@@ -45,8 +73,16 @@ public record MigrationEffects(
     UNKNOWN
   }
 
-  /** A new column or plain index of {@code table}. */
-  public record Addition(RelationName table, boolean addsColumn) {}
+  /**
+   * New columns or plain indexes of {@code table}.
+   *
+   * @param columnTypes the unqualified names of the new columns' types
+   */
+  public record Addition(
+      RelationName table,
+      boolean addsColumn,
+      List<Identifier> columnTypes,
+      List<Identifier> indexedColumns) {}
 
   private MigrationEffects(Kind kind, List<RelationName> relations) {
     this(kind, relations, List.of());
@@ -54,7 +90,7 @@ public record MigrationEffects(
 
   private MigrationEffects(
       Kind kind, List<RelationName> relations, List<FunctionCalls.Call> calls) {
-    this(kind, relations, calls, List.of(), UndoHazard.ANY_CHANGE);
+    this(kind, relations, calls, List.of(), List.of(), UndoHazard.ANY_CHANGE);
   }
 
   /** Returns these effects together with a change of the definition of {@code table}. */
@@ -66,7 +102,19 @@ public record MigrationEffects(
         names,
         calls,
         additions,
+        routines,
         UndoHazard.ANY_CHANGE);
+  }
+
+  /** Returns these effects together with a change that may concern any table. */
+  public MigrationEffects addUnknownChange() {
+    return new MigrationEffects(
+        Kind.UNKNOWN, relations, calls, additions, routines, UndoHazard.ANY_CHANGE);
+  }
+
+  /** Returns whether only the catalog shows if the statement is harmless. */
+  public boolean dependsOnCatalog() {
+    return !additions.isEmpty() || !routines.isEmpty();
   }
 
   /** Returns the joint effects of {@code statements}, which run in one call. */
@@ -75,6 +123,7 @@ public record MigrationEffects(
     List<FunctionCalls.Call> calls = new ArrayList<>();
     List<RelationName> names = new ArrayList<>();
     List<Addition> additions = new ArrayList<>();
+    List<Identifier> routines = new ArrayList<>();
     Set<UndoHazard> hazards = EnumSet.noneOf(UndoHazard.class);
     for (String sql : statements) {
       MigrationEffects effects = findEffects(sql, syntax);
@@ -83,12 +132,14 @@ public record MigrationEffects(
       names.addAll(effects.relations);
       calls.addAll(effects.calls);
       additions.addAll(effects.additions);
+      routines.addAll(effects.routines);
     }
     return new MigrationEffects(
         kind,
         names,
         calls,
         additions,
+        routines,
         hazards.size() == 1 ? hazards.iterator().next() : UndoHazard.ANY_CHANGE);
   }
 
@@ -126,8 +177,12 @@ public record MigrationEffects(
           && (tokens.isKeyword(0, "SELECT", "WITH", "TABLE", "VALUES", "SET", "DECLARE")
               || tokens.isSymbol(0, "("))) {
         kind = Kind.QUERY;
-      } else if (names.isEmpty() || tokens.isKeyword(0, "GRANT", "REVOKE")) {
+      } else if (tokens.isKeyword(0, "GRANT", "REVOKE")) {
         return NONE;
+      } else if (names.isEmpty()) {
+        return tokens.size() == 0 || tokens.isSymbol(0, ";") || tokens.isKeyword(0, HARMLESS_VERBS)
+            ? NONE
+            : UNKNOWN;
       }
       names.addAll(scanner.getReadNames());
       return new MigrationEffects(kind, names, FunctionCalls.findCalls(sql, syntax).calls())
@@ -138,39 +193,37 @@ public record MigrationEffects(
   }
 
   private MigrationEffects narrowHazard(Tokens tokens) throws SQLException {
-    return new MigrationEffects(kind, relations, calls, additions, UndoHazard.findHazard(tokens));
+    return new MigrationEffects(
+        kind, relations, calls, additions, routines, UndoHazard.findHazard(tokens));
   }
 
   private static MigrationEffects findDefinitionEffects(Tokens tokens, String sql, SqlSyntax syntax)
       throws SQLException {
     boolean copiesRows = QueryStructure.createsTableFromQuery(sql, syntax);
     int typeIndex =
-        tokens.findKeyword(
+        tokens.findIndex(
             1,
-            "TABLE",
-            "TABLES",
-            "INDEX",
-            "TRIGGER",
-            "TYPE",
-            "DOMAIN",
-            "SCHEMA",
-            "DATABASE",
-            "FUNCTION",
-            "PROCEDURE",
-            "VIEW",
-            "EVENT",
-            "PUBLICATION",
-            "PRIVILEGES");
+            index ->
+                (tokens.isKeyword(index, OTHER_OBJECTS)
+                        || tokens.isKeyword(index, REFERENCED_OBJECTS)
+                        || tokens.isKeyword(index, INDEPENDENT_OBJECTS))
+                    && !tokens.isSymbol(index - 1, "=")); // As in DEFINER = user.
     boolean isCreation = tokens.isKeyword(0, "CREATE");
     List<RelationName> names = new ArrayList<>();
-    if (tokens.isKeyword(typeIndex, "INDEX", "TRIGGER")) {
+    if (tokens.isKeyword(typeIndex, "INDEX", "TRIGGER", "POLICY")) {
+      int tableIndex = skipModifiers(tokens, tokens.findKeyword(typeIndex, "ON") + 1);
+      addName(names, tokens, tableIndex);
       if (isCreation
           && tokens.isKeyword(typeIndex, "INDEX")
-          && !tokens.isKeyword(typeIndex - 1, "UNIQUE")) {
-        return createAddition(
-            tokens, tokens.findKeyword(typeIndex, "ON") + 1, /* addsColumn= */ false);
+          && !tokens.isKeyword(typeIndex - 1, "UNIQUE")
+          && !names.isEmpty()) {
+        Addition index =
+            AdditiveActions.parseIndex(
+                names.get(0), tokens.sliceFrom(TableParser.skipName(tokens, tableIndex)), syntax);
+        if (index != null) {
+          return createAddition(index);
+        }
       }
-      addName(names, tokens, tokens.findKeyword(typeIndex, "ON") + 1);
       // On PostgreSQL an index is a relation.
       if (tokens.isKeyword(0, "DROP")
           && tokens.isKeyword(1, "INDEX")
@@ -188,16 +241,17 @@ public record MigrationEffects(
       FunctionCalls query = FunctionCalls.findCalls(sql, syntax);
       return new MigrationEffects(Kind.DATA, query.relations(), query.calls());
     } else if (!tokens.isKeyword(typeIndex, "TABLE", "TABLES")) {
-      return !isCreation && tokens.isKeyword(typeIndex, "TYPE", "DOMAIN", "SCHEMA", "DATABASE")
-          ? UNKNOWN
-          : NONE;
+      return findObjectEffects(tokens, typeIndex);
     }
     int nameIndex = skipModifiers(tokens, typeIndex + 1);
     if (tokens.isKeyword(0, "ALTER")) {
-      List<Tokens> actions = tokens.sliceFrom(TableParser.skipName(tokens, nameIndex)).splitList();
-      if (actions.stream().allMatch(MigrationEffects::isAdditive)) {
-        return createAddition(
-            tokens, nameIndex, actions.stream().anyMatch(MigrationEffects::addsColumn));
+      Addition addition =
+          AdditiveActions.parseActions(
+              RelationScanner.parseName(tokens, nameIndex),
+              tokens.sliceFrom(TableParser.skipName(tokens, nameIndex)),
+              syntax);
+      if (addition != null) {
+        return createAddition(addition);
       }
     }
     if (!isCreation || tokens.isKeyword(2, "REPLACE")) {
@@ -207,8 +261,13 @@ public record MigrationEffects(
     for (int index = nameIndex + 1; index < tokens.size(); index++) {
       if (tokens.isKeyword(index, "REFERENCES", "TABLE", "INHERIT")
           || (tokens.isKeyword(index - 1, "ATTACH") && tokens.isKeyword(index, "PARTITION"))
-          || (hasNameList && tokens.isSymbol(index, ","))) {
+          || (hasNameList && tokens.isSymbol(index, ","))
+          || (isCreation && restrictsPartition(tokens, index))) {
         addName(names, tokens, index + 1);
+      } else if (tokens.isKeyword(index, "INHERITS") && tokens.isSymbol(index + 1, "(")) {
+        for (Tokens parent : tokens.getGroup(index + 1).splitList()) {
+          addName(names, parent, 0);
+        }
       }
     }
     if (copiesRows) {
@@ -237,70 +296,51 @@ public record MigrationEffects(
     return names.isEmpty() && calls.isEmpty() ? NONE : new MigrationEffects(kind, names, calls);
   }
 
-  private static MigrationEffects createAddition(Tokens tokens, int nameIndex, boolean addsColumn)
+  /** Classifies DDL on the object at {@code typeIndex}, which is not a part of a table. */
+  private static MigrationEffects findObjectEffects(Tokens tokens, int typeIndex)
       throws SQLException {
-    List<RelationName> names = new ArrayList<>();
-    addName(names, tokens, nameIndex);
-    return new MigrationEffects(
-        Kind.NONE,
-        List.of(),
-        List.of(),
-        names.stream().map(name -> new Addition(name, addsColumn)).toList(),
-        UndoHazard.ANY_CHANGE);
-  }
-
-  private static boolean addsColumn(Tokens action) {
-    return action.isKeyword(0, "ADD")
-        && !action.isKeyword(1, "INDEX", "KEY", "FULLTEXT", "SPATIAL");
-  }
-
-  /** Returns whether an {@code action} of ALTER TABLE leaves every recorded row restorable. */
-  private static boolean isAdditive(Tokens action) {
-    if (!action.isKeyword(0, "ADD")) {
-      return action.isKeyword(0, "ALGORITHM", "LOCK", "COMMENT", "AUTO_INCREMENT");
+    boolean isCreation = tokens.isKeyword(0, "CREATE");
+    boolean isNewObject = isCreation && !tokens.isKeyword(2, "REPLACE");
+    if (tokens.isKeyword(0, "DROP") && tokens.isKeyword(tokens.size() - 1, "CASCADE")) {
+      return UNKNOWN;
+    } else if (tokens.isKeyword(typeIndex, "FUNCTION", "PROCEDURE", "ROUTINE")) {
+      return isNewObject ? NONE : findRoutineEffects(tokens, typeIndex + 1);
+    } else if (tokens.isKeyword(typeIndex, REFERENCED_OBJECTS)) {
+      // CREATE SCHEMA can contain further statements.
+      return (isNewObject && tokens.findKeyword(typeIndex, "CREATE") == tokens.size())
+              || (tokens.isKeyword(0, "DROP") && tokens.isKeyword(typeIndex, "EXTENSION"))
+          ? NONE
+          : UNKNOWN;
     }
-    boolean isNotNull =
-        action.containsMatch(
-            index -> action.isKeyword(index, "NOT") && action.isKeyword(index + 1, "NULL"));
-    return (!isNotNull || action.findKeyword(0, "DEFAULT") < action.size())
-        && !action.containsMatch(
-            index -> action.isKeyword(index, "DEFAULT") && mayReadRows(action.sliceFrom(index + 1)))
-        && !action.containsMatch(
-            index ->
-                action.isKeyword(
-                    index,
-                    "UNIQUE",
-                    "PRIMARY",
-                    "REFERENCES",
-                    "CHECK",
-                    "EXCLUDE",
-                    "AS",
-                    "SERIAL",
-                    "PERIOD",
-                    "VERSIONING"));
+    return tokens.isKeyword(typeIndex, INDEPENDENT_OBJECTS) ? NONE : UNKNOWN;
   }
 
-  /** Returns whether the default that starts {@code definition} may use a column or a function. */
-  private static boolean mayReadRows(Tokens definition) {
-    return definition.containsMatch(
-        index ->
-            definition.isIdentifier(index)
-                && !definition.isKeyword(
-                    index,
-                    "NULL",
-                    "TRUE",
-                    "FALSE",
-                    "NOW",
-                    "CURRENT_TIMESTAMP",
-                    "CURRENT_DATE",
-                    "CURRENT_TIME",
-                    "LOCALTIMESTAMP")
-                && (index == 0
-                    || (definition.isSymbol(0, "(")
-                        && definition.containsMatch(
-                            endIndex -> endIndex > index && definition.isSymbol(endIndex, ")")))
-                    || definition.isSymbol(index - 1, "(+-*/%|")
-                    || definition.isSymbol(index + 1, "(")));
+  private static MigrationEffects findRoutineEffects(Tokens tokens, int nameIndex)
+      throws SQLException {
+    Tokens names = tokens.sliceFrom(skipModifiers(tokens, nameIndex));
+    List<Identifier> routines = new ArrayList<>();
+    for (Tokens name : tokens.isKeyword(0, "DROP") ? names.splitList() : List.of(names)) {
+      routines.add(RelationScanner.parseName(name, 0).name());
+    }
+    return new MigrationEffects(
+        Kind.NONE, List.of(), List.of(), List.of(), routines, UndoHazard.ANY_CHANGE);
+  }
+
+  /**
+   * Returns whether {@code index} is the OF of a new partition that may reject a row which an
+   * undecided write has removed from the default partition.
+   */
+  private static boolean restrictsPartition(Tokens tokens, int index) throws SQLException {
+    return tokens.isKeyword(index - 1, "PARTITION")
+        && tokens.isKeyword(index, "OF")
+        && (!tokens.isKeyword(1, "TABLE")
+            || tokens.isSymbol(TableParser.skipName(tokens, index + 1), "(")
+            || tokens.findKeyword(index, "PARTITION") < tokens.size());
+  }
+
+  private static MigrationEffects createAddition(Addition addition) {
+    return new MigrationEffects(
+        Kind.NONE, List.of(), List.of(), List.of(addition), List.of(), UndoHazard.ANY_CHANGE);
   }
 
   private static void addName(List<RelationName> names, Tokens tokens, int startIndex)

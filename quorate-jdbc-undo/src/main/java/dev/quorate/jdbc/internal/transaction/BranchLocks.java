@@ -31,6 +31,7 @@ import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
+import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import dev.quorate.jdbc.internal.undo.SchemaOwners;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
@@ -38,9 +39,11 @@ import dev.quorate.jdbc.internal.undo.WriteHashes;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.TransactionIds;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -63,6 +66,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final LockSet held = new LockSet();
   private final BranchEscrow escrow = new BranchEscrow(undoRecord);
   private final Set<TableName> assignedKeyTables = new CompactSet<>();
+  private final Set<TableName> lockedTables = new CompactSet<>();
   private final Map<LockKey, Long> grantNanosByKey = new HashMap<>(2);
   private final EarlyMarks earlyMarks = new EarlyMarks();
 
@@ -321,9 +325,46 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     return undoRecord.completeRecord(session, schema, assignedKeyTables, outsideReader);
   }
 
-  /** Returns the keys that must be free when this branch commits. */
-  MigrationKeys createMigrationKeys(Dialect dialect) {
-    return contextReads.getEarlierBranches().createMigrationKeys(dialect, undoRecord.listTables());
+  @Override
+  public void recordLockedTable(TableName table) {
+    lockedTables.add(table);
+  }
+
+  /**
+   * Returns the tables in which the branch holds row locks, and that neither its undo record nor
+   * that of an earlier branch names.
+   */
+  List<TableName> listUnrecordedTables() {
+    if (lockedTables.isEmpty() || held.getWriteKeys().isEmpty()) {
+      return List.of();
+    }
+    List<TableName> tables = new ArrayList<>(lockedTables);
+    tables.removeAll(undoRecord.listTables());
+    tables.removeIf(contextReads.getEarlierBranches()::hasTable);
+    return tables;
+  }
+
+  /**
+   * Adds {@link #listUnrecordedTables} to the undo record, because a migration sees no global lock.
+   * See journal/decisions/migrations/lock-records.md.
+   */
+  void addLockMarks() {
+    List<TableName> tables = listUnrecordedTables();
+    if (!tables.isEmpty()) {
+      undoRecord.statements().add(tables.stream().map(RecordedTypes::createLockMark).toList());
+    }
+  }
+
+  /** Learns the tables of the records that other calls and instances have for the transaction. */
+  void loadEarlierTables(Connection connection) throws SQLException {
+    contextReads
+        .getEarlierBranches()
+        .addTables(undoTable.readRecordedTables(connection, getTransactionId()));
+  }
+
+  /** Returns the keys that must be free when this branch commits an undo of {@code tables}. */
+  MigrationKeys createMigrationKeys(Dialect dialect, Set<TableName> tables) {
+    return contextReads.getEarlierBranches().createMigrationKeys(dialect, tables);
   }
 
   void writeUndoRecord(Session session, CommitPreconditions preconditions) throws SQLException {

@@ -9,17 +9,20 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.phasetwo.UndoTrial;
 import dev.quorate.jdbc.internal.product.FailureKind;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.PreconditionException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.session.WrittenTables;
 import dev.quorate.jdbc.internal.undo.HazardousChanges;
+import dev.quorate.jdbc.internal.undo.MigrationFenceException;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLTransactionRollbackException;
 import java.sql.SQLTransientException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,7 @@ final class DatabaseCommit {
   private final DatabasePreconditions preconditions;
   private final long startNanos = System.nanoTime();
   private MigrationKeys migrationKeys;
+  private Set<TableName> recordedTables = Set.of();
   private State state = State.UNSENT;
   private boolean hasRejectedPreconditions;
   private int staleAttemptCount;
@@ -116,8 +120,12 @@ final class DatabaseCommit {
     }
     holder.getSession().getDiagnostics().recordInternalQuery();
     Dialect dialect = participant.sessions().getDialect();
+    if (branch != null) {
+      branch.addLockMarks();
+    }
     if (branch != null && dialect.getSingleWriter().isEmpty()) {
-      migrationKeys = branch.createMigrationKeys(dialect);
+      recordedTables = branch.getUndoRecord().listTables();
+      migrationKeys = branch.createMigrationKeys(dialect, recordedTables);
       if (dialect.getConstraintControl() == ConstraintControl.POSTGRESQL) {
         HazardousChanges.addUniqueValueKeys(
             migrationKeys, holder.getSession(), branch.getUndoRecord());
@@ -251,9 +259,28 @@ final class DatabaseCommit {
     return false;
   }
 
-  private void awaitMigration() throws SQLException {
-    Connection connection = holder.getSession().getConnection();
-    migrationKeys.awaitRelease(connection, startNanos + participant.lockWaitTimeout().toNanos());
+  /**
+   * Waits without a connection until no migration holds a key. A migration must wait for a
+   * transaction that has an undo record, so that transaction does not wait for the migration.
+   */
+  private void awaitMigration(GlobalWait wait) throws SQLException {
+    if (branch != null && !recordedTables.isEmpty()) {
+      Dialect dialect = participant.sessions().getDialect();
+      MigrationKeys formerKeys = branch.createMigrationKeys(dialect, recordedTables);
+      branch.loadEarlierTables(holder.getSession().getConnection());
+      migrationKeys.removeKeys(formerKeys);
+      migrationKeys.addKeys(branch.createMigrationKeys(dialect, recordedTables));
+    }
+    long deadlineNanos = startNanos + participant.lockWaitTimeout().toNanos();
+    while (true) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new SQLTransactionRollbackException(
+            "A migration of the written tables did not end within the lock wait timeout", "40001");
+      } else if (participant.undoTable().getMigrationPolls().areKeysFree(migrationKeys, holder)) {
+        return;
+      }
+      wait.sleepForPollInterval();
+    }
   }
 
   private boolean hasWritten() {
@@ -267,7 +294,8 @@ final class DatabaseCommit {
   /** Returns whether a failed commit certainly had no effect. */
   private boolean isRejection(SQLException failure) {
     FailureKind failureKind = participant.sessions().recordFailure(failure);
-    return failureKind == FailureKind.CONSTRAINT
+    return failure instanceof MigrationFenceException
+        || failureKind == FailureKind.CONSTRAINT
         || failureKind == FailureKind.DUPLICATE_KEY
         || "40001".equals(failure.getSQLState())
         || (failure.getCause() instanceof SQLException cause && isRejection(cause));

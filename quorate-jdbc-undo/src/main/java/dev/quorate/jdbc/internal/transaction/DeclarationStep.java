@@ -52,6 +52,7 @@ public final class DeclarationStep implements Step {
     Session session = capture.getSession();
     for (Row row : rows) {
       Table table = resolveTable(capture, row);
+      capture.recordLockedTable(table.getName());
       ColumnList key = table.getKey();
       SqlBuilder query =
           new SqlBuilder(table.getImageQueryPrefix() + (table.hasKey() ? "1 = 1" : "1 = 0"));

@@ -49,6 +49,10 @@ final class EarlierBranches {
     tables.addAll(recordedTables);
   }
 
+  synchronized boolean hasTable(TableName table) {
+    return tables.contains(table);
+  }
+
   /** Omits the keys of a migration that must wait for these branches' transaction anyway. */
   synchronized MigrationKeys createMigrationKeys(Dialect dialect, Set<TableName> recordedTables) {
     Set<TableName> newTables = new CompactSet<>(recordedTables);

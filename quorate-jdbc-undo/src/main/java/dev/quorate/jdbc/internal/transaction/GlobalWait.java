@@ -153,7 +153,8 @@ final class GlobalWait {
     }
   }
 
-  private void sleepForPollInterval() throws SQLException {
+  /** Sleeps without a connection, unless the application depends on its state. */
+  void sleepForPollInterval() throws SQLException {
     boolean hasPermit = prepareWait();
     try {
       Thread.sleep(POLL_INTERVAL.toMillis());

@@ -354,6 +354,11 @@ public final class LocalTransaction {
   private void acquireRemainingLocks() throws SQLException {
     if (branch != null) {
       events.requireMembership(this, branch);
+      if (!hasAttemptedWrite
+          && !branch.listUnrecordedTables().isEmpty()
+          && !holder.getSession().getConnectionForSettings().isReadOnly()) {
+        runStep(new EmptyStep(Access.WRITE), /* precedesCommit= */ true); // For the lock marks.
+      }
     }
     confirmConditions();
   }
@@ -472,7 +477,7 @@ public final class LocalTransaction {
   }
 
   void replayTransaction(StaleSchemaException cause) throws SQLException {
-    replayTransaction(cause, () -> {});
+    replayTransaction(cause, wait -> {});
   }
 
   void replayTransaction(StaleSchemaException cause, StepRunner.ReplayWait wait)

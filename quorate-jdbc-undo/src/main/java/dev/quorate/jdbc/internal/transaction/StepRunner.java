@@ -124,10 +124,10 @@ final class StepRunner {
   }
 
   /** Rolls back, and runs the steps of the log again with fresh definitions. */
-  void replayTransaction(StaleSchemaException cause, ReplayWait wait) throws SQLException {
+  void replayTransaction(StaleSchemaException cause, ReplayWait replayWait) throws SQLException {
     participant.catalog().invalidateSchema();
     rollBackForReplay(cause);
-    wait.awaitReplay();
+    replayWait.awaitReplay(wait);
     runStep();
   }
 
@@ -783,6 +783,6 @@ final class StepRunner {
   /** Runs between a rollback and its replay. */
   @FunctionalInterface
   interface ReplayWait {
-    void awaitReplay() throws SQLException;
+    void awaitReplay(GlobalWait wait) throws SQLException;
   }
 }

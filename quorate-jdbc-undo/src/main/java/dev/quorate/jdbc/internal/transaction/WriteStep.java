@@ -382,6 +382,11 @@ public final class WriteStep implements Step {
       session.setQueryTimeout(0);
     }
     LockSet locks = capture.getLocks();
+    if (capture.getChanges().isEmpty()
+        && !locks.getWriteKeys().isEmpty()
+        && newResults.stream().anyMatch(result -> result.updateCount() > 0)) {
+      writtenTables.forEach(capture::recordLockedTable);
+    }
     tracker.recordWrittenRows(locks.getWriteKeys(), isOverwrite);
     participant.recentQueries().recordWrite(tracker, capture, writtenTables, locks, assignsValues);
     effect =

@@ -2,7 +2,6 @@ package dev.quorate.jdbc.internal.undo;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -44,10 +43,9 @@ public final class MigrationGuard {
   /** Takes SQLite's write lock. */
   public static final String SQLITE_LOCK_SQL = "DELETE FROM main." + UndoTable.NAME + " WHERE 0";
 
-  /** Catalogs, and the tables of Quorate and of migration tools, which no branch writes. */
+  /** The tables of Quorate and of migration tools, which no branch writes. */
   private static final Pattern SYSTEM_TABLE =
-      Pattern.compile(
-          "(?i)(pg_catalog|information_schema|performance_schema|mysql|sys)\\..*|.*\\.(quorate_.*|sqlite_.*|flyway_schema_history|databasechangelog(lock)?)");
+      Pattern.compile("(?i)quorate_.*|flyway_schema_history|databasechangelog(lock)?");
 
   /** The transaction of a record may itself wait for a branch that the lock delays. */
   private static final Duration MIN_LOCKED_WAIT = Duration.ofSeconds(1);
@@ -171,28 +169,6 @@ public final class MigrationGuard {
               Queries.queryString(connection, "SELECT coalesce(current_schema(), 'pg_catalog')"),
               true);
     };
-  }
-
-  /**
-   * Returns {@code effects}, with a new column of a table without a key as a change of its
-   * definition. An undo could not tell its row from one that differs only in that column, except by
-   * SQLite's row id.
-   */
-  public static MigrationEffects resolveAdditions(
-      Connection connection, Dialect dialect, MigrationEffects effects) throws SQLException {
-    MigrationEffects resolved = effects;
-    for (MigrationEffects.Addition addition : effects.additions()) {
-      RelationName name = addition.table();
-      TableName table =
-          addition.addsColumn() && dialect.getSingleWriter().isEmpty()
-              ? dialect.resolveTable(connection, name.schema(), name.name()).orElse(null)
-              : null;
-      if (table != null
-          && dialect.loadTable(connection, table).filter(TablePolicy::isKeyless).isPresent()) {
-        resolved = resolved.addDefinitionChange(name);
-      }
-    }
-    return resolved;
   }
 
   /** Returns {@code effects}, or those on any table if their guard would query the catalog. */
@@ -460,8 +436,7 @@ public final class MigrationGuard {
   }
 
   private void addTable(TableName name) throws SQLException {
-    if (tables.containsKey(name)
-        || SYSTEM_TABLE.matcher(name.schema() + "." + name.name()).matches()) {
+    if (tables.containsKey(name) || isSystemTable(name)) {
       return;
     }
     TableMetadata table = dialect.loadTable(connection, name).orElse(null);
@@ -475,6 +450,17 @@ public final class MigrationGuard {
       boolean mayCascade = !table.foreignKeys().isEmpty() && hazard != UndoHazard.KEY_CHANGE;
       mayConcernAnyTable |= kind == Kind.DATA && (mayCascade || !table.triggerNames().isEmpty());
     }
+  }
+
+  /** A name that one product reserves is an ordinary one in the others. */
+  private boolean isSystemTable(TableName name) {
+    return SYSTEM_TABLE.matcher(name.name()).matches()
+        || switch (dialect.getConstraintControl()) {
+          case POSTGRESQL -> name.schema().matches("pg_catalog|information_schema");
+          case MYSQL ->
+              name.schema().matches("(?i:information_schema)|performance_schema|mysql|sys");
+          case SQLITE -> name.name().matches("(?i)sqlite_.*");
+        };
   }
 
   private boolean callsStoredFunction(List<Call> calls) throws SQLException {

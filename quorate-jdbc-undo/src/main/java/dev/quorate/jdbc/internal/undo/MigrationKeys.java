@@ -8,7 +8,6 @@ import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.protocol.Digests;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLTransactionRollbackException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +74,14 @@ public final class MigrationKeys {
                 new TableName(table.schema(), table.name() + "/restore"))));
   }
 
+  public void addKeys(MigrationKeys other) {
+    keys.addAll(other.keys);
+  }
+
+  public void removeKeys(MigrationKeys other) {
+    keys.removeAll(other.keys);
+  }
+
   public List<Long> listKeys() {
     return List.copyOf(keys);
   }
@@ -95,17 +102,6 @@ public final class MigrationKeys {
             : "%s AND count(*) = 0 FROM %s WHERE 0 FOR UPDATE"
                 .formatted(
                     formatKeys("IS_FREE_LOCK('quorate_%s')", " AND "), formatCheckpointTable()));
-  }
-
-  /** Waits until no migration holds a key. {@code connection} must be in autocommit mode. */
-  public void awaitRelease(Connection connection, long deadlineNanos) throws SQLException {
-    do {
-      if (System.nanoTime() - deadlineNanos >= 0) {
-        throw new SQLTransactionRollbackException(
-            "A migration of the written tables did not end within the lock wait timeout", "40001");
-      }
-      MigrationGuard.sleepPollInterval();
-    } while (!tryShareKeys(connection));
   }
 
   /** Joins the results of {@code format} for each key, in ascending order. */

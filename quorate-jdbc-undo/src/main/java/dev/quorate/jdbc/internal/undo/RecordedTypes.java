@@ -6,25 +6,30 @@ import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.ColumnIdentity;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.postgresql.PostgresqlTimeZone;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.Change.ColumnTypes;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Notices DDL that has changed the type of a column, and so the meaning of its recorded values. */
+/**
+ * Notices DDL that has changed the type of a column or has given its name to another one, and so
+ * the meaning of its recorded values.
+ */
 public final class RecordedTypes {
   /** A value means the same in all types of one pattern. */
   private static final List<Pattern> COMPATIBLE_TYPES =
@@ -44,7 +49,21 @@ public final class RecordedTypes {
   /** Its type is the branch's {@code traceparent}. Release 0.3 ignores it. */
   private static final List<String> TRACE_MARKER = List.of("~trace");
 
+  /**
+   * Follows the columns of a table. Its type has the {@link ColumnIdentity} of each, separated by
+   * commas. Releases up to 0.4 ignore it.
+   */
+  private static final String IDENTITIES_MARKER = "~ids";
+
+  /** Marks a table in which the branch holds row locks, and may have changed nothing. */
+  private static final List<String> LOCK_MARKER = List.of("~lock");
+
   private RecordedTypes() {}
+
+  /** Returns a change without any effect, for which a migration of {@code table} waits. */
+  public static Change createLockMark(TableName table) {
+    return new ColumnTypes(new Layout(table, LOCK_MARKER, 1), new Tuple(new Object[] {""}));
+  }
 
   /** Returns the mark for {@link #findTraceParent}, if the calling thread is traced. */
   static List<Change> listTraceMarks(UndoRecord record) {
@@ -147,7 +166,7 @@ public final class RecordedTypes {
   static List<Change> listTypes(List<WrittenRow> rows) {
     Map<Table, Set<String>> columnsByTable = new LinkedHashMap<>();
     for (WrittenRow row : rows) {
-      if (row.change().before() != null && !row.table().getMetadata().typeNames().isEmpty()) {
+      if (row.change().before() != null) {
         columnsByTable
             .computeIfAbsent(row.table(), absent -> new LinkedHashSet<>())
             .addAll(row.change().layout().columns());
@@ -156,16 +175,23 @@ public final class RecordedTypes {
     List<Change> changes = new ArrayList<>();
     columnsByTable.forEach(
         (table, columns) -> {
-          List<String> names = List.copyOf(columns);
-          @Nullable Object[] types = new Object[names.size()];
-          Arrays.setAll(types, index -> table.getMetadata().typeNames().get(names.get(index)));
+          List<String> names = new ArrayList<>(columns);
+          @Nullable Object[] types = new Object[names.size() + 1];
+          StringJoiner identities = new StringJoiner(",");
+          for (int index = 0; index < names.size(); index++) {
+            types[index] = table.getMetadata().typeNames().get(names.get(index));
+            ColumnIdentity identity = table.getMetadata().columnIdentities().get(names.get(index));
+            identities.add(identity == null ? "" : identity.getText());
+          }
+          types[names.size()] = identities.toString();
+          names.add(IDENTITIES_MARKER);
           changes.add(
               new ColumnTypes(new Layout(table.getName(), names, names.size()), new Tuple(types)));
         });
     return changes;
   }
 
-  /** Describes each column of {@code recorded} that has an incompatible type in {@code table}. */
+  /** Describes each column of {@code recorded} that has another meaning in {@code table}. */
   public static List<String> describeChangedTypes(ColumnTypes recorded, Table table) {
     List<String> descriptions = new ArrayList<>(0);
     for (int position = 0; position < recorded.key().size(); position++) {
@@ -181,6 +207,33 @@ public final class RecordedTypes {
                 .formatted(column, table, oldType, newType));
       }
     }
+    addChangedIdentities(descriptions, recorded, table);
     return descriptions;
+  }
+
+  private static void addChangedIdentities(
+      List<String> descriptions, ColumnTypes recorded, Table table) {
+    List<String> names = recorded.layout().columns();
+    int columnCount = names.size() - 1;
+    if (!names.get(columnCount).equals(IDENTITIES_MARKER)) {
+      return;
+    }
+    Map<String, ColumnIdentity> identities = table.getMetadata().columnIdentities();
+    boolean hasDroppedColumns =
+        identities.values().stream().anyMatch(ColumnIdentity::followsDroppedColumn);
+    String[] texts = String.valueOf(recorded.key().getValue(columnCount)).split(",", -1);
+    for (int index = 0; index < columnCount; index++) {
+      ColumnIdentity identity = identities.get(names.get(index));
+      if (identity == null || texts[index].isEmpty()) {
+        continue; // The binding of the layout reports a dropped column.
+      } else if (!identity.hasPositionOf(texts[index], hasDroppedColumns)) {
+        descriptions.add(
+            "Column %s of %s has another position, so it may have replaced the recorded column"
+                .formatted(names.get(index), table));
+      } else if (!identity.hasEnumLabelsOf(texts[index])) {
+        descriptions.add(
+            "An enum value of %s in %s was renamed".formatted(names.get(index), table));
+      }
+    }
   }
 }

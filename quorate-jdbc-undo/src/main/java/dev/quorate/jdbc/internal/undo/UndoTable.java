@@ -19,6 +19,8 @@ import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.PreconditionException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 /** The statements on {@code quorate_undo}. Each runs in the session's open transaction. */
 public final class UndoTable {
   public static final String NAME = "quorate_undo";
+
+  /** The constraint or trigger with which {@code quorate migrate} rejects new records. */
+  public static final String FENCE_NAME = "quorate_migrate_has_not_finished";
 
   /** Lists of ids are padded to a power of two, so that few distinct statements are prepared. */
   private static final int MAX_LIST_EXPONENT = 9;
@@ -77,6 +82,7 @@ public final class UndoTable {
 
   private final String sqlName;
   private final List<String> listPredicates;
+  private final MigrationPolls migrationPolls = new MigrationPolls();
   private volatile boolean hasSchemaFailure;
 
   public UndoTable(Dialect dialect) {
@@ -145,6 +151,9 @@ public final class UndoTable {
         }
         throw new PreconditionException(failure);
       }
+      if (isFenced(failure)) {
+        throw new MigrationFenceException();
+      }
       if (dialect.classifyFailure(failure) == FailureKind.SCHEMA) {
         hasSchemaFailure = true;
       }
@@ -159,6 +168,34 @@ public final class UndoTable {
         new SqlBuilder("SELECT sum(length(payload)) FROM " + sqlName + " WHERE transaction_id = ?")
             .addLong(transactionId),
         rows -> rows.next() ? rows.getLong(1) : 0);
+  }
+
+  private boolean isFenced(SQLException failure) {
+    // A server's driver may append the statement to any message.
+    return (dialect.getSingleWriter().isPresent()
+            || dialect.classifyFailure(failure) == FailureKind.CONSTRAINT)
+        && String.valueOf(failure.getMessage()).contains(FENCE_NAME);
+  }
+
+  public MigrationPolls getMigrationPolls() {
+    return migrationPolls;
+  }
+
+  /** Returns the tables that the records of a transaction name. */
+  public Set<TableName> readRecordedTables(Connection connection, long transactionId)
+      throws SQLException {
+    Set<TableName> tables = new HashSet<>();
+    try (PreparedStatement statement = connection.prepareStatement(selectRecordsSql)) {
+      statement.setLong(1, transactionId);
+      try (ResultSet rows = statement.executeQuery()) {
+        while (rows.next()) {
+          tables.addAll(
+              UndoEncoding.decodeInHomeSchema(rows.getBytes(1), dialect.getHomeSchema())
+                  .listTables());
+        }
+      }
+    }
+    return tables;
   }
 
   private BoundSql composeInsert(

@@ -5,12 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.RowKey;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.migration.OutsideMigration;
+import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.EngineTest;
 import dev.quorate.jdbc.servers.TestCluster;
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
@@ -19,6 +29,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import javax.sql.DataSource;
@@ -67,6 +78,7 @@ final class OutsideMigrationTest extends EngineTest {
     GlobalTransaction transaction = wrapped.beginTransaction();
     CompletableFuture<Thread> writerThread = new CompletableFuture<>();
     List<CompletableFuture<Void>> writes = new ArrayList<>();
+    int idleConnectionCount = countActiveConnections(); // Those that the wrapper retains.
 
     runMigration(
         TestCluster.TIMEOUT,
@@ -79,6 +91,9 @@ final class OutsideMigrationTest extends EngineTest {
                     connection.createStatement().execute(UPDATE_SQL);
                   }));
           createWait().until(() -> writes.get(0).isDone() || awaitsMigration(writerThread.join()));
+          if (engine != Engine.SQLITE) { // The waiting branch has returned its connection.
+            createWait().until(() -> countActiveConnections() <= idleConnectionCount);
+          }
           database.execute(BACKFILL_SQL);
         });
 
@@ -130,7 +145,13 @@ final class OutsideMigrationTest extends EngineTest {
 
     GlobalTransaction transaction = wrapped.beginTransaction();
     assertThatThrownBy(() -> wrapped.execute(transaction, UPDATE_SQL))
-        .hasMessageContaining(FENCE_NAME);
+        .hasMessageContaining(FENCE_NAME)
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("55000"));
+    assertThat(
+            QuorateSchema.findProblems(
+                database.getConnection(), DataSourceOptions.builder().build()))
+        .anyMatch(problem -> problem.reason().contains("quorate migrate"));
     assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("10");
     wrapped.rollBack(transaction);
 
@@ -138,9 +159,111 @@ final class OutsideMigrationTest extends EngineTest {
     wrapped.assertUndone("stock", UPDATE_SQL);
   }
 
+  @Test
+  void migrationWaitsForALockHolderThatHasNotWritten() throws Exception {
+    List<ConnectionAction> lockActions =
+        List.of(
+            connection ->
+                Queries.queryString(connection, "SELECT id FROM stock WHERE id = 1 FOR UPDATE"),
+            connection ->
+                connection.unwrap(QuorateConnection.class).lockRows(List.of(RowKey.of("stock", 1))),
+            connection ->
+                Queries.executeSql(connection, "UPDATE stock SET depot = 1 WHERE id = 1"));
+    for (ConnectionAction lockAction : lockActions) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.runInTransaction(transaction, lockAction);
+
+      assertThatThrownBy(
+              () -> runMigration(Duration.ofMillis(100), () -> fail("The migration ran")))
+          .hasMessageContaining("could invalidate the undo");
+
+      wrapped.rollBack(transaction);
+    }
+    runMigration(TestCluster.TIMEOUT, () -> {});
+  }
+
+  @Test
+  void laterCallOfATransactionWithARecordPassesTheWaitingMigration() throws Exception {
+    assumeTrue(engine != Engine.SQLITE, "SQLite has no advisory locks");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, UPDATE_SQL);
+    DataSource otherInstance = wrapped.startInstance().getDataSource();
+
+    try (Connection lockConnection = DriverManager.getConnection(database.getUrl())) {
+      Dialect dialect =
+          Dialects.findProvider(lockConnection.getMetaData()).createDialect(lockConnection);
+      long key = new MigrationKeys(dialect, List.of(), true).listKeys().get(0);
+      Queries.queryString(
+          lockConnection,
+          chooseSql("SELECT pg_advisory_lock(%s)", "SELECT GET_LOCK('quorate_%s', 1)")
+              .formatted(key));
+      transaction
+          .getContext()
+          .callBound(
+              () -> {
+                try (Connection connection = otherInstance.getConnection()) {
+                  Queries.executeSql(connection, "UPDATE stock SET quantity = 8 WHERE id = 2");
+                  return true;
+                }
+              });
+    }
+
+    wrapped.rollBack(transaction);
+    assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id"))
+        .containsExactly("10", "20", "30");
+  }
+
+  @Test
+  void fenceRemainsWhileTheServerRunsAStatementOfTheProgram() throws Exception {
+    assumeTrue(engine != Engine.SQLITE, "A statement ends with its process");
+    FutureTask<Boolean> backfill =
+        new FutureTask<>(
+            () -> {
+              try (Connection connection = DriverManager.getConnection(database.getUrl())) {
+                Queries.executeSql(connection, BACKFILL_SQL);
+                return true;
+              }
+            });
+    String runningSql =
+        chooseSql(
+            "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query = '%s'",
+            "SELECT 1 FROM information_schema.processlist WHERE db = DATABASE() AND info = '%s'");
+    try (Connection blocker = DriverManager.getConnection(database.getUrl())) {
+      blocker.setAutoCommit(false);
+      Queries.executeSql(blocker, "SELECT id FROM stock WHERE id = 1 FOR UPDATE");
+
+      assertThatThrownBy(
+              () ->
+                  runMigration(
+                      Duration.ofMillis(200),
+                      () -> {
+                        new Thread(backfill).start();
+                        createWait()
+                            .until(
+                                () ->
+                                    !database
+                                        .queryRows(runningSql.formatted(BACKFILL_SQL))
+                                        .isEmpty());
+                      }))
+          .isInstanceOf(CancellationException.class);
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      assertThatThrownBy(() -> wrapped.execute(transaction, "DELETE FROM stock WHERE id = 3"))
+          .hasMessageContaining(FENCE_NAME);
+      wrapped.rollBack(transaction);
+    }
+
+    backfill.get();
+    runMigration(TestCluster.TIMEOUT, () -> {});
+    wrapped.assertUndone("stock", UPDATE_SQL);
+  }
+
+  private int countActiveConnections() {
+    return wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections();
+  }
+
   private static boolean awaitsMigration(Thread thread) {
     return List.of(thread.getStackTrace()).stream()
-        .anyMatch(frame -> frame.getMethodName().equals("awaitRelease"));
+        .anyMatch(frame -> frame.getMethodName().equals("awaitMigration"));
   }
 
   private void runMigration(Duration timeout, ThrowingCallable migration)

@@ -80,6 +80,7 @@ final class PostgresqlGuardTest {
         "DO $$ BEGIN LOCK TABLE stock; CREATE UNIQUE INDEX ON stock (quantity); END $$",
         "CREATE UNIQUE INDEX ON stock (quantity)",
         "CREATE UNIQUE INDEX CONCURRENTLY by_quantity\nON stock USING btree (quantity)",
+        "CREATE UNIQUE INDEX CONCURRENTLY by_code -- once (see V12)\nON stock (quantity)",
         "CREATE TABLE note (event_id INT REFERENCES event)",
         "CREATE TRIGGER skip BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
         "DO $$ BEGIN ALTER TABLE stock DROP quantity; EXCEPTION WHEN undefined_column THEN NULL; END $$"
@@ -91,6 +92,27 @@ final class PostgresqlGuardTest {
 
     rollBackAndVerify(transaction);
     executeSql(outsideConnection, sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET session_replication_role = replica; ALTER TABLE stock ADD UNIQUE (quantity)",
+        "CREATE OR REPLACE FUNCTION is_valid(quantity INT) RETURNS BOOLEAN IMMUTABLE RETURN quantity < 9",
+        "ALTER TYPE state RENAME VALUE 'open' TO 'active'"
+      })
+  void ddlOfASuperuserOrOnAnotherObjectIsRejected(String sql) throws SQLException {
+    database.execute(
+        "CREATE FUNCTION is_valid(quantity INT) RETURNS BOOLEAN IMMUTABLE RETURN true",
+        "CREATE TYPE state AS ENUM ('open')",
+        "ALTER TABLE stock ADD CHECK (is_valid(quantity)), ADD state state");
+    GlobalTransaction transaction = writeTables();
+
+    try (Connection superuser = DriverManager.getConnection(database.getUrl())) {
+      assertThatThrownBy(() -> executeSql(superuser, sql)).hasMessageContaining(DDL_REFUSAL);
+    }
+
+    rollBackAndVerify(transaction);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.ColumnIdentity;
 import dev.quorate.jdbc.internal.dialect.Comparison;
 import dev.quorate.jdbc.internal.dialect.DefinitionVersion;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
@@ -191,6 +192,7 @@ final class MysqlCatalog {
                 .toList(),
             columnRows.stream()
                 .collect(Collectors.toMap(ColumnRow::name, row -> row.type().name())),
+            ColumnIdentity.numberColumns(columnRows.stream().map(ColumnRow::name).toList()),
             columnRows.stream()
                 .filter(row -> !row.expression.isEmpty())
                 .collect(Collectors.toMap(ColumnRow::name, ColumnRow::expression)),

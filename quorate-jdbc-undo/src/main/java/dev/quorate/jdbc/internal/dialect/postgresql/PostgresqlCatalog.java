@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.dialect.postgresql;
 
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.ColumnIdentity;
 import dev.quorate.jdbc.internal.dialect.Comparison;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.ReadDefinition;
@@ -77,7 +78,9 @@ final class PostgresqlCatalog {
         UNION ALL
         SELECT attnum, typbasetype, typtypmod
         FROM resolved JOIN pg_type ON oid = type_id AND typtype = 'd')
-      SELECT a.attname, a.attnotnull, a.attgenerated <> '' AS is_generated,
+      SELECT a.attname, a.attnum, ARRAY(SELECT CAST(enumlabel AS text) FROM pg_enum
+          WHERE enumtypid IN (t.oid, element.oid) ORDER BY oid) AS enum_labels,
+        a.attnotnull, a.attgenerated <> '' AS is_generated,
         a.atthasdef OR a.attidentity <> '' OR declared.typdefault IS NOT NULL AS has_default,
         a.attidentity <> '' OR pg_get_expr(d.adbin, d.adrelid) ~ '^nextval\\([^()]*\\)$'
           AS is_auto_increment,
@@ -249,7 +252,12 @@ final class PostgresqlCatalog {
 
   private record Relation(String oid, @Nullable String refusalReason) {}
 
-  private record Attribute(Column column, String typeName, @Nullable Comparison comparison) {}
+  private record Attribute(
+      Column column,
+      String typeName,
+      @Nullable Comparison comparison,
+      int number,
+      List<String> enumLabels) {}
 
   private record IndexPart(
       String indexOid,
@@ -290,7 +298,11 @@ final class PostgresqlCatalog {
     Map<String, Column> columns = new LinkedHashMap<>();
     Map<String, Comparison> comparisons = new HashMap<>();
     Map<String, String> typeNames = new HashMap<>();
+    Map<String, ColumnIdentity> identities = new HashMap<>();
     for (Attribute attribute : readAttributes(connection, oid)) {
+      identities.put(
+          attribute.column.name(),
+          new ColumnIdentity(attribute.number, identities.size() + 1, attribute.enumLabels));
       typeNames.put(attribute.column.name(), attribute.typeName);
       columns.put(attribute.column.name(), attribute.column);
       if (attribute.comparison != null) {
@@ -322,6 +334,7 @@ final class PostgresqlCatalog {
             table,
             List.copyOf(columns.values()),
             typeNames,
+            identities,
             Queries.queryRows(
                     connection,
                     GENERATION_EXPRESSIONS_SQL,
@@ -433,7 +446,9 @@ final class PostgresqlCatalog {
     return new Attribute(
         CatalogRows.createColumn(row.getString("attname"), codec, conversion, hasTrait),
         type.name(),
-        PostgresqlCodecs.findComparison(type, codec));
+        PostgresqlCodecs.findComparison(type, codec),
+        row.getInt("attnum"),
+        List.of((String[]) row.getArray("enum_labels").getArray()));
   }
 
   private static Collection<List<IndexPart>> readUniqueIndexes(Connection connection, String oid)

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkPrefix a call of {@code quorate_check_table}, up to its last argument
  * @param epoch the {@link SchemaEpoch} before the definition was read, if there is one
  * @param dependencySql further conjuncts, on objects whose DDL leaves plans valid
+ * @param detailSql further conjuncts that a write can carry, on what the fingerprint omits
  * @param writingDefaultFunctions the functions that may write and that a column default calls
  */
 record PostgresqlValidity(
@@ -29,14 +30,15 @@ record PostgresqlValidity(
     String checkPrefix,
     @Nullable String epoch,
     String dependencySql,
+    String detailSql,
     boolean isProtectedByLock,
     List<String> writingDefaultFunctions,
     List<ImplicitCall> implicitCalls)
     implements ValidityCondition {
 
   /**
-   * The domains of a table's columns, and the functions of their defaults and its defaults,
-   * constraints and triggers.
+   * A table's triggers, the domains of its columns, and the functions of their defaults and of its
+   * defaults, constraints and triggers.
    */
   private static final String DEPENDENCIES_SQL =
       """
@@ -44,6 +46,9 @@ record PostgresqlValidity(
         SELECT t.oid, t.xmin AS version FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
         WHERE attrelid = CAST(? AS oid) AND typtype = 'd')
       SELECT 'pg_type', oid, CAST(version AS text), NULL FROM column_domain
+      UNION
+      SELECT 'pg_trigger', oid, CAST(xmin AS text), NULL FROM pg_trigger
+      WHERE tgrelid = CAST(? AS oid) AND NOT tgisinternal
       UNION
       SELECT 'pg_proc', routine.oid, CAST(routine.xmin AS text),
         CASE WHEN class_id <> 'pg_constraint'::regclass AND %s THEN proname END
@@ -56,6 +61,29 @@ record PostgresqlValidity(
       JOIN pg_proc routine ON refclassid = 'pg_proc'::regclass AND routine.oid = refobjid
       """
           .formatted(PostgresqlStoredCode.MAY_WRITE_SQL);
+
+  /**
+   * The fingerprint counts the checks, and a replaced one has a new oid. It also omits FORCE ROW
+   * LEVEL SECURITY. Instances of earlier releases share its function, so it cannot change.
+   */
+  private static final String DETAIL_CONJUNCTS_SQL =
+      """
+      SELECT format(' AND pg_catalog.pg_describe_object(%L, %L, 0) IS NOT NULL', tableoid, oid)
+      FROM pg_constraint WHERE conrelid = CAST(? AS oid) AND contype = 'c'
+      UNION ALL
+      SELECT format(' AND NOT pg_catalog.row_security_active(CAST(%L AS oid))', oid)
+      FROM pg_class WHERE oid = CAST(? AS oid) AND relrowsecurity AND NOT row_security_active(oid)
+      ORDER BY 1
+      """;
+
+  /** The enum types of a table's columns, also those behind domains and arrays. */
+  private static final String ENUM_TYPES_SQL =
+      """
+      WITH RECURSIVE used (id) AS (
+        SELECT atttypid FROM pg_attribute WHERE attrelid = CAST(? AS oid) AND attnum > 0
+        UNION SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE typelem END FROM used JOIN pg_type ON oid = id)
+      SELECT id FROM used JOIN pg_type ON oid = id AND typtype = 'e' ORDER BY id
+      """;
 
   private record Dependency(String condition, @Nullable String writingFunction) {}
 
@@ -112,6 +140,7 @@ record PostgresqlValidity(
             oid,
             oid,
             oid,
+            oid,
             oid);
     return new PostgresqlValidity(
         oid,
@@ -123,9 +152,23 @@ record PostgresqlValidity(
         dependencies.stream().map(Dependency::condition).collect(Collectors.joining())
             + readIndexCondition(connection, tableOids)
             + PostgresqlUndoLimits.readValidityConjunct(connection, tableOids),
+        String.join("", Queries.queryStrings(connection, DETAIL_CONJUNCTS_SQL, oid, oid))
+            + readEnumCondition(connection, oid),
         partitionOids.isEmpty(),
         dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList(),
         implicitCalls.calls());
+  }
+
+  /** Returns a conjunct on the labels of the table's enum types, which undo records identify. */
+  private static String readEnumCondition(Connection connection, String oid) throws SQLException {
+    List<String> typeOids = Queries.queryStrings(connection, ENUM_TYPES_SQL, oid);
+    if (typeOids.isEmpty()) {
+      return "";
+    }
+    String sql =
+        "(SELECT coalesce(sum(pg_catalog.hashtext(pg_catalog.concat(oid, enumlabel))), 0) FROM pg_catalog.pg_enum WHERE enumtypid IN (%s))"
+            .formatted(formatList(typeOids));
+    return " AND " + sql + " = " + Queries.queryString(connection, "SELECT " + sql);
   }
 
   /**
@@ -161,7 +204,7 @@ record PostgresqlValidity(
 
   @Override
   public String formatSql() {
-    return sql + dependencySql;
+    return sql + dependencySql + detailSql;
   }
 
   @Override
@@ -194,9 +237,9 @@ record PostgresqlValidity(
   }
 
   private String formatRuntimeConjuncts(boolean isUnqualified) {
-    return isUnqualified
-        ? dependencySql + " AND pg_catalog.pg_table_is_visible('" + oid + "')"
-        : dependencySql;
+    return dependencySql
+        + detailSql
+        + (isUnqualified ? " AND pg_catalog.pg_table_is_visible('" + oid + "')" : "");
   }
 
   /** A plan depends on each element of a constructor, but not on those of an array literal. */

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.dialect.sqlite;
 
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.ColumnIdentity;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.UndoLimits;
@@ -113,6 +114,7 @@ final class SqliteCatalog {
         List.of(),
         Map.of(),
         Map.of(),
+        Map.of(),
         List.of(),
         List.of(),
         List.of(),
@@ -167,6 +169,7 @@ final class SqliteCatalog {
         table,
         columns,
         Map.of(),
+        ColumnIdentity.numberColumns(columnRows.stream().map(ColumnRow::name).toList()),
         IntStream.range(0, columnRows.size())
             .filter(index -> columnRows.get(index).isGenerated)
             .boxed()

@@ -1,0 +1,90 @@
+package dev.quorate.jdbc.servers.migrations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.EngineTest;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * After unguarded DDL, an undo restores no value into another column and is not retried forever.
+ */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+final class RecordedDefinitionTest extends EngineTest {
+  @Test
+  void newColumnWithTheFormerNameIsAConflict() throws SQLException {
+    createStock();
+
+    rollBackAfterDdl(
+        "DELETE FROM stock WHERE id = 1",
+        "ALTER TABLE stock RENAME COLUMN quantity TO former_quantity",
+        "ALTER TABLE stock ADD COLUMN quantity INT");
+
+    assertThat(wrapped.waitForConflict()).contains("may have replaced the recorded column");
+    assertThat(database.queryRows("SELECT id FROM stock WHERE id = 1")).isEmpty();
+  }
+
+  @Test
+  void newEnumValueIsCompatibleAndARenamedOneIsAConflict() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL renames enum values");
+    database.execute(
+        "CREATE TYPE state AS ENUM ('open', 'closed')",
+        "CREATE TABLE ticket (id INT PRIMARY KEY, state state)",
+        "INSERT INTO ticket VALUES (1, 'closed')");
+    String deleteSql = "DELETE FROM ticket WHERE id = 1";
+
+    rollBackAfterDdl(deleteSql, "ALTER TYPE state ADD VALUE 'new' BEFORE 'open'");
+    wrapped.waitUntilSettled();
+    database.execute("ALTER TYPE state RENAME VALUE 'open' TO 'active'");
+    wrapped.assertUndone("ticket", deleteSql);
+    rollBackAfterDdl(
+        deleteSql,
+        "ALTER TYPE state RENAME VALUE 'closed' TO 'resolved'",
+        "ALTER TYPE state ADD VALUE 'closed'");
+
+    assertThat(wrapped.waitForConflict()).contains("An enum value of state");
+  }
+
+  @Test
+  void valueThatANewIndexRejectsIsAConflict() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL || engine == Engine.SQLITE);
+    database.execute(
+        "CREATE TABLE product (id INT PRIMARY KEY, detail TEXT)",
+        chooseSql(
+            "INSERT INTO product VALUES (1, 'no JSON')",
+            "INSERT INTO product SELECT 1, string_agg(md5(CAST(n AS text)), '') FROM generate_series(1, 200) n",
+            ""));
+
+    rollBackAfterDdl(
+        "UPDATE product SET detail = NULL WHERE id = 1",
+        "CREATE INDEX by_detail ON product (%s)"
+            .formatted(chooseSql("json_extract(detail, '$.size')", "detail", "")));
+
+    assertThat(wrapped.waitForConflict()).isNotEmpty();
+  }
+
+  @Test
+  void replacedCheckIsNoticedByTheNextWrite() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has NOT VALID");
+    createStock();
+    database.execute("ALTER TABLE stock ADD CONSTRAINT in_range CHECK (quantity >= 0)");
+    String updateSql = "UPDATE stock SET quantity = 1 WHERE id = 1";
+    wrapped.assertUndone("stock", updateSql);
+
+    database.execute(
+        "ALTER TABLE stock DROP CONSTRAINT in_range, ADD CONSTRAINT in_range CHECK (quantity < 5) NOT VALID");
+
+    wrapped.assertRefused("stock", updateSql, "stock");
+  }
+
+  private void rollBackAfterDdl(String writeSql, String... ddlStatements) throws SQLException {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, writeSql);
+    database.execute(ddlStatements);
+    transaction.rollback();
+  }
+}
