@@ -16,7 +16,7 @@ Status: current.
 | A request waits for its start time, and is refused behind 128 others | A fixed number of threads slows down without errors. Open-loop load sees a short queue: 32 ms at 4,000/s |
 | A request without a lock wait is served at once, and delays later ones | Its sender may hold database locks |
 | Failed batches and blocked orders limit nothing | Refusals would not help, and one failing action would close its resource |
-| While branches wait, the window has no pause, and grows to twice a batch's fixed time, between 30 and 250 ms | A batch is the arrivals plus the window. With a small window, fewer arrivals would lower the measured rate, and so the limit again |
+| While branches wait, the window has no pause, and grows to twice a batch's fixed time, between 30 ms and 1 s | A batch is the arrivals plus the window. With a small window, fewer arrivals would lower the measured rate, and so the limit again |
 | Commits' deletions get their share of the backlog's cost, between 1/8 and 1/2 | With undos first, no record was deleted until all were applied, and the count of commands rose meanwhile |
 
 Nothing is logged, so no format changes. An unlimited resource pays one more map lookup and one comparison for each lock request.

@@ -30,7 +30,7 @@ final class PhaseTwoWindow {
   /** While new branches wait for the backlog, the window's time lies between these two. */
   private static final long MIN_PRIORITY_TIME_US = 2 * TARGET_TIME_US;
 
-  private static final long MAX_PRIORITY_TIME_US = 1_000L * Timeouts.SILENCE_MS;
+  private static final long MAX_PRIORITY_TIME_US = 1_000L * Timeouts.OUTAGE_MS;
 
   private int size = MIN_SIZE;
   private int arrivedCost;

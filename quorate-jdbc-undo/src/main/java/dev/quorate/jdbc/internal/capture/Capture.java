@@ -19,6 +19,7 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.jdbc.internal.undo.WideRows;
 import dev.quorate.protocol.LockKey;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -54,6 +55,8 @@ public final class Capture implements SessionSupplier {
   public interface BranchState {
     /** Returns the branch's undo record so far, to which a capture appends. */
     UndoRecord getUndoRecord();
+
+    WideRows getWideRows();
 
     boolean holdsWriteLock(LockKey key);
 
@@ -376,6 +379,9 @@ public final class Capture implements SessionSupplier {
       }
       CounterBounds.checkUpdate(table, List.of(before), List.of(after));
       columns = table.getChangedColumns(before, after);
+      if (branch != null) {
+        branch.getWideRows().addRow(table, after);
+      }
     }
     table.getMarkFormat().addMarks(before, after, locks);
     RowChange change =

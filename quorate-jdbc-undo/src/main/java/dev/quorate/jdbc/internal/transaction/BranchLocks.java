@@ -35,6 +35,7 @@ import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import dev.quorate.jdbc.internal.undo.SchemaOwners;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
+import dev.quorate.jdbc.internal.undo.WideRows;
 import dev.quorate.jdbc.internal.undo.WriteHashes;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.LockKey;
@@ -63,6 +64,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final SchemaOwners schemaOwners;
   private final CatalogReader outsideReader;
   private final UndoRecord undoRecord = UndoRecord.createEmpty();
+  private final WideRows wideRows = new WideRows();
   private final LockSet held = new LockSet();
   private final BranchEscrow escrow = new BranchEscrow(undoRecord);
   private final Set<TableName> assignedKeyTables = new CompactSet<>();
@@ -369,6 +371,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   void writeUndoRecord(Session session, CommitPreconditions preconditions) throws SQLException {
     try {
+      undoTable.getMemoryBudget().addWideRows(getTransactionId(), wideRows);
       undoTable.insertRecord(session, createUndoRow(undoRecord), preconditions, coveringBranchId);
     } catch (SQLException failure) {
       FailureKind kind = session.getDialect().classifyFailure(failure);
@@ -407,6 +410,11 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public UndoRecord getUndoRecord() {
     return undoRecord;
+  }
+
+  @Override
+  public WideRows getWideRows() {
+    return wideRows;
   }
 
   @Override

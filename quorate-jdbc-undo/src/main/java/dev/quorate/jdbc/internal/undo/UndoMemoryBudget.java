@@ -20,6 +20,9 @@ public final class UndoMemoryBudget {
 
   private static final int HEAP_BYTES_PER_CHANGE = 600;
 
+  /** An undo reads an updated row twice, and the driver buffers it as text. */
+  private static final int HEAP_BYTES_PER_ROW_BYTE = 5;
+
   /** No undo takes less: the payloads, their values, and the rows that it reads to verify them. */
   private static final int MIN_HEAP_BYTES_PER_PAYLOAD_BYTE = 3;
 
@@ -42,8 +45,15 @@ public final class UndoMemoryBudget {
     /** By branch id, since a branch can repeat its commit. */
     final Map<Long, Integer> changeCounts = new HashMap<>();
 
+    final WideRows wideRows = new WideRows();
     long storedBytes;
     long unqueriedBytes;
+
+    long estimateUndoBytes() {
+      long changeCount = changeCounts.values().stream().mapToLong(count -> count).sum();
+      return estimateHeapBytes(storedBytes + unqueriedBytes, changeCount)
+          + HEAP_BYTES_PER_ROW_BYTE * wideRows.getByteCount();
+    }
   }
 
   private final long heapBytes;
@@ -66,36 +76,48 @@ public final class UndoMemoryBudget {
       return;
     }
     Usage usage = usages.get(transactionId, absent -> new Usage());
-    long totalChangeCount;
     synchronized (usage) {
       usage.changeCounts.put(branchId, changeCount);
-      totalChangeCount = usage.changeCounts.values().stream().mapToLong(count -> count).sum();
       usage.unqueriedBytes += payloadBytes;
       if (usage.unqueriedBytes
               < Math.max(MIN_QUERY_INTERVAL_BYTES, usage.storedBytes / QUERY_INTERVAL_DIVISOR)
-          && estimateHeapBytes(usage.storedBytes + usage.unqueriedBytes, totalChangeCount)
-              <= heapBytes / 2) {
+          && usage.estimateUndoBytes() <= heapBytes / 2) {
         return;
       }
     }
-    long totalBytes = query.queryStoredBytes() + payloadBytes;
-    long requiredBytes = estimateHeapBytes(totalBytes, totalChangeCount);
+    long storedBytes = query.queryStoredBytes();
     synchronized (usage) {
-      if (requiredBytes <= heapBytes / 2) {
-        usage.storedBytes = totalBytes;
-        usage.unqueriedBytes = 0;
-        return;
+      usage.storedBytes = storedBytes + payloadBytes;
+      usage.unqueriedBytes = 0;
+      long requiredBytes = usage.estimateUndoBytes();
+      if (requiredBytes > heapBytes / 2) {
+        usage.storedBytes = storedBytes;
+        usage.changeCounts.remove(branchId);
+        throw createRefusal(transactionId, requiredBytes);
       }
-      usage.changeCounts.remove(branchId);
     }
-    throw new SQLNonTransientException(
-        "The undo of global transaction %s would need about %d MiB for %d changes and %d MiB of records, which exceeds half of the heap of %d MiB; split the transaction or enlarge the heap"
-            .formatted(
-                TransactionIds.format(transactionId),
-                requiredBytes >> 20,
-                totalChangeCount,
-                totalBytes >> 20,
-                heapBytes >> 20),
+  }
+
+  /** Like {@link #addRecord}, for the values that the undo reads and the record omits. */
+  public void addWideRows(long transactionId, WideRows rows) throws SQLException {
+    if (rows.getByteCount() == 0) {
+      return;
+    }
+    Usage usage = usages.get(transactionId, absent -> new Usage());
+    synchronized (usage) {
+      long requiredBytes =
+          usage.estimateUndoBytes() + HEAP_BYTES_PER_ROW_BYTE * usage.wideRows.countNewBytes(rows);
+      if (requiredBytes > heapBytes / 2) {
+        throw createRefusal(transactionId, requiredBytes);
+      }
+      usage.wideRows.addRows(rows);
+    }
+  }
+
+  private SQLException createRefusal(long transactionId, long requiredBytes) {
+    return new SQLNonTransientException(
+        "The undo of global transaction %s would need about %d MiB, which exceeds half of the heap of %d MiB; split the transaction or enlarge the heap"
+            .formatted(TransactionIds.format(transactionId), requiredBytes >> 20, heapBytes >> 20),
         "54000");
   }
 

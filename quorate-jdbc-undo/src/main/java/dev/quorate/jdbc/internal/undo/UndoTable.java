@@ -257,6 +257,10 @@ public final class UndoTable {
     return hasSchemaFailure;
   }
 
+  public UndoMemoryBudget getMemoryBudget() {
+    return memoryBudget;
+  }
+
   public void resetSchemaFailure() {
     hasSchemaFailure = false;
   }

@@ -35,6 +35,15 @@ class UndoMemoryBudgetTest {
   }
 
   @Test
+  void eachWideRowOfAnUpdateCountsOnce() throws SQLException {
+    for (int updateIndex = 0; updateIndex < 500; updateIndex++) {
+      addWideRow(updateIndex % 51);
+    }
+
+    assertThatThrownBy(() -> addWideRow(51)).isInstanceOf(SQLException.class);
+  }
+
+  @Test
   void ordinaryRecordsNeedNoQuery() throws SQLException {
     for (int branchId = 0; branchId < 1_000; branchId++) {
       addRecord(budget, branchId, 500, 5);
@@ -50,6 +59,12 @@ class UndoMemoryBudgetTest {
 
     assertThatThrownBy(() -> budget.checkUndo(TRANSACTION_ID, 200 * MIB))
         .hasMessageContaining("start an instance with a heap of");
+  }
+
+  private void addWideRow(long rowHash) throws SQLException {
+    WideRows rows = new WideRows();
+    rows.putSize(rowHash, MIB);
+    budget.addWideRows(TRANSACTION_ID, rows);
   }
 
   private void addRecord(UndoMemoryBudget instance, long branchId, int bytes, int changeCount)
