@@ -28,6 +28,7 @@ One of the two must get the wrong answer. A rollback with a reason is found in t
 Only the chosen option was built. A task that signals a latch and then ends is not yet complete when its caller returns. So an unawaited task counts as lost only if it writes after the return, or ends more than 100 ms later.
 
 **Wrong guess.** Spring submits a `void` `@Async` method as a `Callable`, so the first version took it for unawaited. The starter's `FutureTask` sees every wait, and is now exempt.
+The first version also counted the writes of a callee that had answered 4xx. Feign turns that status into an exception, so "out of stock" rolled back. Such a call now counts as no write.
 
 **Remains.** If a timeout that Quorate cannot see is followed by a fallback that outlasts the task, both commit. `try { f.get(t) } catch (...) { fallback(); }` and `otherWork(); f.join()` then give the same events in the same order,
 and the second must commit. Only a Java agent could tell them apart. `LostResultTest.timedGetOfPlainFutureWhoseTaskEndsDuringTheFallbackRollsBack` is expected to fail.

@@ -41,10 +41,18 @@ public final class OutgoingCall implements AutoCloseable {
    * that is null, reports a failure or belongs to another call makes the context rollback-only.
    */
   public synchronized void recordReceipt(@Nullable String receipt) {
+    if (!isEnded && task != null && CallReceipts.reportsBranches(receipt)) {
+      task.recordWrite();
+    }
+    recordRefusal(receipt);
+  }
+
+  /**
+   * Like {@link #recordReceipt}, for a callee that has declined the request, as with a 4xx status.
+   * It has kept its writes on purpose, so they commit even if the calling task then throws.
+   */
+  public synchronized void recordRefusal(@Nullable String receipt) {
     if (!isEnded) {
-      if (task != null && CallReceipts.reportsBranches(receipt)) {
-        task.recordWrite();
-      }
       endCall(receipts.addReceipt(callId, receipt));
     }
   }

@@ -47,6 +47,8 @@ import org.springframework.cloud.openfeign.FeignClient;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.http.HttpStatus;
+import org.springframework.http.ResponseEntity;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -72,7 +74,7 @@ class LostResultTest {
   private final String orderId = UUID.randomUUID().toString();
   private final CompletableFuture<Boolean> taskStart = new CompletableFuture<>();
 
-  record Debit(int amount) {}
+  public record Debit(int amount) {}
 
   @FeignClient(name = "debits", url = "http://127.0.0.1", fallbackFactory = Fallback.class)
   public interface DebitClient {
@@ -148,6 +150,12 @@ class LostResultTest {
     String debitSlowly(@PathVariable String orderId) {
       release.join();
       return debitWallet(orderId);
+    }
+
+    @GetMapping("/declined-debit/{orderId}")
+    ResponseEntity<Void> logAndDecline(@PathVariable String orderId) {
+      Applications.insertEntry(database, orderId);
+      return ResponseEntity.status(HttpStatus.CONFLICT).build();
     }
 
     @GetMapping(path = "/debit/{orderId}", produces = "application/json")
@@ -310,6 +318,27 @@ class LostResultTest {
           waitForTimeout(debit, "get");
           release.complete(true);
           debit.get();
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Feign", "circuit breaker", "task", "WebClient"})
+  void exceptionForClientErrorCommitsTheWritesOfTheCallee(String source) throws Exception {
+    URI url = createUrl("/declined-debit/");
+    Supplier<String> call =
+        () -> application.getBean(RestTemplate.class).getForObject(url, String.class);
+
+    transactions.runGlobal(
+        () -> {
+          switch (source) {
+            case "Feign" -> application.getBean(DebitClient.class).sendDebit(url);
+            case "circuit breaker" -> runInBreaker("declined", call);
+            case "task" -> assertThatThrownBy(CompletableFuture.supplyAsync(call, getPool())::join);
+            default ->
+                assertThatThrownBy(retrieveResponse(url).bodyToMono(String.class).toFuture()::join);
+          }
         });
 
     Applications.waitForEntryCount(database, orderId, 1);

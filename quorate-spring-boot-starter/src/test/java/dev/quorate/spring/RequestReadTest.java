@@ -52,6 +52,49 @@ class RequestReadTest {
         return ((SQLException) failure.getCause()).getSQLState();
       }
     }
+
+    @PostMapping("/read")
+    String readProduct() {
+      return new JdbcTemplate(database)
+          .queryForObject(
+              "SELECT name FROM product WHERE id = 1 /* quorate:provisional */", String.class);
+    }
+
+    @PostMapping("/write")
+    String renameProduct() {
+      new JdbcTemplate(database).update("UPDATE product SET name = 'mug' WHERE id = 1");
+      return "saved";
+    }
+  }
+
+  @Test
+  void writeDoesNotValidateTheReadOfAnEarlierRequest(@TempDir Path directory) {
+    try (ConfigurableApplicationContext application =
+        Applications.startWithEntryTable(
+            Service.class,
+            directory,
+            "earlier-request",
+            "spring.main.web-application-type=servlet",
+            "server.tomcat.threads.max=1",
+            "server.tomcat.threads.min-spare=1")) {
+      DataSource database = application.getBean(DataSource.class);
+      JdbcTemplate jdbc = new JdbcTemplate(database);
+      RestClient client = RestClient.create(Applications.getBaseUrl(application));
+      jdbc.execute("CREATE TABLE product (id INTEGER PRIMARY KEY, name TEXT)");
+      jdbc.update("INSERT INTO product VALUES (1, 'cup')");
+
+      application
+          .getBean(Transactions.class)
+          .runAndRollBack(
+              () -> {
+                jdbc.update("UPDATE product SET name = 'undone' WHERE id = 1");
+                assertThat(client.post().uri("/read").retrieve().body(String.class))
+                    .isEqualTo("undone");
+              });
+      Applications.waitForPhaseTwo(database);
+
+      assertThat(client.post().uri("/write").retrieve().body(String.class)).isEqualTo("saved");
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.quorate.spring.Applications.readSettledEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
@@ -322,6 +323,20 @@ class SuspensionTest {
         .isInstanceOf(UnexpectedRollbackException.class);
     assertThatThrownBy(() -> TransactionContext.runLocal(() -> transactions.runLocal(completion)))
         .isInstanceOf(UnexpectedRollbackException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing records which code has changed a managed entity",
+      withExceptions = AssertionError.class)
+  void callbackDoesNotChangeAnEntityOfTheCompletingThread() {
+    CompletableFuture<Integer> shared = new CompletableFuture<>();
+    var unused = shared.thenAccept(amount -> findAccount().balance += amount);
+
+    var unusedFailure =
+        catchThrowable(() -> transactions.runGlobalAndLocal(() -> shared.complete(10)));
+
+    assertThat(readSettledBalance()).isEqualTo(100);
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.quorate.spring.http;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.transaction.RequestQueries;
 import dev.quorate.spring.internal.context.RequestDispatch;
 import dev.quorate.spring.internal.remote.IncomingCall;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
@@ -90,7 +91,8 @@ final class TransactionFilter extends HttpFilter {
         return;
       }
     }
-    try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+    try (TransactionContext.Scope ignored = TransactionContext.join(null);
+        RequestQueries ignoredQueries = RequestQueries.beginRequest()) {
       if (request.getAttribute(RESPONSE_ATTRIBUTE) instanceof ParticipantResponse deferred) {
         dispatchCall(request, response, deferred, chain);
       } else {

@@ -78,9 +78,7 @@ public final class RecentQueries {
     for (ReadScope scope : listScopes(holder)) {
       scope.removeRejectedQueries(query);
     }
-    queriesByThread
-        .get(Thread.currentThread(), absent -> new ThreadQueries(confirmer))
-        .addQuery(query);
+    getThreadQueries().addQuery(query);
     // Otherwise an audit write would fail after each read of the suspended transaction's rows.
     if (!query.isObsolete() && TransactionContext.listSuspended().isEmpty()) {
       for (ReadScope scope : listScopes(holder)) {
@@ -90,6 +88,13 @@ public final class RecentQueries {
     if (!query.isObsolete()) {
       confirmer.submitQuery(query);
     }
+  }
+
+  private ThreadQueries getThreadQueries() {
+    ThreadQueries queries = RequestQueries.findQueries(confirmer);
+    return queries != null
+        ? queries
+        : queriesByThread.get(Thread.currentThread(), absent -> new ThreadQueries(confirmer));
   }
 
   List<ReadScope> listScopes(SessionHolder holder) {
@@ -110,7 +115,10 @@ public final class RecentQueries {
       LockSet locks,
       boolean assignsValues)
       throws SQLException {
-    ThreadQueries queries = queriesByThread.getIfPresent(Thread.currentThread());
+    ThreadQueries queries = RequestQueries.findQueries(confirmer);
+    if (queries == null) {
+      queries = queriesByThread.getIfPresent(Thread.currentThread());
+    }
     if (queries != null && assignsValues) {
       queries.recordWrite(tracker, sessions, tables, locks);
     }

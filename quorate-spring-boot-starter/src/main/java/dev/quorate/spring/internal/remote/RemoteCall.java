@@ -183,9 +183,13 @@ public final class RemoteCall implements AutoCloseable {
               : "a participant reported a failure");
     }
     hasClientErrorStatus = httpStatus >= MIN_CLIENT_ERROR_STATUS && !isServerError(httpStatus);
-    call.recordReceipt(receipt);
-    if (CallReceipts.reportsBranches(receipt)) {
-      work.recordWrite();
+    if (hasClientErrorStatus) {
+      call.recordRefusal(receipt);
+    } else {
+      call.recordReceipt(receipt);
+      if (CallReceipts.reportsBranches(receipt)) {
+        work.recordWrite();
+      }
     }
     endCall();
   }
