@@ -1,207 +1,167 @@
-import { AsyncLocalStorage } from "node:async_hooks";
 import { QuorateError } from "./errors.js";
 import type { Gateway } from "./gateway.js";
 import { guardPool } from "./pools.js";
 import { type PostgresPool, PreparedBranch } from "./prepared.js";
-import { listStatements } from "./statements.js";
-import type { OpenBranch, TransactionContext } from "./transaction.js";
+import type { Scopes } from "./scopes.js";
+import { BranchSession, refuseQuery, SessionClient } from "./session.js";
+import { scanQuery } from "./statements.js";
+import type { TransactionContext } from "./transaction.js";
 
-const TRANSACTION_KEYWORD =
-  /^(BEGIN|START|COMMIT|END|ABORT|PREPARE(?:\s+TRANSACTION|(?=\s*(?:--|\/\*)))|ROLLBACK(?!\s+(?:(?:WORK|TRANSACTION)\s+)?TO\b))\b/i;
-const ROLLBACK_TO_SAVEPOINT = /^ROLLBACK\s+(?:(?:WORK|TRANSACTION)\s+)?TO\b/i;
-const PLAIN_TRANSACTION_STATEMENT = /^[A-Z]+(?:\s+(?:WORK|TRANSACTION))?[\s;]*$/i;
-/** The server refuses a COMMIT in a script, but would commit what follows a ROLLBACK. */
-const ROLLBACK_IN_SCRIPT =
-  /^(?:ROLLBACK|ABORT)(?:\s+(?:WORK|TRANSACTION|AND|NO|CHAIN))*\s*(?:;|--|\/\*|$)/i;
-const SAVEPOINT_NAME = "quorate_local";
+type QueryFunction = (query: unknown, values: unknown) => Promise<unknown>;
 
 /** What `connect` returns. In a transaction, its `BEGIN`, `COMMIT` and `ROLLBACK` become savepoints. */
 export interface DatabaseClient<Pool extends PostgresPool> {
   query: Pool["query"];
-  /** Outside a transaction, an error or `true` destroys the connection, as in `pg`. */
+  /**
+   * Rolls back an open local transaction. Outside a global one, an error or `true` destroys the
+   * connection, as in `pg`.
+   */
   release(isDestroyed?: boolean | Error): void;
 }
 
-/** A `pg` pool whose queries belong to the current transaction. Only the forms that return a promise work. */
+/** A `pg` pool whose queries belong to the current transaction. Cursors and streams do not work. */
 export interface Database<Pool extends PostgresPool> {
   query: Pool["query"];
   connect(): Promise<DatabaseClient<Pool>>;
+  /** Ends the pool that was passed to `wrapPool`. */
+  end(): Promise<void>;
   /** Permits queries outside a transaction, which commit by themselves. Inside one, it has no effect. */
   runLocal<T>(work: () => T): T;
 }
 
-export function createDatabase<Pool extends PostgresPool>(
-  pool: Pool,
-  gateway: Gateway,
-  findContext: () => TransactionContext | undefined,
-): Database<Pool> {
-  const branchPool = guardPool(pool, findContext);
-  const localScopes = new AsyncLocalStorage<boolean>();
-  const checkLocalScope = () => {
-    if (localScopes.getStore() !== true) {
+/** Drizzle runs a transaction on a client of `connect` only if this class's name contains "Pool". */
+export class WrappedPool<Pool extends PostgresPool> implements Database<Pool> {
+  readonly #pool: Pool;
+  readonly #branchPool: PostgresPool;
+  readonly #gateway: Gateway;
+  readonly #scopes: Scopes;
+
+  constructor(pool: Pool, gateway: Gateway, scopes: Scopes) {
+    this.#pool = pool;
+    this.#branchPool = guardPool(pool, scopes.findContext);
+    this.#gateway = gateway;
+    this.#scopes = scopes;
+  }
+
+  readonly query = acceptCallback(async (query, values) => {
+    const context = this.#scopes.findContext();
+    if (context !== undefined) {
+      return this.#getSession(context).runQuery(undefined, query, values);
+    }
+    this.#checkLocalScope();
+    if (scanQuery(query).leavesTransactionOpen) {
+      throw new QuorateError(
+        "INVALID_REQUEST",
+        "This query would return its connection to the pool with an open transaction. Send BEGIN on a client of connect()",
+      );
+    }
+    return (this.#pool as { query: QueryFunction }).query(query, values);
+  });
+
+  readonly connect = async (): Promise<DatabaseClient<Pool>> => {
+    const context = this.#scopes.findContext();
+    if (context === undefined) {
+      this.#checkLocalScope();
+      return this.#connectLocally();
+    }
+    const client = new SessionClient();
+    let session: BranchSession | undefined;
+    return {
+      query: acceptCallback(async (query, values) => {
+        this.#checkContext(context);
+        session = this.#getSession(context);
+        return session.runQuery(client, query, values);
+      }),
+      release() {
+        session?.releaseClient(client);
+      },
+    };
+  };
+
+  readonly end = (): Promise<void> => this.#pool.end();
+
+  readonly runLocal = <T>(work: () => T): T => this.#scopes.runLocal(this, work);
+
+  async #connectLocally(): Promise<DatabaseClient<Pool>> {
+    const client = await this.#pool.connect();
+    client.on("error", ignoreError);
+    let beginCount = 0;
+    let endedBeginCount = 0;
+    return {
+      query: acceptCallback(async (query, values) => {
+        this.#checkContext(undefined);
+        const { boundaries, leavesTransactionOpen } = scanQuery(query);
+        // A script that fails may have begun its transaction without ending it.
+        beginCount += Number(leavesTransactionOpen || boundaries.length > 1);
+        const precedingBeginCount = beginCount;
+        const result = await client.query(query, values);
+        if (boundaries.length > 0 && !leavesTransactionOpen) {
+          endedBeginCount = precedingBeginCount;
+        }
+        return result;
+      }),
+      release(isDestroyed) {
+        // The next borrower would continue an open transaction.
+        const isReusable = !isDestroyed && endedBeginCount === beginCount;
+        client.release(isDestroyed instanceof Error ? isDestroyed : !isReusable);
+        if (isReusable) {
+          client.off("error", ignoreError);
+        }
+      },
+    };
+  }
+
+  #checkLocalScope(): void {
+    if (!this.#scopes.isLocal(this)) {
       throw new QuorateError(
         "INVALID_REQUEST",
         "This query has no global transaction. If it should commit by itself, run it in database.runLocal",
       );
     }
-  };
-  const getSession = (context: TransactionContext): BranchSession => {
+  }
+
+  #checkContext(clientContext: TransactionContext | undefined): void {
+    const current = this.#scopes.findContext();
+    if (current !== undefined && current !== clientContext) {
+      throw refuseQuery(current, "a client that was connected outside this transaction");
+    }
+  }
+
+  #getSession(context: TransactionContext): BranchSession {
     context.recordWork();
-    const known = context.branches.get(pool);
+    const known = context.branches.get(this.#pool);
     const session =
       known instanceof BranchSession
         ? known
-        : new BranchSession(context, new PreparedBranch(context, branchPool, gateway));
-    context.branches.set(pool, session);
+        : new BranchSession(context, new PreparedBranch(context, this.#branchPool, this.#gateway));
+    context.branches.set(this.#pool, session);
     return session;
-  };
-  return {
-    async query(query: unknown, values?: unknown, callback?: unknown) {
-      const context = findContext();
-      if (context !== undefined) {
-        return getSession(context).runQuery(undefined, query, values, callback);
-      }
-      checkLocalScope();
-      return (pool as { query(...values: unknown[]): Promise<unknown> }).query(
-        query,
-        values,
-        callback,
-      );
-    },
-    async connect() {
-      const context = findContext();
-      if (context === undefined) {
-        checkLocalScope();
-      }
-      const localClient = context === undefined ? await pool.connect() : undefined;
-      localClient?.on("error", ignoreError);
-      const client: DatabaseClient<Pool> = {
-        async query(query: unknown, values?: unknown, callback?: unknown) {
-          const current = findContext();
-          if (current !== undefined && current !== context) {
-            throw refuseQuery(current, "a client that was connected outside this transaction");
-          }
-          return context === undefined
-            ? localClient?.query(query, values)
-            : getSession(context).runQuery(client, query, values, callback);
-        },
-        release(isDestroyed) {
-          localClient?.release(isDestroyed);
-          localClient?.off("error", ignoreError);
-        },
-      };
-      return client;
-    },
-    runLocal: (work) => localScopes.run(true, work),
-  };
-}
-
-/** Runs the local transactions of a branch, one at a time, as savepoints. */
-class BranchSession implements OpenBranch {
-  readonly #context: TransactionContext;
-  readonly #branch: PreparedBranch;
-  /** The client whose local transaction is open. */
-  #owner: object | undefined;
-  /** Whether another client has run a query in that local transaction. */
-  #isInterleaved = false;
-
-  constructor(context: TransactionContext, branch: PreparedBranch) {
-    this.#context = context;
-    this.#branch = branch;
-  }
-
-  finishBranch(isFailed: boolean): Promise<void> {
-    if (this.#owner !== undefined && !isFailed) {
-      this.#context.markRollbackOnly("a local transaction was unfinished");
-    }
-    return this.#branch.finishBranch(isFailed);
-  }
-
-  /** `client` is undefined for a query of the pool. */
-  runQuery(
-    client: object | undefined,
-    query: unknown,
-    values: unknown,
-    callback: unknown,
-  ): Promise<unknown> {
-    const config = (typeof query === "string" ? { text: query } : query) as Record<
-      string,
-      unknown
-    > | null;
-    if (
-      typeof config?.text !== "string" ||
-      [config.submit, config.callback, values, callback].some(
-        (value) => typeof value === "function",
-      )
-    ) {
-      throw refuseQuery(
-        this.#context,
-        "a callback, a cursor or a stream; pass SQL text and await the result",
-      );
-    }
-    const [sql = "", ...laterStatements] = listStatements(config.text);
-    const keyword = TRANSACTION_KEYWORD.exec(sql)?.[1]?.toUpperCase();
-    if (laterStatements.some((statement) => ROLLBACK_IN_SCRIPT.test(statement))) {
-      throw refuseQuery(this.#context, "ROLLBACK in a script");
-    }
-    if (keyword === undefined) {
-      this.#isInterleaved ||= this.#owner !== undefined && this.#owner !== client;
-      if ([sql, ...laterStatements].some((statement) => ROLLBACK_TO_SAVEPOINT.test(statement))) {
-        this.#checkRollback();
-      }
-      return this.#branch.runQuery(query, values);
-    }
-    if (
-      client === undefined ||
-      keyword.startsWith("PREPARE") ||
-      !PLAIN_TRANSACTION_STATEMENT.test(sql)
-    ) {
-      throw refuseQuery(
-        this.#context,
-        `${keyword} with options, in a script, or without a client of connect()`,
-      );
-    }
-    return this.#branch.runQuery(this.#convertStatement(client, keyword));
-  }
-
-  #convertStatement(client: object, keyword: string): string {
-    if (keyword === "BEGIN" || keyword === "START") {
-      if (this.#owner !== undefined) {
-        throw refuseQuery(this.#context, "two local transactions at a time");
-      }
-      this.#owner = client;
-      this.#isInterleaved = false;
-      return `SAVEPOINT ${SAVEPOINT_NAME}`;
-    }
-    if (this.#owner !== client) {
-      return "SELECT"; // As without a transaction, it has no effect.
-    }
-    if (keyword === "COMMIT" || keyword === "END") {
-      this.#owner = undefined;
-      return `RELEASE ${SAVEPOINT_NAME}`;
-    }
-    this.#checkRollback();
-    this.#owner = undefined;
-    return `ROLLBACK TO ${SAVEPOINT_NAME}; RELEASE ${SAVEPOINT_NAME}`;
-  }
-
-  #checkRollback(): void {
-    if (this.#owner !== undefined && this.#isInterleaved) {
-      throw refuseQuery(
-        this.#context,
-        "a ROLLBACK that would also undo the queries of another client",
-      );
-    }
   }
 }
 
-/** The caller may ignore the error, so the transaction rolls back. */
-function refuseQuery(context: TransactionContext, construct: string): QuorateError {
-  context.markRollbackOnly("a query was refused in prepared mode");
-  return new QuorateError(
-    "INVALID_REQUEST",
-    `In transaction ${context.id}, Quorate refuses ${construct}`,
-  );
+/** Adds the forms of `pg` with a callback, which Knex uses. That callback runs in its caller's scope. */
+function acceptCallback(runQuery: QueryFunction): PostgresPool["query"] {
+  return ((query: unknown, values?: unknown, lastArgument?: unknown) => {
+    const config = query as { callback?: unknown } | null | undefined;
+    const callback = [lastArgument, values, config?.callback].find(
+      (value) => typeof value === "function",
+    ) as ((failure: unknown, result?: unknown) => void) | undefined;
+    if (callback === undefined) {
+      return runQuery(query, values);
+    }
+    runQuery(
+      config?.callback === undefined ? query : { ...config, callback: undefined },
+      values === callback ? undefined : values,
+    ).then(
+      (result) => {
+        process.nextTick(callback, null, result);
+      },
+      (failure: unknown) => {
+        process.nextTick(callback, failure);
+      },
+    );
+    return undefined;
+  }) as PostgresPool["query"];
 }
 
 function ignoreError(): void {

@@ -10,6 +10,9 @@ import {
 
 const NOT_MODIFIED = 304;
 
+/** On some releases of Node.js, such as 20.19.5, collecting a clone cancels the body of its original. */
+const clonesByResponse = new WeakMap<Response, Response>();
+
 /** Patterns of the form `host` or `host:port`, in which `*` matches any text. The longest match applies. */
 export interface Hosts {
   /** These hosts get the transaction's header, which is a credential. */
@@ -25,7 +28,11 @@ export async function fetchInTransaction(
   input: string | URL | Request,
   init?: RequestInit,
 ): Promise<Response> {
-  const url = new URL(input instanceof Request ? input.url : input);
+  const address = input instanceof Request ? input.url : String(input);
+  if (!URL.canParse(address)) {
+    transaction.markRollbackOnly("a call had an invalid URL");
+  }
+  const url = new URL(address);
   const participantLength = findLongestMatch(hosts.participantHosts, url);
   const externalLength = findLongestMatch(hosts.externalHosts, url);
   if (participantLength === 0 && externalLength === 0) {
@@ -60,7 +67,9 @@ export async function fetchInTransaction(
       request.signal.throwIfAborted();
       // A redirect would take the credential to another host.
       const response = await fetch(request, { redirect: "manual", signal: timeout.signal });
-      await response.clone().arrayBuffer();
+      const clone = response.clone();
+      clonesByResponse.set(response, clone);
+      await clone.arrayBuffer();
       const hasFailed =
         isFailureStatus(response.status) || response.headers.has(ROLLBACK_ONLY_HEADER);
       return { receipt: hasFailed ? null : response.headers.get(RECEIPT_HEADER), value: response };
@@ -77,9 +86,11 @@ export function isFailureStatus(status: number): boolean {
 }
 
 function findLongestMatch(patterns: readonly string[] | undefined, url: URL): number {
+  // A URL omits the default port of its scheme.
+  const port = url.port || (url.protocol === "https:" ? "443" : "80");
   const matches = (patterns ?? []).filter((pattern) => {
     const syntax = new RegExp(`^${pattern.replace(/[^\w*]/g, "\\$&").replaceAll("*", ".*")}$`, "i");
-    return syntax.test(url.hostname) || syntax.test(url.host);
+    return syntax.test(url.hostname) || syntax.test(`${url.hostname}:${port}`);
   });
   return Math.max(0, ...matches.map((pattern) => pattern.length));
 }

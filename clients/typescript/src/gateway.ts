@@ -9,6 +9,13 @@ const IDLE_TIMEOUT_MS = 10_000;
 /** The gateway answers a request for the cluster within its own timeout, 5 s by default. */
 export const REQUEST_TIMEOUT_MS = 15_000;
 
+const MIN_REQUEST_TIMEOUT_MS = 1_000;
+
+/** Returns the timeout of a request whose caller waits for `remainingMs`. A late request still gets a short one. */
+export function limitTimeoutMs(remainingMs: number): number {
+  return Math.min(REQUEST_TIMEOUT_MS, Math.max(MIN_REQUEST_TIMEOUT_MS, Math.ceil(remainingMs)));
+}
+
 /** The connections to the gateway. */
 export class Gateway {
   readonly #url: URL;

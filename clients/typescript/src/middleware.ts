@@ -1,4 +1,4 @@
-import type { IncomingMessage, ServerResponse } from "node:http";
+import type { IncomingMessage, OutgoingHttpHeaders, ServerResponse } from "node:http";
 import { posix } from "node:path";
 import { unescape } from "node:querystring";
 import { QuorateError } from "./errors.js";
@@ -45,14 +45,19 @@ export function attachReceipt(
   response: ServerResponse,
   findContext: () => TransactionContext | undefined,
 ): void {
-  response.once("close", () => {
+  const failUnlessEnded = () => {
     // Without a receipt the caller cannot commit, so the branches need not keep their locks.
     if (!response.writableEnded) {
       context.markRollbackOnly("the connection of a call closed before its response");
       void context.finishBranches(true);
     }
-  });
-  deferResponse(response, () => {
+  };
+  response.once("close", failUnlessEnded);
+  // The caller may have disconnected during the join.
+  if (response.destroyed) {
+    failUnlessEnded();
+  }
+  deferResponse(response, (statusCodes) => {
     const current = findContext();
     if (current !== context && current?.hasWorkedSinceStartOf(context) === true) {
       const reason = "a request's callback ran in the transaction of another request";
@@ -60,37 +65,34 @@ export function attachReceipt(
       current.markRollbackOnly(reason);
     }
     // A framework may report an exception as 4xx, after a part of the handler's work.
-    const hasFailed =
-      isFailureStatus(response.statusCode) ||
-      (response.statusCode >= 400 && context.calls.length > 0);
-    const reason = hasFailed
-      ? `a participant responded with status ${String(response.statusCode)}`
-      : undefined;
-    if (context.branches.size === 0) {
-      setReceipt(context, response, reason);
-      return undefined;
-    }
-    return context.finishBranches(hasFailed).then(() => {
-      setReceipt(context, response, reason);
-    });
+    const failureStatus = statusCodes.find(
+      (status) => isFailureStatus(status) || (status >= 400 && context.calls.length > 0),
+    );
+    const reason =
+      failureStatus === undefined
+        ? undefined
+        : `a participant responded with status ${String(failureStatus)}`;
+    return context.branches.size === 0
+      ? createReceiptHeaders(context, reason)
+      : context
+          .finishBranches(reason !== undefined)
+          .then(() => createReceiptHeaders(context, reason));
   });
 }
 
-function setReceipt(
+function createReceiptHeaders(
   context: TransactionContext,
-  response: ServerResponse,
   statusReason: string | undefined,
-): void {
+): OutgoingHttpHeaders {
   const reason = context.close() ?? statusReason;
-  response.setHeader("Cache-Control", "no-store");
-  response.setHeader(
-    RECEIPT_HEADER,
-    reason === undefined ? context.formatReceipt() : FAILURE_RECEIPT,
-  );
   if (reason !== undefined) {
-    response.setHeader(ROLLBACK_ONLY_HEADER, "true");
     context.markRollbackOnly(reason);
   }
+  return {
+    "Cache-Control": "no-store",
+    [RECEIPT_HEADER]: reason === undefined ? context.formatReceipt() : FAILURE_RECEIPT,
+    [ROLLBACK_ONLY_HEADER]: reason === undefined ? undefined : "true",
+  };
 }
 
 /** Answers a call that could not join. */

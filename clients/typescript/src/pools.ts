@@ -1,5 +1,6 @@
 import { QuorateError } from "./errors.js";
 import type { PostgresPool } from "./prepared.js";
+import { scanQuery } from "./statements.js";
 import type { TransactionContext } from "./transaction.js";
 
 const READ_ONLY_TRANSACTION_CODE = "25006";
@@ -49,6 +50,10 @@ async function runReadOnly(
   context: TransactionContext,
   [query, values]: unknown[],
 ): Promise<unknown> {
+  // What follows the end of the read-only transaction could write.
+  if (scanQuery(query).boundaries.length > 0) {
+    throw createRefusal(context);
+  }
   const client = await pool.connect();
   let isReusable = false;
   client.on("error", ignoreError);

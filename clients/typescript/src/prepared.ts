@@ -1,15 +1,21 @@
 import { QuorateError } from "./errors.js";
-import type { Gateway } from "./gateway.js";
+import { type Gateway, limitTimeoutMs } from "./gateway.js";
+import type { ScriptEffects } from "./statements.js";
 import type { OpenBranch, TransactionContext } from "./transaction.js";
 
 /** A lock timeout, a serialization failure and a deadlock. */
 const CONFLICT_CODES = ["55P03", "40001", "40P01"];
 const ABORTED_TRANSACTION_CODE = "25P02";
 
+/** Both times are equal only during the script that has begun the transaction. */
+const NEW_TRANSACTION_SQL =
+  "SELECT pg_catalog.transaction_timestamp() = pg_catalog.statement_timestamp() AS is_new";
+
 /** The part of `pg.Pool` that Quorate uses. */
 export interface PostgresPool {
   connect(): Promise<PostgresClient>;
   query(text: string): Promise<unknown>;
+  end(): Promise<void>;
 }
 
 /** The part of `pg.PoolClient` that Quorate uses. */
@@ -17,7 +23,13 @@ export interface PostgresClient {
   query(query: unknown, values?: unknown): Promise<unknown>;
   release(isDestroyed?: boolean | Error): void;
   on(event: "error", listener: () => void): unknown;
+  on(event: "notice", listener: (notice: Notice) => void): unknown;
   off(event: "error", listener: () => void): unknown;
+  off(event: "notice", listener: (notice: Notice) => void): unknown;
+}
+
+interface Notice {
+  routine?: string | undefined;
 }
 
 interface Scripts {
@@ -44,6 +56,9 @@ export class PreparedBranch implements OpenBranch {
   #requestFinish: (isFailed: boolean) => void = ignoreValue;
   #isFinishing = false;
   #hasWritten = false;
+  /** A failed branch refuses the queries that would reset the session, or rolls them back. */
+  #mayHaveChangedSession = false;
+  #isConnectionDiscarded = false;
 
   constructor(context: TransactionContext, pool: PostgresPool, gateway: Gateway) {
     this.#context = context;
@@ -58,7 +73,11 @@ export class PreparedBranch implements OpenBranch {
         void this.finishBranch(true);
       }, context.getRemainingMs());
       try {
-        const registration = gateway.postJson<Scripts>("prepared/begin", { header });
+        const registration = gateway.postJson<Scripts>(
+          "prepared/begin",
+          { header },
+          limitTimeoutMs(context.getRemainingMs()),
+        );
         const begin = this.#beginTransaction(pool, registration);
         reportBegin(begin);
         const isFailed = await begin.then(
@@ -67,10 +86,14 @@ export class PreparedBranch implements OpenBranch {
         );
         await this.#queue.catch(ignoreValue);
         const result = await this.#endTransaction(await registration, isFailed);
-        const { receipt } = await gateway.postJson<{ receipt: string }>("prepared/end", {
-          header,
-          result,
-        });
+        const { receipt } = await gateway.postJson<{ receipt: string }>(
+          "prepared/end",
+          {
+            header,
+            result,
+          },
+          limitTimeoutMs(context.getRemainingMs()),
+        );
         return { receipt, value: undefined };
       } finally {
         clearTimeout(timer);
@@ -86,13 +109,24 @@ export class PreparedBranch implements OpenBranch {
   async runQuery(query: unknown, values?: unknown): Promise<unknown> {
     if (this.#isFinishing) {
       this.#context.markRollbackOnly("a query began after the end of its branch");
-      throw this.#createClosedError();
+      throw this.createClosedError();
     }
     const previous = this.#queue;
     const result = previous.then(() => this.#sendQuery(query, values));
     this.#queue = result.then(ignoreValue, () => previous);
     this.#queue.catch(ignoreValue);
     return result;
+  }
+
+  /** Precedes the query that has these `effects`. */
+  recordEffects(effects: ScriptEffects): void {
+    this.#hasWritten ||= effects.isWrite;
+    this.#mayHaveChangedSession ||= effects.changesSession || effects.callsUnknownCode;
+  }
+
+  /** Makes the branch destroy its connection at its end. */
+  discardConnection(): void {
+    this.#isConnectionDiscarded = true;
   }
 
   finishBranch(isFailed: boolean): Promise<void> {
@@ -116,8 +150,20 @@ export class PreparedBranch implements OpenBranch {
     if (connection.status === "rejected") {
       throw connection.reason;
     }
-    const results = (await this.#getClient().query(scripts.value.beginSql)) as QueryResult[];
-    const row = results.at(-1)?.rows[0];
+    // The transaction may have timed out in the pool's queue.
+    if (this.#context.getRollbackReason() !== undefined) {
+      this.#releaseClient(false);
+      throw this.createClosedError();
+    }
+    const beginSql = `${scripts.value.beginSql}; ${NEW_TRANSACTION_SQL}`;
+    const results = (await this.#getClient().query(beginSql)) as QueryResult[];
+    if (!isTrue(results.at(-1)?.rows[0]?.is_new)) {
+      throw new QuorateError(
+        "INVALID_REQUEST",
+        "The pool returned a connection with an open transaction, which is now rolled back. End each transaction before its client is released",
+      );
+    }
+    const row = results.at(-2)?.rows[0];
     if (!isTrue(row?.is_bound_server)) {
       throw new QuorateError(
         "WRONG_DATABASE",
@@ -134,7 +180,7 @@ export class PreparedBranch implements OpenBranch {
 
   async #sendQuery(query: unknown, values: unknown): Promise<unknown> {
     if (this.#context.getRollbackReason() !== undefined) {
-      throw this.#createClosedError();
+      throw this.createClosedError();
     }
     try {
       const result = await this.#getClient().query(query, values);
@@ -177,13 +223,15 @@ export class PreparedBranch implements OpenBranch {
         isTrue(((await client.query(scripts.writeCheckSql)) as QueryResult).rows[0]?.has_written)
       ) {
         result = "UNKNOWN";
-        await client.query(scripts.prepareSql);
+        await runPrepare(client, scripts.prepareSql);
         result = "PREPARED";
       } else {
         await client.query(scripts.readOnlyEndSql);
         result = "READ_ONLY";
       }
-      this.#releaseClient(false);
+      this.#releaseClient(
+        this.#isConnectionDiscarded || (result === "FAILED" && this.#mayHaveChangedSession),
+      );
     } catch (failure) {
       const { code = "no SQLSTATE" } = failure as { code?: string };
       this.#context.markRollbackOnly(`a branch could not be prepared (${code})`);
@@ -194,7 +242,7 @@ export class PreparedBranch implements OpenBranch {
           () => true,
           () => false,
         )) === true;
-      this.#releaseClient(!isRefused);
+      this.#releaseClient(!isRefused || this.#mayHaveChangedSession);
       result = isRefused ? "FAILED" : result;
     }
     return result;
@@ -202,7 +250,7 @@ export class PreparedBranch implements OpenBranch {
 
   #getClient(): PostgresClient {
     if (this.#client === undefined) {
-      throw this.#createClosedError();
+      throw this.createClosedError();
     }
     return this.#client;
   }
@@ -217,12 +265,32 @@ export class PreparedBranch implements OpenBranch {
     }
   }
 
-  #createClosedError(): QuorateError {
+  createClosedError(): QuorateError {
     const reason = this.#context.getRollbackReason() ?? "its response or commit";
     return new QuorateError(
       "TRANSACTION_CLOSED",
       `This service's part in transaction ${this.#context.id} has ended because of ${reason}`,
     );
+  }
+}
+
+/**
+ * PostgreSQL answers with success and a warning if its wait for the synchronous standby is
+ * cancelled. A failover can then lose the prepared transaction, so this fails.
+ */
+async function runPrepare(client: PostgresClient, prepareSql: string): Promise<void> {
+  const routines: unknown[] = [];
+  const recordNotice = (notice: Notice) => routines.push(notice.routine);
+  client.on("notice", recordNotice);
+  try {
+    await client.query(`SET LOCAL client_min_messages = warning; ${prepareSql}`);
+  } finally {
+    client.off("notice", recordNotice);
+  }
+  if (routines.includes("SyncRepWaitForLSN")) {
+    throw Object.assign(new Error("The wait for the synchronous standby was cancelled"), {
+      code: "08007",
+    });
   }
 }
 

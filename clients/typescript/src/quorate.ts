@@ -1,12 +1,11 @@
-import { AsyncLocalStorage } from "node:async_hooks";
 import type { IncomingMessage } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { ConnectionOptions } from "node:tls";
 import type { Action } from "./actions.js";
-import { createDatabase, type Database } from "./database.js";
+import { type Database, WrappedPool } from "./database.js";
 import { OutcomeUnknownError, QuorateError, RolledBackError } from "./errors.js";
 import { fetchInTransaction, type Hosts } from "./fetch.js";
-import { Gateway, REQUEST_TIMEOUT_MS } from "./gateway.js";
+import { Gateway, limitTimeoutMs, REQUEST_TIMEOUT_MS } from "./gateway.js";
 import {
   attachReceipt,
   getHeader,
@@ -15,6 +14,7 @@ import {
   verifyTarget,
 } from "./middleware.js";
 import type { PostgresPool } from "./prepared.js";
+import { Scopes } from "./scopes.js";
 import { type Transaction, TRANSACTION_HEADER, TransactionContext } from "./transaction.js";
 
 const DEFAULT_GATEWAY_URL = "http://127.0.0.1:7460";
@@ -28,7 +28,7 @@ export interface QuorateOptions extends Hosts {
   gatewayUrl?: string;
   /** The `ca`, `cert` and `key` for a gateway with TLS. */
   gatewayTls?: ConnectionOptions;
-  /** How long a commit without an answer is repeated. The default is 10,000. */
+  /** How long a commit without an answer is repeated. The default is 10,000. An attempt gets at least 1 s. */
   commitRetryMs?: number;
 }
 
@@ -36,7 +36,7 @@ export interface QuorateOptions extends Hosts {
 export class Quorate {
   readonly #options: QuorateOptions;
   readonly #gateway: Gateway;
-  readonly #contexts = new AsyncLocalStorage<TransactionContext | undefined>();
+  readonly #scopes = new Scopes();
 
   constructor(options: QuorateOptions = {}) {
     this.#options = options;
@@ -45,7 +45,7 @@ export class Quorate {
 
   /** Returns the current transaction, or undefined. */
   findTransaction(): Transaction | undefined {
-    return this.#contexts.getStore();
+    return this.#scopes.findContext();
   }
 
   /**
@@ -62,7 +62,7 @@ export class Quorate {
     { timeoutMs, key }: { timeoutMs: number; key?: string | undefined },
     work: (transaction: Transaction) => Promise<T>,
   ): Promise<T> {
-    const outer = this.#contexts.getStore();
+    const outer = this.#scopes.findContext();
     if (outer !== undefined) {
       if (key !== undefined) {
         outer.markRollbackOnly("a business key in a nested runTransaction");
@@ -82,7 +82,7 @@ export class Quorate {
     const context = this.#createContext(header);
     let result: T;
     try {
-      result = await this.#contexts.run(context, work, context);
+      result = await this.#scopes.runInNewScope(context, () => work(context));
     } catch (failure) {
       await context.finishBranches(true);
       await this.#requestRollback(context, context.close() ?? "an error in the initiator");
@@ -100,7 +100,7 @@ export class Quorate {
 
   /** Runs `work` outside the current transaction, as for an optional call. */
   runOutsideTransaction<T>(work: () => T): T {
-    return this.#contexts.run(undefined, work);
+    return this.#scopes.runWithoutContext(work);
   }
 
   async queryOutcome(transactionId: string): Promise<Outcome> {
@@ -110,7 +110,7 @@ export class Quorate {
 
   /** Like the global `fetch`. A participant joins the current transaction. */
   readonly fetch = (input: string | URL | Request, init?: RequestInit): Promise<Response> => {
-    const context = this.#contexts.getStore();
+    const context = this.#scopes.findContext();
     return context === undefined
       ? fetch(input, init)
       : fetchInTransaction(context, this.#options, input, init);
@@ -121,7 +121,7 @@ export class Quorate {
     action: Action<Request, Result>,
     request: Request,
   ): Promise<Result> {
-    const context = this.#contexts.getStore();
+    const context = this.#scopes.findContext();
     if (context === undefined) {
       throw new QuorateError(
         "INVALID_REQUEST",
@@ -143,7 +143,7 @@ export class Quorate {
    * gateway's `[prepared]` resource must be the pool's database.
    */
   wrapPool<Pool extends PostgresPool>(pool: Pool): Database<Pool> {
-    return createDatabase(pool, this.#gateway, () => this.#contexts.getStore());
+    return new WrappedPool(pool, this.#gateway, this.#scopes);
   }
 
   /** Returns a middleware that runs each request in its caller's transaction. Add it after authentication. */
@@ -151,17 +151,13 @@ export class Quorate {
     return (request, response, next) => {
       const header = getHeader(request, TRANSACTION_HEADER);
       if (header === undefined) {
-        this.runOutsideTransaction(next);
+        this.#runRequest(request, undefined, next);
         return;
       }
       void this.#joinTransaction(request, header).then(
         (context) => {
-          attachReceipt(context, response, () => this.#contexts.getStore());
-          // The socket emits the body's events, so their listeners would lose the transaction.
-          const emitEvent = request.emit.bind(request);
-          request.emit = (name: string | symbol, ...values: unknown[]) =>
-            this.#contexts.run(context, () => emitEvent(name, ...values));
-          this.#contexts.run(context, next);
+          attachReceipt(context, response, this.#scopes.findContext);
+          this.#runRequest(request, context, next);
         },
         (failure: unknown) => {
           refuseCall(response, failure as QuorateError);
@@ -175,6 +171,18 @@ export class Quorate {
     this.#gateway.close();
   }
 
+  #runRequest(
+    request: IncomingMessage,
+    context: TransactionContext | undefined,
+    next: () => void,
+  ): void {
+    // The socket emits the body's events, so their listeners would get the scope of `listen`.
+    const emitEvent = request.emit.bind(request);
+    request.emit = (name: string | symbol, ...values: unknown[]) =>
+      this.#scopes.runInNewScope(context, () => emitEvent(name, ...values));
+    this.#scopes.runInNewScope(context, next);
+  }
+
   #createContext(header: string): TransactionContext {
     return new TransactionContext(
       header,
@@ -185,14 +193,18 @@ export class Quorate {
   async #joinTransaction(request: IncomingMessage, header: string): Promise<TransactionContext> {
     const context = this.#createContext(header);
     verifyTarget(request);
-    await this.#gateway.postJson("join", { header });
+    await this.#gateway.postJson("join", { header }, limitTimeoutMs(context.getRemainingMs()));
     return context;
   }
 
   /** It only ends the transaction early: without a commit request, that rolls back at its timeout. */
   async #requestRollback(context: TransactionContext, reason: string): Promise<void> {
     await this.#gateway
-      .postJson("rollback", { header: context.formatHeader(), reason })
+      .postJson(
+        "rollback",
+        { header: context.formatHeader(), reason },
+        limitTimeoutMs(context.getRemainingMs()),
+      )
       .catch(() => undefined);
   }
 
@@ -200,11 +212,15 @@ export class Quorate {
     const retryEndMs = performance.now() + (this.#options.commitRetryMs ?? DEFAULT_COMMIT_RETRY_MS);
     for (;;) {
       try {
-        const result = await this.#gateway.postJson<{ hasInvisibleWrites?: true }>("commit", {
-          header: context.formatHeader(),
-          commitToken,
-          calls: context.calls,
-        });
+        const result = await this.#gateway.postJson<{ hasInvisibleWrites?: true }>(
+          "commit",
+          {
+            header: context.formatHeader(),
+            commitToken,
+            calls: context.calls,
+          },
+          limitTimeoutMs(retryEndMs - performance.now()),
+        );
         context.hasInvisibleWrites = result.hasInvisibleWrites ?? false;
         return;
       } catch (failure) {

@@ -1,39 +1,68 @@
 import type { OutgoingHttpHeader, OutgoingHttpHeaders, ServerResponse } from "node:http";
 
+type ResponseMethod = (...values: unknown[]) => unknown;
+
+const HEADER_METHOD_NAMES = ["setHeader", "appendHeader", "removeHeader"] as const;
+
 /**
  * Keeps the head and the body of `response` in memory until its `end`, and then calls `beforeSend`,
- * which may still set headers. Only then has the handler made all of its calls. While a promise
- * of `beforeSend` is pending, the response reports that it was sent, and ignores further output.
+ * which returns further headers. Only then has the handler made all of its calls. To the handler,
+ * the response behaves as if it were being sent: its head is final from the first output.
+ *
+ * `beforeSend` gets the status of the head, and the one that the handler has set last.
  */
 export function deferResponse(
   response: ServerResponse,
-  beforeSend: () => Promise<void> | undefined,
+  beforeSend: (statusCodes: number[]) => OutgoingHttpHeaders | Promise<OutgoingHttpHeaders>,
 ): void {
   const original = {
-    writeHead: response.writeHead.bind(response),
+    writeHead: response.writeHead.bind(response) as ResponseMethod,
     flushHeaders: response.flushHeaders.bind(response),
     write: response.write.bind(response) as (...values: unknown[]) => boolean,
-    end: response.end.bind(response) as (...values: unknown[]) => unknown,
+    end: response.end.bind(response) as ResponseMethod,
   };
   const writes: unknown[][] = [];
-  let writtenStatus: number | undefined;
+  let head: { statusCode: number; statusMessage: string } | undefined;
   let isDeferred = true;
   let isEnding = false;
-  const sendResponse = (values: unknown[]) => {
-    isDeferred = false;
-    // An error handler that has changed the status replaces the body.
-    if (writtenStatus === response.statusCode) {
-      writes.forEach((chunk) => original.write(...chunk));
+  // As in Node.js, it passes through later middleware, which may still add headers.
+  const writeImplicitHead = () => {
+    if (head === undefined) {
+      response.writeHead(response.statusCode);
     }
+  };
+  const sendResponse = (headers: OutgoingHttpHeaders, values: unknown[]) => {
+    isDeferred = false;
+    Reflect.deleteProperty(response, "headersSent");
+    Reflect.deleteProperty(response, "writableEnded");
+    Object.assign(response, head);
+    setHeaders(response, headers);
+    writes.forEach((chunk) => original.write(...chunk));
     return original.end(...values);
   };
+  for (const name of HEADER_METHOD_NAMES) {
+    const changeHeader = response[name].bind(response) as ResponseMethod;
+    Object.assign(response, {
+      [name](...values: unknown[]) {
+        if (isDeferred && head !== undefined) {
+          throw createHeadersSentError();
+        }
+        return changeHeader(...values);
+      },
+    });
+  }
   // Later middleware wraps these functions, so they stay in place after the end.
   Object.assign(response, {
     writeHead(status: number, ...rest: unknown[]) {
       if (!isDeferred) {
-        return (original.writeHead as (...values: unknown[]) => unknown)(status, ...rest);
+        return original.writeHead(status, ...rest);
       }
-      if (isEnding) {
+      if (head !== undefined) {
+        // Middleware that tests the private `_header` repeats the implicit head.
+        if (status !== response.statusCode || rest.length > 0) {
+          response.statusCode = Math.max(status, response.statusCode);
+          throw createHeadersSentError();
+        }
         return response;
       }
       response.statusCode = status;
@@ -45,10 +74,14 @@ export function deferResponse(
         rest.find((value) => typeof value === "object") as
           OutgoingHttpHeaders | OutgoingHttpHeader[] | undefined,
       );
+      head = { statusCode: status, statusMessage: response.statusMessage };
+      reportAsTrue(response, "headersSent");
       return response;
     },
     flushHeaders() {
-      if (!isDeferred) {
+      if (isDeferred) {
+        writeImplicitHead();
+      } else {
         original.flushHeaders();
       }
     },
@@ -59,10 +92,10 @@ export function deferResponse(
       if (isEnding) {
         return false;
       }
+      writeImplicitHead();
       if (typeof values.at(-1) === "function") {
         process.nextTick(values.pop() as () => void);
       }
-      writtenStatus ??= response.statusCode;
       // The caller may reuse its buffer after the callback.
       writes.push(
         values.map((value) => (value instanceof Uint8Array ? Buffer.from(value) : value)),
@@ -76,16 +109,20 @@ export function deferResponse(
       if (isEnding) {
         return response;
       }
-      const preparation = beforeSend();
-      if (preparation === undefined) {
-        return sendResponse(values);
+      writeImplicitHead();
+      const { statusCode } = response;
+      const preparation = beforeSend([head?.statusCode ?? statusCode, statusCode]);
+      if (!(preparation instanceof Promise)) {
+        return sendResponse(preparation, values);
       }
       isEnding = true;
-      const restoreResponse = reportAsSent(response);
+      reportAsTrue(response, "writableEnded");
       preparation
-        .then(() => {
-          restoreResponse();
-          sendResponse(values);
+        .then((headers) => {
+          if (response.statusCode !== statusCode) {
+            throw new Error("The status of a response was changed after its end");
+          }
+          sendResponse(headers, values);
         })
         .catch((failure: unknown) => response.destroy(failure as Error));
       return response;
@@ -93,19 +130,15 @@ export function deferResponse(
   });
 }
 
-/** Keeps a framework from replacing the response. The result ends that, and fails if the status has changed. */
-function reportAsSent(response: ServerResponse): () => void {
-  const { statusCode } = response;
-  const names = ["headersSent", "writableEnded"];
-  names.forEach((name) =>
-    Object.defineProperty(response, name, { value: true, configurable: true }),
-  );
-  return () => {
-    names.forEach((name) => Reflect.deleteProperty(response, name));
-    if (response.statusCode !== statusCode) {
-      throw new Error("The status of a response was changed after its end");
-    }
-  };
+/** Keeps a framework from replacing the response. */
+function reportAsTrue(response: ServerResponse, name: "headersSent" | "writableEnded"): void {
+  Object.defineProperty(response, name, { value: true, configurable: true });
+}
+
+function createHeadersSentError(): Error {
+  return Object.assign(new Error("Cannot set headers after they are sent to the client"), {
+    code: "ERR_HTTP_HEADERS_SENT",
+  });
 }
 
 /** An array has alternating names and values. */

@@ -1,26 +1,17 @@
 import assert from "node:assert/strict";
-import type { ChildProcess } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import type { Server } from "node:http";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { Readable } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { after, afterEach, before, test } from "node:test";
 import express from "express";
 import pg from "pg";
 import { type Database, Quorate, RolledBackError } from "../src/index.js";
-import { startPostgresql } from "./postgresql.js";
-import { startQuorate, startServer, stopProcess, waitUntil } from "./processes.js";
+import { Deployment } from "./deployment.js";
+import { startServer, stopProcess, waitUntil } from "./processes.js";
 
 const OPTIONS = { timeoutMs: 120_000 };
-let directory: string;
-let postgresql: ChildProcess;
-let cluster: ChildProcess;
-let gateway: ChildProcess;
-let gatewayUrl = "http://127.0.0.1:0";
-let account: { host: string; port: number; user: string; password: string };
+const deployment = new Deployment();
 let pool: pg.Pool;
 let database: Database<pg.Pool>;
 let quorate: Quorate;
@@ -28,22 +19,6 @@ let service: Server;
 let serviceUrl: string;
 let isAwaitingBody = false;
 const queuedCallbacks: (() => Promise<void>)[] = [];
-
-/** A restart uses the previous port. */
-async function startGateway(): Promise<void> {
-  const file = join(directory, "gateway.toml");
-  await writeFile(
-    file,
-    `listen = "${new URL(gatewayUrl).host}"
-     client_file = "cluster/client.toml"
-     database = { jdbc_url = "jdbc:postgresql://127.0.0.1:${account.port}/postgres?user=postgres&password=${account.password}" }
-     prepared = { resource_name = "shipping" }`,
-  );
-  [gateway, gatewayUrl] = await startQuorate(
-    ["gateway", "--config", file],
-    /http:\/\/[\d.]+:\d+(?=\.)/,
-  );
-}
 
 function insertParcel(name: string, target: { query: pg.Pool["query"] } = database) {
   return target.query("INSERT INTO parcel VALUES ($1)", [name]);
@@ -60,7 +35,7 @@ async function countPrepared(): Promise<number | null> {
 }
 
 async function postGateway(path: string, body: object): Promise<Record<string, string>> {
-  const response = await fetch(`${gatewayUrl}/v1/${path}`, {
+  const response = await fetch(`${deployment.gatewayUrl}/v1/${path}`, {
     method: "POST",
     body: JSON.stringify(body),
   });
@@ -78,20 +53,10 @@ async function assertRollsBack(work: () => Promise<unknown>): Promise<void> {
 }
 
 before(async () => {
-  directory = await mkdtemp(join(tmpdir(), "quorate-prepared-"));
-  const [[server, port, password], [nodes]] = await Promise.all([
-    startPostgresql(directory),
-    startQuorate(
-      ["dev", "--nodes=1", "--port=0", "--directory", join(directory, "cluster")],
-      /client\.toml/,
-    ),
-  ]);
-  [postgresql, cluster] = [server, nodes];
-  account = { host: "127.0.0.1", port, user: "postgres", password };
-  pool = new pg.Pool(account);
+  await deployment.startProcesses();
+  pool = new pg.Pool(deployment.account);
   await pool.query("CREATE TABLE parcel (name text PRIMARY KEY)");
-  await startGateway();
-  quorate = new Quorate({ gatewayUrl, participantHosts: ["127.0.0.1"] });
+  quorate = new Quorate({ gatewayUrl: deployment.gatewayUrl, participantHosts: ["127.0.0.1"] });
   database = quorate.wrapPool(pool);
   const application = express().set("env", "test").use(quorate.createMiddleware());
   application.post("/count", async (_, response) => {
@@ -154,12 +119,7 @@ after(async () => {
   service.close();
   quorate.close();
   await pool.end();
-  await Promise.all([
-    stopProcess(gateway),
-    stopProcess(cluster),
-    stopProcess(postgresql, "SIGQUIT"),
-  ]);
-  await rm(directory, { recursive: true });
+  await deployment.stopProcesses();
 });
 
 test("a participant's write is prepared, and visible when the commit returns", async () => {
@@ -225,13 +185,11 @@ test("a call that only reads may precede one that writes, and may not follow it"
 test("local transactions become savepoints", async () => {
   await quorate.runTransaction(OPTIONS, async () => {
     const client = await database.connect();
-    for (const ending of ["COMMIT", "ROLLBACK"]) {
-      await client.query("BEGIN");
-      await insertParcel(ending, client);
-      await client.query(ending);
-    }
+    await client.query("BEGIN");
+    await insertParcel("COMMIT", client);
+    await client.query("COMMIT");
     await client.query("begin;");
-    await assert.rejects(insertParcel("COMMIT", client), /duplicate key/);
+    await assert.rejects(client.query("SELECT 1 / 0"), /division by zero/);
     await client.query("rollback");
     client.release();
     assert.deepEqual(await listParcels(), []);
@@ -282,7 +240,7 @@ test("a rollback to a savepoint does not undo another client's query", async () 
     const client = await database.connect();
     await client.query("BEGIN");
     await client.query("SAVEPOINT nested");
-    await insertParcel("vase");
+    await assert.rejects(insertParcel("vase"), /waited/);
     await client.query("rollback to savepoint nested").catch(() => undefined);
     await client.query("COMMIT").catch(() => undefined);
   });
@@ -345,6 +303,41 @@ test("a prepare that the server refuses leaves no barrier", async () => {
   await waitUntil(async () => (await pool.query("SELECT FROM quorate_prepared")).rowCount === 0);
 });
 
+test("a prepare whose wait for the synchronous standby is cancelled rolls back", async () => {
+  const setStandbyNames = async (names: string) => {
+    await pool.query(`ALTER SYSTEM SET synchronous_standby_names = '${names}'`);
+    await pool.query("SELECT pg_reload_conf()");
+  };
+  const cancelWait = async (sqlPart: string) => {
+    const sql =
+      "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND strpos(query, $1) > 0";
+    return (await pool.query(sql, [sqlPart])).rowCount === 1;
+  };
+  let cancellation: Promise<void> | undefined;
+  await assertRollsBack(async () => {
+    await insertParcel("vase");
+    await quorate.runOutsideTransaction(async () => {
+      await setStandbyNames("absent");
+      // The setting takes effect in the background, and this write waits once it has.
+      const client = await pool.connect();
+      let hasWaited = false;
+      while (!hasWaited) {
+        let isFinished = false;
+        const write = client
+          .query("CREATE TABLE probe (); DROP TABLE probe")
+          .finally(() => (isFinished = true));
+        await waitUntil(async () => isFinished || (hasWaited = await cancelWait("probe")));
+        await write;
+      }
+      client.release();
+      cancellation = waitUntil(() => cancelWait("PREPARE TRANSACTION")).finally(() =>
+        setStandbyNames(""),
+      );
+    });
+  });
+  await cancellation;
+});
+
 test("an unfinished local transaction rolls back", async () => {
   await assertRollsBack(async () => {
     const client = await database.connect();
@@ -363,11 +356,11 @@ test("a lost connection rolls back, and does not end the process", async () => {
 });
 
 test("a connection that is lost during the registration does not end the process", async () => {
-  const otherPool = new pg.Pool({ ...account, application_name: "registering" });
+  const otherPool = new pg.Pool({ ...deployment.account, application_name: "registering" });
   let isEnded = false;
   otherPool.on("connect", (client) => client.on("end", () => (isEnded = true)));
   await assertRollsBack(async () => {
-    gateway.kill("SIGSTOP");
+    deployment.gateway.kill("SIGSTOP");
     const failure = assert.rejects(insertParcel("vase", quorate.wrapPool(otherPool)));
     try {
       await once(otherPool, "acquire");
@@ -376,7 +369,7 @@ test("a connection that is lost during the registration does not end the process
       );
       await waitUntil(() => isEnded);
     } finally {
-      gateway.kill("SIGCONT");
+      deployment.gateway.kill("SIGCONT");
     }
     await failure;
   });
@@ -402,6 +395,9 @@ test("a query outside a transaction needs runLocal", async () => {
 
 test("the unwrapped pool cannot write in a transaction", async () => {
   await assertRollsBack(() => assert.rejects(insertParcel("vase", pool), /wrapPool/));
+  await assertRollsBack(() =>
+    assert.rejects(pool.query("COMMIT; INSERT INTO parcel VALUES ('cup')"), /wrapPool/),
+  );
   await assertRollsBack(() => assert.rejects(pool.connect(), /wrapPool/));
   await quorate.runTransaction(OPTIONS, () =>
     quorate.runOutsideTransaction(() => insertParcel("independent", pool)),
@@ -416,7 +412,7 @@ test("a response that ends in another request's transaction rolls both back", as
 });
 
 test("a pool of another database is refused", async () => {
-  const otherPool = new pg.Pool({ ...account, database: "template1" });
+  const otherPool = new pg.Pool({ ...deployment.account, database: "template1" });
   await assertRollsBack(() =>
     assert.rejects(quorate.wrapPool(otherPool).query("SELECT 1"), { code: "WRONG_DATABASE" }),
   );
@@ -439,7 +435,7 @@ test("the gateway verifies a reported prepare", async () => {
 test("a branch that is prepared after its gateway was killed rolls back", async () => {
   await assertRollsBack(async () => {
     await insertParcel("vase");
-    await stopProcess(gateway, "SIGKILL");
-    await startGateway();
+    await stopProcess(deployment.gateway, "SIGKILL");
+    await deployment.startGateway();
   });
 });

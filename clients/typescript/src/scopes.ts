@@ -1,0 +1,37 @@
+import { AsyncLocalStorage } from "node:async_hooks";
+import type { TransactionContext } from "./transaction.js";
+
+interface Scope {
+  readonly context?: TransactionContext | undefined;
+  /** The databases whose `runLocal` encloses the current code. */
+  readonly localDatabases?: readonly object[];
+}
+
+/** The current transaction and the permissions of `runLocal`, which follow `await`. */
+export class Scopes {
+  readonly #storage = new AsyncLocalStorage<Scope>();
+
+  readonly findContext = (): TransactionContext | undefined => this.#storage.getStore()?.context;
+
+  isLocal(database: object): boolean {
+    return this.#storage.getStore()?.localDatabases?.includes(database) === true;
+  }
+
+  /** Runs a request or a transaction, which inherits no permission of `runLocal`. */
+  runInNewScope<T>(context: TransactionContext | undefined, work: () => T): T {
+    return this.#storage.run({ context }, work);
+  }
+
+  runWithoutContext<T>(work: () => T): T {
+    return this.#storage.run({ ...this.#storage.getStore(), context: undefined }, work);
+  }
+
+  runLocal<T>(database: object, work: () => T): T {
+    if (this.isLocal(database)) {
+      return work();
+    }
+    const scope = this.#storage.getStore();
+    const localDatabases = [...(scope?.localDatabases ?? []), database];
+    return this.#storage.run({ ...scope, localDatabases }, work);
+  }
+}

@@ -1,0 +1,295 @@
+import { QuorateError } from "./errors.js";
+import type { PreparedBranch } from "./prepared.js";
+import { SessionLock } from "./session-lock.js";
+import { type Boundary, scanScript, type ScriptEffects } from "./statements.js";
+import type { OpenBranch, TransactionContext } from "./transaction.js";
+
+const SAVEPOINT_NAME = "quorate_local";
+
+/** The longest lock timeout of a branch's statement. */
+const IDLE_HOLDER_TIMEOUT_MS = 2_000;
+
+class LocalTransaction {
+  /** Whether it has done more than successful plain queries, so that it keeps the session. */
+  isExclusive = false;
+  mayHaveWritten = false;
+  hasFailedQuery = false;
+  /** The values that `SET LOCAL` has replaced, by name. Releasing a savepoint does not restore them. */
+  readonly previousSettings = new Map<string, unknown>();
+}
+
+/** A client of `connect`, or one query of the pool. */
+export class SessionClient {
+  /** Settles after its latest query, and never rejects. */
+  queue: Promise<unknown> = Promise.resolve();
+  transaction: LocalTransaction | undefined;
+  /** It then keeps the session until its release. */
+  hasChangedSession = false;
+  isReleased = false;
+}
+
+/** Runs the local transactions of a branch, one at a time, as savepoints. */
+export class BranchSession implements OpenBranch {
+  readonly #context: TransactionContext;
+  readonly #branch: PreparedBranch;
+  readonly #lock: SessionLock;
+  readonly #pendingTasks = new Set<Promise<unknown>>();
+  #openTransactionCount = 0;
+  /** The local transaction that has set the existing savepoint. */
+  #savepointOwner: LocalTransaction | undefined;
+  #isFinishing = false;
+
+  constructor(context: TransactionContext, branch: PreparedBranch) {
+    this.#context = context;
+    this.#branch = branch;
+    this.#lock = new SessionLock(IDLE_HOLDER_TIMEOUT_MS, () => {
+      this.#failBranch(
+        `a query that waited for ${String(IDLE_HOLDER_TIMEOUT_MS)} ms for another client's idle local transaction or session state`,
+      );
+    });
+  }
+
+  async finishBranch(isFailed: boolean): Promise<void> {
+    this.#isFinishing = true;
+    if (!isFailed) {
+      await Promise.all(this.#pendingTasks);
+      if (this.#openTransactionCount > 0) {
+        this.#context.markRollbackOnly("a local transaction was unfinished");
+      }
+      if (this.#lock.isHeld()) {
+        this.#branch.discardConnection(); // Its client can no longer reset the session.
+      }
+    }
+    const ending = this.#branch.finishBranch(isFailed);
+    this.#lock.disableLock();
+    return ending;
+  }
+
+  /** `client` is undefined for a query of the pool. */
+  runQuery(client: SessionClient | undefined, query: unknown, values: unknown): Promise<unknown> {
+    const config = (typeof query === "string" ? { text: query } : query) as Record<
+      string,
+      unknown
+    > | null;
+    if (typeof config?.text !== "string" || typeof config.submit === "function") {
+      throw refuseQuery(this.#context, "a cursor or a stream; pass SQL text");
+    }
+    const effects = scanScript(config.text, values ?? config.values);
+    const [boundary] = effects.boundaries;
+    if (
+      boundary !== undefined &&
+      (client === undefined || boundary === "OTHER" || effects.statementCount > 1)
+    ) {
+      throw refuseQuery(
+        this.#context,
+        "BEGIN, COMMIT or ROLLBACK with options, in a script, or without a client of connect(), and PREPARE TRANSACTION",
+      );
+    }
+    if (client?.isReleased === true) {
+      throw refuseQuery(this.#context, "a query on a released client");
+    }
+    if (this.#isFinishing && boundary !== "ROLLBACK") {
+      this.#context.markRollbackOnly("a query began after the end of its branch");
+      throw this.#branch.createClosedError();
+    }
+    const current = client ?? new SessionClient();
+    const result = this.#addTask(current, () =>
+      boundary === undefined
+        ? this.#runExclusively(current, () => this.#runScript(current, effects, query, values))
+        : this.#runBoundary(current, boundary),
+    );
+    if (client === undefined) {
+      this.releaseClient(current);
+    }
+    return result;
+  }
+
+  /** Rolls back the client's open local transaction, after its queued queries. */
+  releaseClient(client: SessionClient): void {
+    if (client.isReleased) {
+      return;
+    }
+    client.isReleased = true;
+    void this.#addTask(client, async () => {
+      await this.#runBoundary(client, "ROLLBACK");
+      if (client.hasChangedSession) {
+        client.hasChangedSession = false;
+        this.#lock.releaseLock();
+      }
+    });
+  }
+
+  #addTask(client: SessionClient, task: () => Promise<unknown>): Promise<unknown> {
+    const result = client.queue.then(task);
+    const removeTask = () => this.#pendingTasks.delete(completion);
+    const completion: Promise<unknown> = result.then(removeTask, removeTask);
+    this.#pendingTasks.add(completion);
+    client.queue = completion;
+    return result;
+  }
+
+  async #runExclusively<T>(client: SessionClient, task: () => Promise<T>): Promise<T> {
+    await this.#lock.acquireLock(client);
+    try {
+      return await task();
+    } finally {
+      if (client.hasChangedSession || client.transaction?.isExclusive === true) {
+        this.#lock.retainLock();
+      } else {
+        this.#lock.releaseLock();
+      }
+    }
+  }
+
+  async #runScript(
+    client: SessionClient,
+    effects: ScriptEffects,
+    query: unknown,
+    values: unknown,
+  ): Promise<unknown> {
+    const { transaction } = client;
+    const { savepointNames, localSettingNames } = effects;
+    if (savepointNames.some((name) => transaction === undefined || name === SAVEPOINT_NAME)) {
+      throw refuseQuery(
+        this.#context,
+        `a savepoint outside a local transaction, or with the name ${SAVEPOINT_NAME}`,
+      );
+    }
+    await this.#moveSavepoint(transaction);
+    this.#branch.recordEffects(effects);
+    client.hasChangedSession ||= effects.changesSession;
+    if (transaction === undefined) {
+      const previousSettings = new Map<string, unknown>();
+      try {
+        await this.#saveSettings(localSettingNames, previousSettings);
+        const result = await this.#branch.runQuery(query, values);
+        await this.#restoreSettings(previousSettings);
+        return result;
+      } catch (failure) {
+        this.#failBranch(`a query failed (${getErrorCode(failure)})`);
+        throw failure;
+      }
+    }
+    transaction.isExclusive ||= !effects.isPlainQuery;
+    transaction.mayHaveWritten ||= effects.isWrite || effects.callsUnknownCode;
+    try {
+      await this.#saveSettings(localSettingNames, transaction.previousSettings);
+      const result = await this.#branch.runQuery(query, values);
+      // After a failure, the server accepts only an empty script or a rollback to a savepoint.
+      transaction.hasFailedQuery &&= effects.statementCount === 0;
+      return result;
+    } catch (failure) {
+      transaction.isExclusive = true;
+      transaction.hasFailedQuery = true;
+      throw failure;
+    }
+  }
+
+  /** Returns the result that `pg` would. A rollback never fails, so it hides no earlier error. */
+  async #runBoundary(client: SessionClient, boundary: Boundary): Promise<unknown> {
+    const { transaction } = client;
+    // As on the server, the commit of a failed transaction is a rollback.
+    const command =
+      boundary === "COMMIT" && transaction?.hasFailedQuery === true ? "ROLLBACK" : boundary;
+    if (command === "BEGIN" && transaction === undefined) {
+      client.transaction = new LocalTransaction();
+      this.#openTransactionCount++;
+    } else if (command !== "BEGIN" && transaction !== undefined) {
+      client.transaction = undefined;
+      this.#openTransactionCount--;
+      // Otherwise the next query releases the savepoint of a transaction that has only read.
+      const canRollBackNow = this.#savepointOwner === transaction && !this.#lock.isHeld();
+      if (transaction.isExclusive || (command === "ROLLBACK" && canRollBackNow)) {
+        await this.#runExclusively(client, () =>
+          command === "COMMIT"
+            ? this.#commitLocally(transaction)
+            : this.#rollBackLocally(transaction),
+        );
+      }
+    }
+    if (command === "COMMIT" && this.#context.getRollbackReason() !== undefined) {
+      throw this.#branch.createClosedError();
+    }
+    return { command, rowCount: null, oid: null, rows: [], fields: [] };
+  }
+
+  async #commitLocally(transaction: LocalTransaction): Promise<void> {
+    await this.#moveSavepoint(undefined);
+    await this.#restoreSettings(transaction.previousSettings);
+  }
+
+  async #rollBackLocally(transaction: LocalTransaction): Promise<void> {
+    if (transaction.mayHaveWritten) {
+      this.#failBranch("a local transaction that had tried to write was rolled back");
+    } else {
+      this.#savepointOwner = undefined;
+      await this.#runInternalQuery(
+        `ROLLBACK TO ${SAVEPOINT_NAME}; RELEASE ${SAVEPOINT_NAME}`,
+      ).catch(() => undefined);
+    }
+  }
+
+  /** Afterwards, only `owner` has savepoints, so no rollback reaches the work of another client. */
+  async #moveSavepoint(owner: LocalTransaction | undefined): Promise<void> {
+    if (this.#savepointOwner !== owner) {
+      const release = this.#savepointOwner === undefined ? "" : `RELEASE ${SAVEPOINT_NAME};`;
+      await this.#runInternalQuery(
+        owner === undefined ? release : `${release} SAVEPOINT ${SAVEPOINT_NAME}`,
+      );
+      this.#savepointOwner = owner;
+    }
+  }
+
+  async #saveSettings(
+    names: (string | undefined)[],
+    settings: Map<string, unknown>,
+  ): Promise<void> {
+    for (const name of names) {
+      if (name === undefined) {
+        throw refuseQuery(this.#context, "a local set_config whose name is computed in SQL");
+      }
+      if (!settings.has(name)) {
+        const { rows } = (await this.#branch.runQuery(
+          "SELECT pg_catalog.current_setting($1, true) AS setting",
+          [name],
+        )) as { rows: { setting: unknown }[] };
+        settings.set(name, rows[0]?.setting);
+      }
+    }
+  }
+
+  /** The last change is undone first, because an earlier one may have been to the role. */
+  async #restoreSettings(settings: Map<string, unknown>): Promise<void> {
+    for (const setting of [...settings].reverse()) {
+      await this.#runInternalQuery("SELECT pg_catalog.set_config($1, $2, true)", setting);
+    }
+  }
+
+  /** After its failure the state of the session is unknown, so the branch fails. */
+  async #runInternalQuery(sql: string, values?: unknown[]): Promise<void> {
+    try {
+      await this.#branch.runQuery(sql, values);
+    } catch (failure) {
+      this.#failBranch(`a local transaction could not begin or end (${getErrorCode(failure)})`);
+      throw failure;
+    }
+  }
+
+  #failBranch(reason: string): void {
+    this.#context.markRollbackOnly(reason);
+    void this.finishBranch(true);
+  }
+}
+
+/** The caller may ignore the error, so the transaction rolls back. */
+export function refuseQuery(context: TransactionContext, construct: string): QuorateError {
+  context.markRollbackOnly("a query was refused in prepared mode");
+  return new QuorateError(
+    "INVALID_REQUEST",
+    `In transaction ${context.id}, Quorate refuses ${construct}`,
+  );
+}
+
+function getErrorCode(failure: unknown): string {
+  return (failure as { code?: string }).code ?? "no SQLSTATE";
+}

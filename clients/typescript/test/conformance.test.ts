@@ -1,0 +1,361 @@
+// Each scenario runs on the bare pool, in runLocal and in a global transaction. The results, the
+// rows and the state of the pool's sessions are equal, or the global transaction rolls back.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { sql } from "drizzle-orm";
+import { drizzle } from "drizzle-orm/node-postgres";
+import knex from "knex";
+import { Kysely, PostgresDialect } from "kysely";
+import pg from "pg";
+import { Quorate } from "../src/index.js";
+import { Deployment } from "./deployment.js";
+import { waitUntil } from "./processes.js";
+
+type Source = Pick<pg.Pool, "query">;
+type Scenario = (pool: pg.Pool) => Promise<unknown>;
+
+const OPTIONS = { timeoutMs: 120_000 };
+const INITIAL_ROWS = ["wallet 100"];
+const deployment = new Deployment();
+let observer: pg.Pool;
+let quorate: Quorate;
+
+before(async () => {
+  await deployment.startProcesses();
+  const { port, password } = deployment.account;
+  observer = new pg.Pool(deployment.account);
+  await observer.query(`
+    CREATE TABLE entry (name text PRIMARY KEY, amount int DEFAULT 0 CHECK (amount >= 0));
+    CREATE SCHEMA tenant;
+    CREATE TABLE tenant.entry (LIKE entry INCLUDING ALL);
+    CREATE EXTENSION postgres_fdw;
+    CREATE SERVER loopback FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '${port}', dbname 'postgres');
+    CREATE USER MAPPING FOR postgres SERVER loopback OPTIONS (user 'postgres', password '${password}');
+    CREATE FOREIGN TABLE remote_entry (name text, amount int) SERVER loopback OPTIONS (table_name 'entry');
+    CREATE FUNCTION insert_remotely() RETURNS void LANGUAGE sql AS $$INSERT INTO remote_entry VALUES ('remote', 0)$$`);
+  quorate = new Quorate({ gatewayUrl: deployment.gatewayUrl });
+});
+
+after(async () => {
+  quorate.close();
+  await observer.end();
+  await deployment.stopProcesses();
+});
+
+async function observeRun(mode: "bare" | "local" | "global", scenario: Scenario) {
+  await observer.query("TRUNCATE entry, tenant.entry; INSERT INTO entry VALUES ('wallet', 100)");
+  const pool = new pg.Pool({ ...deployment.account, idleTimeoutMillis: 0 });
+  const database = mode === "bare" ? undefined : quorate.wrapPool(pool);
+  const runScenario = () => scenario((database ?? pool) as pg.Pool);
+  try {
+    const outcome = await (
+      mode === "global"
+        ? quorate.runTransaction(OPTIONS, runScenario)
+        : (database?.runLocal(runScenario) ?? runScenario())
+    ).then(
+      (result) => ({ result, failure: undefined }),
+      (failure: Error) => ({ result: undefined, failure: failure.message }),
+    );
+    await waitUntil(async () => {
+      const { rowCount } = await observer.query(
+        `SELECT FROM pg_prepared_xacts
+         UNION ALL SELECT FROM pg_stat_activity WHERE state LIKE 'idle in transaction%'
+         UNION ALL SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = 7`,
+      );
+      return rowCount === 0 && pool.idleCount === pool.totalCount;
+    }, 20_000);
+    const { rows } = await observer.query<{ text: string }>(
+      `SELECT name || ' ' || amount AS text FROM entry
+       UNION ALL SELECT 'tenant ' || name FROM tenant.entry ORDER BY 1`,
+    );
+    return { ...outcome, rows: rows.map((row) => row.text) };
+  } finally {
+    void pool.end();
+  }
+}
+
+/** With `rollbackReason`, the global transaction must roll back with such a message. */
+function addScenario(name: string, scenario: Scenario, rollbackReason?: RegExp): void {
+  test(name, async () => {
+    const expected = await observeRun("bare", scenario);
+    assert.equal(expected.failure, undefined);
+    assert.deepEqual(await observeRun("local", scenario), expected);
+    const actual = await observeRun("global", scenario);
+    if (rollbackReason === undefined) {
+      assert.deepEqual(actual, expected);
+    } else {
+      assert.match(actual.failure ?? "a commit", rollbackReason);
+      assert.deepEqual(actual.rows, INITIAL_ROWS);
+    }
+  });
+}
+
+function insertEntry(source: Source, name: string) {
+  return source.query("INSERT INTO entry VALUES ($1)", [name]);
+}
+
+async function useClient<T>(pool: pg.Pool, work: (client: pg.PoolClient) => Promise<T>) {
+  const client = await pool.connect();
+  try {
+    return await work(client);
+  } finally {
+    client.release();
+  }
+}
+
+/** Runs the statements on one client, and returns the command or the SQLSTATE of each. */
+function runStatements(pool: pg.Pool, ...statements: string[]): Promise<unknown[]> {
+  return useClient(pool, async (client) => {
+    const results = [];
+    for (const statement of statements) {
+      results.push(
+        await client.query(statement).then(
+          ({ command, rows }) => [command, rows],
+          (failure: pg.DatabaseError) => failure.code,
+        ),
+      );
+    }
+    return results;
+  });
+}
+
+const INSERT_SQL = "INSERT INTO entry VALUES ('order')";
+const OVERDRAFT_SQL = "UPDATE entry SET amount = amount - 500 WHERE name = 'wallet'";
+const LOCK_SQL = "SELECT amount FROM entry WHERE name = 'wallet' FOR UPDATE";
+const ROLLED_BACK_WRITE = /had tried to write was rolled back/;
+
+const STATEMENT_SCENARIOS: [string[], RegExp?][] = [
+  [["BEGIN", INSERT_SQL, "COMMIT", "COMMIT", "ROLLBACK"]],
+  [["begin transaction;", "BEGIN", INSERT_SQL, "END WORK"]],
+  [[INSERT_SQL, "BEGIN", "SELECT 1 / 0", "SELECT 1", "COMMIT", "SELECT 2"]],
+  [[INSERT_SQL, "BEGIN", LOCK_SQL, "ROLLBACK"]],
+  [["BEGIN", "SAVEPOINT a", OVERDRAFT_SQL, "ROLLBACK TO a", INSERT_SQL, "COMMIT"]],
+  [["BEGIN", "SAVEPOINT a", "COMMIT", INSERT_SQL, "BEGIN", "ROLLBACK TO a", "ROLLBACK"]],
+  [["INSERT INTO entry VALUES ('a; ROLLBACK; BEGIN'), (E'\\'; END'), ($x$; COMMIT$x$)"]],
+  [[`DO $$DECLARE n int; BEGIN ${INSERT_SQL}; END$$`]],
+  [["BEGIN", "SET LOCAL search_path TO tenant", INSERT_SQL, "COMMIT", INSERT_SQL]],
+  [["BEGIN", "SELECT set_config('search_path', 'tenant', true)", "COMMIT", INSERT_SQL]],
+  [["SELECT set_config('search_path', 'tenant', true)", INSERT_SQL]],
+  [["BEGIN", "SET LOCAL shop.tenant = 'a'", "COMMIT", "SHOW shop.tenant"]],
+  [["BEGIN", "SET TRANSACTION READ ONLY", "SELECT 1", "COMMIT", INSERT_SQL]],
+  [["BEGIN", "SET TRANSACTION READ ONLY", INSERT_SQL, "ROLLBACK"], ROLLED_BACK_WRITE],
+  [[INSERT_SQL, OVERDRAFT_SQL], /a query failed \(23514\)/],
+  [[INSERT_SQL, "BEGIN", OVERDRAFT_SQL, "ROLLBACK"], ROLLED_BACK_WRITE],
+  [[INSERT_SQL, "BEGIN", OVERDRAFT_SQL, "COMMIT"], ROLLED_BACK_WRITE],
+  [["BEGIN", INSERT_SQL, "ROLLBACK"], ROLLED_BACK_WRITE],
+  [["SELECT 1; BEGIN", INSERT_SQL, "ROLLBACK"], /refused/],
+  [["SELECT 1; /* text */ START TRANSACTION", INSERT_SQL, "ROLLBACK"], /refused/],
+  [["SELECT 'a\\'; BEGIN; SELECT '\\'", INSERT_SQL, "ROLLBACK"], /refused/],
+  [["SAVEPOINT a", INSERT_SQL, "ROLLBACK TO a"], /refused/],
+  [["SELECT insert_remotely()"], /could not be prepared/],
+  [["SELECT pg_notify('parcels', '')"], /could not be prepared/],
+  [["SELECT pg_advisory_lock(7)", OVERDRAFT_SQL, "SELECT pg_advisory_unlock(7)"], /a query failed/],
+];
+for (const [statements, reason] of STATEMENT_SCENARIOS) {
+  addScenario(statements.join(" | "), (pool) => runStatements(pool, ...statements), reason);
+}
+
+addScenario("concurrent local transactions exclude each other with row locks", async (pool) => {
+  const debitWallet = () =>
+    useClient(pool, async (client) => {
+      await client.query("BEGIN");
+      const { rows } = await client.query<{ amount: number }>(LOCK_SQL);
+      await client.query("UPDATE entry SET amount = $1", [(rows[0]?.amount ?? 0) - 1]);
+      await client.query("COMMIT");
+    });
+  await Promise.all(Array.from({ length: 8 }, debitWallet));
+});
+
+addScenario("a rollback to a savepoint keeps a concurrent write of the pool", (pool) =>
+  useClient(pool, async (client) => {
+    await client.query("BEGIN");
+    await client.query("SAVEPOINT nested");
+    const payment = insertEntry(pool, "payment");
+    await insertEntry(client, "discarded");
+    await client.query("ROLLBACK TO nested");
+    await client.query("COMMIT");
+    await payment;
+  }),
+);
+
+addScenario("a local transaction that has only read neither blocks nor undoes a write", (pool) =>
+  useClient(pool, async (client) => {
+    await client.query("BEGIN");
+    await client.query("SELECT count(*) FROM entry");
+    await insertEntry(pool, "payment");
+    await assert.rejects(client.query("SELECT 1 / 0"));
+    await client.query("ROLLBACK");
+  }),
+);
+
+addScenario(
+  "a rollback after a failed commit does not drop a write",
+  async (pool) => {
+    await useClient(pool, async (client) => {
+      await client.query("BEGIN");
+      await insertEntry(pool, "payment");
+      await assert.rejects(insertEntry(client, "wallet"));
+      await client.query("COMMIT").catch(() => undefined);
+    });
+    await runStatements(pool, "BEGIN", "ROLLBACK");
+  },
+  ROLLED_BACK_WRITE,
+);
+
+addScenario(
+  "a local transaction that has written cannot await a query of the pool",
+  (pool) =>
+    useClient(pool, async (client) => {
+      await client.query("BEGIN");
+      await insertEntry(client, "order");
+      await insertEntry(pool, "audit");
+      await client.query("COMMIT");
+    }),
+  /waited for 2000 ms/,
+);
+
+addScenario("concurrent clients keep their own session settings", (pool) =>
+  Promise.all(
+    ["tenant", "public"].map((schema) =>
+      runStatements(pool, `SET search_path TO ${schema}`, INSERT_SQL, "RESET search_path"),
+    ),
+  ),
+);
+
+addScenario(
+  "a COPY stream is refused",
+  async (pool) => {
+    await insertEntry(pool, "order");
+    if (quorate.findTransaction() !== undefined) {
+      await pool.query({ text: "COPY entry FROM STDIN", submit: () => undefined });
+    }
+  },
+  /a cursor or a stream/,
+);
+
+/** Runs `work` in a local transaction of a library. A nested one becomes a savepoint. */
+type RunTransaction = (work: (local: Local) => Promise<unknown>) => Promise<unknown>;
+interface Local {
+  insertRow(name: string): PromiseLike<unknown>;
+  runNested(name: string): Promise<unknown>;
+}
+
+const LIBRARIES: Record<string, (pool: pg.Pool) => RunTransaction> = {
+  Drizzle(pool) {
+    const orm = drizzle(pool);
+    const formatInsert = (name: string) => sql`INSERT INTO entry VALUES (${name})`;
+    return (work) =>
+      orm.transaction((local) =>
+        work({
+          insertRow: (name) => local.execute(formatInsert(name)),
+          runNested: (name) => local.transaction((nested) => nested.execute(formatInsert(name))),
+        }),
+      );
+  },
+  Knex(pool) {
+    const orm = knex({ client: "pg", connectionPool: pool });
+    return (work) =>
+      orm.transaction((local) =>
+        work({
+          insertRow: (name) => local("entry").insert({ name }),
+          runNested: (name) => local.transaction((nested) => nested("entry").insert({ name })),
+        }),
+      );
+  },
+  Kysely(pool) {
+    const orm = new Kysely<{ entry: { name: string } }>({ dialect: new PostgresDialect({ pool }) });
+    return async (work) => {
+      const local = await orm.startTransaction().execute();
+      const insertRow = (name: string) => local.insertInto("entry").values({ name }).execute();
+      async function runNested(name: string) {
+        const nested = await local.savepoint("nested").execute();
+        await insertRow(name).catch(async (failure: unknown) => {
+          await nested.rollbackToSavepoint("nested").execute();
+          throw failure;
+        });
+      }
+      try {
+        await work({ insertRow, runNested });
+      } catch (failure) {
+        await local.rollback().execute();
+        throw failure;
+      }
+      await local.commit().execute();
+    };
+  },
+};
+
+for (const [libraryName, openLibrary] of Object.entries(LIBRARIES)) {
+  const runConcurrently = (pool: pg.Pool, failsAtIndex: (index: number) => boolean) => {
+    const runTransaction = openLibrary(pool);
+    return Promise.all(
+      Array.from({ length: 9 }, (_, index) =>
+        runTransaction(async (local) => {
+          await local.insertRow(`order ${index}`);
+          await local.insertRow(`payment ${index}`);
+          assert.equal(failsAtIndex(index), false, "declined");
+        }).then(
+          () => "committed",
+          (failure: Error) => failure.message,
+        ),
+      ),
+    );
+  };
+  addScenario(`${libraryName} commits concurrent transactions`, (pool) =>
+    runConcurrently(pool, () => false),
+  );
+  addScenario(
+    `${libraryName} rolls back concurrent transactions`,
+    (pool) => runConcurrently(pool, (index) => index % 3 === 1),
+    ROLLED_BACK_WRITE,
+  );
+  addScenario(`${libraryName} covers a failed write with a savepoint`, (pool) =>
+    openLibrary(pool)(async (local) => {
+      await local.insertRow("order");
+      await assert.rejects(local.runNested("order"));
+      await local.runNested("payment");
+    }),
+  );
+  addScenario(
+    `${libraryName} reports the error that has caused a rollback`,
+    async (pool) => {
+      const failure = new Error("declined");
+      const result = openLibrary(pool)(async (local) => {
+        await local.insertRow("order");
+        throw failure;
+      });
+      await assert.rejects(result, failure);
+    },
+    ROLLED_BACK_WRITE,
+  );
+}
+
+test("runLocal returns no connection to the pool with an open transaction", async () => {
+  const { rows } = await observeRun("local", async (pool) => {
+    await assert.rejects(pool.query("SELECT 1; BEGIN"), /open transaction/);
+    await runStatements(pool, "BEGIN", INSERT_SQL);
+    await pool.query("BEGIN; INSERT INTO entry VALUES ('payment'); COMMIT");
+  });
+  assert.deepEqual(rows, ["payment 0", ...INITIAL_ROWS]);
+});
+
+test("a branch does not continue a transaction that the pool's last borrower left open", async () => {
+  const pool = new pg.Pool({ ...deployment.account, max: 1 });
+  const database = quorate.wrapPool(pool);
+  await runStatements(pool, "BEGIN", "INSERT INTO entry VALUES ('abandoned')");
+  const runBranch = () => quorate.runTransaction(OPTIONS, () => insertEntry(database, "branch"));
+  try {
+    await assert.rejects(runBranch(), /open transaction/);
+    await runBranch();
+    assert.equal((await pool.query("SELECT FROM entry WHERE name = 'abandoned'")).rowCount, 0);
+  } finally {
+    await pool.end();
+  }
+});
+
+test("a lock that a client still holds at the commit does not stay in the pool", async () => {
+  const { failure } = await observeRun("global", async (pool) => {
+    await (await pool.connect()).query("SELECT pg_advisory_lock(7)");
+  });
+  assert.equal(failure, undefined);
+});
