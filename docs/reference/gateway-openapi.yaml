@@ -25,7 +25,7 @@ paths:
                   type: string
                   minLength: 1
                   maxLength: 1024
-                  description: A business key. The request waits up to timeoutMs for an undecided transaction with this key, and fails with DUPLICATE_KEY if one has committed.
+                  description: A business key. The request waits up to timeoutMs for an undecided transaction with this key, and fails with DUPLICATE_KEY if one has committed. If the connection closes first, the key stays free.
       responses:
         "200":
           description: The transaction has begun.
@@ -37,7 +37,7 @@ paths:
                 properties:
                   transactionId: { $ref: "#/components/schemas/TransactionId" }
                   header: { $ref: "#/components/schemas/Header" }
-                  commitToken: { type: string, description: A secret that the commit needs. Send it to no other service. }
+                  commitToken: { type: string, description: "A secret that the commit needs. Send it to no other service, because the transactions of one gateway without a key share it." }
         default: { $ref: "#/components/responses/Error" }
   /v1/commit:
     post:
@@ -183,7 +183,7 @@ paths:
                 header: { $ref: "#/components/schemas/Header" }
                 result:
                   enum: [PREPARED, READ_ONLY, FAILED, UNKNOWN]
-                  description: FAILED promises that the branch is not prepared and never will be. If prepareSql has no reply from the server, report UNKNOWN.
+                  description: FAILED promises that the branch is not prepared and never will be. If prepareSql has no reply from the server, or a warning of the routine SyncRepWaitForLSN, report UNKNOWN.
       responses:
         "200":
           description: The call's receipt, which is "failed" unless the branch is prepared or read-only.
@@ -230,7 +230,7 @@ paths:
               required: [header, request]
               properties:
                 header: { $ref: "#/components/schemas/Header" }
-                request: { description: Any JSON value. }
+                request: { description: "Any JSON value. It is stored as a JSON string of at most 65,536 characters, in which a quotation mark of the value's text takes 2 and an emoji 14. The same holds for the result." }
       responses:
         "200":
           description: The try has succeeded.
@@ -247,7 +247,7 @@ webhooks:
   actionStep:
     post:
       operationId: runActionStep
-      summary: The gateway posts to CALLBACK_URL/NAME/try, /confirm and /cancel, waits up to 30 s, and follows no redirect.
+      summary: The gateway posts to CALLBACK_URL/NAME/try, /confirm and /cancel, waits up to 30 s, and follows no redirect. If one takes over 1 s, it sends OPTIONS to CALLBACK_URL, which may respond with any status.
       requestBody:
         content:
           application/json:

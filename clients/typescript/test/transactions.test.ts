@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import type { ChildProcess } from "node:child_process";
+import { once } from "node:events";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
-import type { Server } from "node:http";
+import type { IncomingMessage, Server } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -206,6 +207,14 @@ test("a caught failure still rolls back", async () => {
       RolledBackError,
     );
   }
+});
+
+test("the gateway closes an idle callback connection before Node.js does", async () => {
+  const request = once(servers[0] as Server, "request") as Promise<[IncomingMessage]>;
+  await quorate.runTransaction(OPTIONS, () => quorate.executeTry(shipping, "idle"));
+  const [{ socket }] = await request;
+  await waitUntil(() => socket.destroyed);
+  assert.equal(socket.readableEnded, true);
 });
 
 test("a try outside a transaction is refused", async () => {

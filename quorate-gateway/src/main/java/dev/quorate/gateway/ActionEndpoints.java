@@ -39,6 +39,6 @@ final class ActionEndpoints {
             () -> participant.executeTry(action, CallbackAction.encodeValue(body.get("request"))));
     return Json.createObject()
         .put("receipt", context.createReceipt())
-        .set("result", CallbackAction.decodeValue(result));
+        .putRawValue("result", CallbackAction.embedValue(result));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.quorate.client.tcc.TccAction;
 import dev.quorate.client.tcc.TccOptions;
 import dev.quorate.client.tcc.TryRejectedException;
@@ -34,20 +35,26 @@ final class CallbackAction implements TccAction<String, String> {
   private final String name;
   private final URI callbackUrl;
   private final HttpClient http;
+  private final ServiceProbe probe;
 
   /** {@code callbackUrl} ends with a slash, and {@code http} follows no redirects. */
-  CallbackAction(String name, URI callbackUrl, HttpClient http) {
+  CallbackAction(String name, URI callbackUrl, HttpClient http, ServiceProbe probe) {
     this.name = name;
     this.callbackUrl = callbackUrl;
     this.http = http;
+    this.probe = probe;
   }
 
   static String encodeValue(JsonNode value) {
     return new String(Json.formatValue(value), UTF_8);
   }
 
-  static JsonNode decodeValue(String json) {
-    return Json.parseValue(json.getBytes(UTF_8));
+  /**
+   * Embeds a result of {@link #encodeValue} without parsing it. Inside a body, it could exceed the
+   * limits that it has met on its own.
+   */
+  static RawValue embedValue(String json) {
+    return new RawValue(json);
   }
 
   @Override
@@ -78,12 +85,16 @@ final class CallbackAction implements TccAction<String, String> {
   /** Returns the body of a response with a 2xx status. */
   private byte[] sendCallback(
       String step, String idempotencyKey, String request, @Nullable String result) {
+    // A try is a request of the service itself, and no other instance could run it.
+    if (!step.equals("try") && probe.isUnresponsive()) {
+      throw createFailure(step, "the service of this gateway answers no request");
+    }
     ObjectNode body =
         Json.createObject()
             .put("idempotencyKey", idempotencyKey)
-            .set("request", decodeValue(request));
+            .putRawValue("request", embedValue(request));
     if (result != null) {
-      body.set("result", decodeValue(result));
+      body.putRawValue("result", embedValue(result));
     }
     HttpResponse<byte[]> response;
     try {
@@ -111,7 +122,7 @@ final class CallbackAction implements TccAction<String, String> {
                 .build(),
             BodyHandlers.limiting(BodyHandlers.ofByteArray(), Router.MAX_BODY_BYTES));
     try {
-      return response.get(TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      return awaitResponse(response);
     } catch (ExecutionException failure) {
       throw new IOException(failure.getCause());
     } catch (TimeoutException timeout) {
@@ -121,6 +132,18 @@ final class CallbackAction implements TccAction<String, String> {
       throw new IOException(interruption);
     } finally {
       response.cancel(/* mayInterruptIfRunning= */ true);
+    }
+  }
+
+  private HttpResponse<byte[]> awaitResponse(CompletableFuture<HttpResponse<byte[]>> response)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    long intervalMs = ServiceProbe.TIMEOUT.toMillis();
+    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
+    try {
+      return response.get(intervalMs, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException slow) {
+      probe.startProbe();
+      return response.get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 

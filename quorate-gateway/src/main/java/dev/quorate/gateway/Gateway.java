@@ -22,6 +22,8 @@ import javax.sql.DataSource;
 
 /** A running gateway: its client, its pool and its HTTP server. */
 final class Gateway implements AutoCloseable {
+  private static final String CALLBACK_IDLE_TIMEOUT_S = "1";
+
   /** The most recently started part is first. */
   private final Deque<Runnable> closeActions;
 
@@ -90,6 +92,9 @@ final class Gateway implements AutoCloseable {
     if (settings == null) {
       return;
     }
+    // A server closes an idle connection after a few seconds, and a try that meets that close cannot
+    // be repeated. The JDK has only this setting, and reads it when the first client is built.
+    System.getProperties().putIfAbsent("jdk.httpclient.keepalive.timeout", CALLBACK_IDLE_TIMEOUT_S);
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -99,9 +104,10 @@ final class Gateway implements AutoCloseable {
     }
     HttpClient http = builder.build();
     closeActions.push(http::shutdownNow);
+    ServiceProbe probe = new ServiceProbe(settings.callbackUrl(), http);
     List<CallbackAction> actions =
         settings.names().stream()
-            .map(name -> new CallbackAction(name, settings.callbackUrl(), http))
+            .map(name -> new CallbackAction(name, settings.callbackUrl(), http, probe))
             .toList();
     TccParticipant participant =
         TccParticipant.start(

@@ -7,6 +7,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.tcc.TccStoreException;
 import dev.quorate.client.tcc.TryRejectedException;
 import dev.quorate.protocol.TransactionIds;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /** A failed request, with the status and the {@code code} of its response. */
@@ -32,6 +33,7 @@ final class GatewayException extends RuntimeException {
       case GatewayException converted -> converted;
       case QuorateException refusal ->
           new GatewayException(findStatus(refusal), refusal.getCode().name(), message, refusal);
+      case CancellationException _ -> new GatewayException(503, "UNAVAILABLE", "The caller has disconnected");
       case TryRejectedException _ -> new GatewayException(422, "TRY_REJECTED", message);
       case TccStoreException _ -> new GatewayException(503, "DATABASE_FAILED", message);
       case IllegalArgumentException _ -> new GatewayException(400, "INVALID_REQUEST", message);

@@ -21,7 +21,8 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +35,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
   private record Request(
-      Supplier<CompletableFuture<Router.Response>> handler, boolean keepsConnection) {}
+      Function<CompletionStage<Void>, CompletableFuture<Router.Response>> handler, boolean keepsConnection) {}
 
   private final Router router;
 
@@ -44,6 +45,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable HttpRequest head;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private boolean isShuttingDown;
+
+  /** That of the running request, until its response is written. */
+  private @Nullable CompletableFuture<Void> abandonment;
 
   HttpConnection(Router router) {
     this.router = router;
@@ -57,7 +61,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       addRequest(
           context,
           new Request(
-              () -> CompletableFuture.completedFuture(Router.Response.forError(error)),
+              _ -> CompletableFuture.completedFuture(Router.Response.forError(error)),
               /* keepsConnection= */ false));
       return;
     }
@@ -74,7 +78,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       addRequest(
           context,
           new Request(
-              () -> router.routeRequest(request, bytes),
+              stage -> router.routeRequest(request, bytes, stage),
               request.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(request)));
     }
   }
@@ -85,6 +89,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     isShuttingDown |= isShutdown;
     if ((isShutdown || event instanceof IdleStateEvent) && requests.isEmpty()) {
       var _ = context.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (abandonment != null) {
+      abandonment.complete(null);
     }
   }
 
@@ -104,12 +115,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void startRequest(ChannelHandlerContext context, Request request) {
+    abandonment = new CompletableFuture<>();
     var _ =
         request
             .handler()
-            .get()
+            .apply(abandonment)
             .thenAcceptAsync(
-                response -> sendResponse(context, request, response), context.executor());
+                response -> sendResponse(context, request, response), context.executor())
+            .exceptionally(
+                failure -> {
+                  LOGGER.error("A response to {} was not sent", context.channel().remoteAddress(), failure);
+                  var _ = context.close();
+                  return null;
+                });
   }
 
   private void sendResponse(
@@ -131,7 +149,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpUtil.setKeepAlive(response, keepsConnection);
     // A caller that reads no responses then gets no more of them.
     ChannelFuture write = context.writeAndFlush(response);
-    var _ = write.addListener(done -> finishRequest(context, keepsConnection && done.isSuccess()));
+    var _ =
+        write.addListener(
+            done -> {
+              if (done.isSuccess()) {
+                abandonment = null;
+              }
+              finishRequest(context, keepsConnection && done.isSuccess());
+            });
   }
 
   private void finishRequest(ChannelHandlerContext context, boolean keepsConnection) {

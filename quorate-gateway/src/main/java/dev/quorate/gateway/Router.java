@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,16 +33,28 @@ final class Router {
     CompletableFuture<? extends JsonNode> handleRequest(JsonNode body);
   }
 
+  /** Like {@link Endpoint}, for a request whose result must not outlive its caller. */
+  @FunctionalInterface
+  interface AbandonableEndpoint {
+    /** {@code abandonment} completes if the connection ends before the response is written. */
+    CompletableFuture<? extends JsonNode> handleRequest(
+        JsonNode body, CompletionStage<Void> abandonment);
+  }
+
   record Response(int status, JsonNode body) {
     static Response forError(GatewayException error) {
       return new Response(error.getStatus(), error.formatBody());
     }
   }
 
-  private final Map<String, Endpoint> endpointsByPath = new TreeMap<>();
+  private final Map<String, AbandonableEndpoint> endpointsByPath = new TreeMap<>();
 
   /** Precedes the start of the server. */
   void addRoute(String path, Endpoint endpoint) {
+    addAbandonableRoute(path, (body, _) -> endpoint.handleRequest(body));
+  }
+
+  void addAbandonableRoute(String path, AbandonableEndpoint endpoint) {
     endpointsByPath.put(path, endpoint);
   }
 
@@ -54,17 +67,17 @@ final class Router {
   }
 
   /** It does not block, and the future never fails. */
-  CompletableFuture<Response> routeRequest(HttpRequest request, byte[] body) {
+  CompletableFuture<Response> routeRequest(HttpRequest request, byte[] body, CompletionStage<Void> abandonment) {
     int queryIndex = request.uri().indexOf('?');
     String path = queryIndex < 0 ? request.uri() : request.uri().substring(0, queryIndex);
     try {
-      Endpoint endpoint = findEndpoint(request, path);
+      AbandonableEndpoint endpoint = findEndpoint(request, path);
       if (body.length > MAX_BODY_BYTES) {
         throw new GatewayException(
             413, "LIMIT_EXCEEDED", "The body exceeds " + MAX_BODY_BYTES + " bytes");
       }
       return endpoint
-          .handleRequest(Json.parseValue(body))
+          .handleRequest(Json.parseValue(body), abandonment)
           .handle(
               (result, failure) ->
                   failure == null ? new Response(200, result) : convertFailure(path, failure));
@@ -84,7 +97,7 @@ final class Router {
     return Response.forError(error);
   }
 
-  private Endpoint findEndpoint(HttpRequest request, String path) {
+  private AbandonableEndpoint findEndpoint(HttpRequest request, String path) {
     // A web page can reach a loopback port. Browsers name its origin in each POST request.
     if (request.headers().contains(HttpHeaderNames.ORIGIN)) {
       throw new GatewayException(
@@ -92,7 +105,7 @@ final class Router {
           "PERMISSION_DENIED",
           "The gateway refuses a request with an Origin header, as browsers send it");
     }
-    Endpoint endpoint = endpointsByPath.get(path);
+    AbandonableEndpoint endpoint = endpointsByPath.get(path);
     if (endpoint == null) {
       throw new GatewayException(
           404, "NOT_FOUND", "This gateway has the paths " + endpointsByPath.keySet());

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 
 /** Begins, joins and decides transactions. The service keeps the header and the calls' receipts. */
 final class TransactionEndpoints {
@@ -27,7 +28,7 @@ final class TransactionEndpoints {
   }
 
   void addRoutes(Router router) {
-    router.addRoute("/v1/begin", this::beginTransaction);
+    router.addAbandonableRoute("/v1/begin", this::beginTransaction);
     router.addRoute("/v1/commit", this::commitTransaction);
     router.addRoute("/v1/rollback", this::rollBackTransaction);
     router.addRoute("/v1/outcome", this::queryOutcome);
@@ -39,7 +40,7 @@ final class TransactionEndpoints {
     return TransactionHeader.parseValue(Json.getText(body, "header"));
   }
 
-  private CompletableFuture<JsonNode> beginTransaction(JsonNode body) {
+  private CompletableFuture<JsonNode> beginTransaction(JsonNode body, CompletionStage<Void> abandonment) {
     Json.checkFields(body, "timeoutMs", "key");
     JsonNode timeoutMs = body.path("timeoutMs");
     if (!timeoutMs.isInt()
@@ -49,10 +50,19 @@ final class TransactionEndpoints {
           "The field timeoutMs must be an integer from 1 to " + Limits.MAX_TIMEOUT_MS);
     }
     Duration timeout = Duration.ofMillis(timeoutMs.intValue());
-    return (body.has("key")
-            ? client.beginWithKeyAsync(Json.getText(body, "key"), timeout)
-            : client.beginAsync(timeout))
-        .thenApply(this::formatBegin);
+    if (!body.has("key")) {
+      return client.beginAsync(timeout).thenApply(this::formatBegin);
+    }
+    CompletableFuture<GlobalTransaction> begin =
+        client.beginWithKeyAsync(Json.getText(body, "key"), timeout);
+    // Nobody could end the transaction, so it would hold the key until its timeout.
+    var _ =
+        abandonment.thenRun(
+            () -> {
+              begin.cancel(/* mayInterruptIfRunning= */ false);
+              var _ = begin.thenCompose(GlobalTransaction::rollbackAsync);
+            });
+    return begin.thenApply(this::formatBegin);
   }
 
   private JsonNode formatBegin(GlobalTransaction transaction) {

@@ -41,6 +41,9 @@ final class GatewayTest {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final List<String> CALLBACKS = new CopyOnWriteArrayList<>();
 
+  /** The deepest value that the gateway reads. */
+  private static final String NESTED_RESULT = "[".repeat(1_000) + "]".repeat(1_000);
+
   @TempDir private static Path directory;
   private static EmbeddedCluster cluster;
   private static HttpServer service;
@@ -66,6 +69,11 @@ final class GatewayTest {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             CALLBACKS.add(step + " " + body);
             boolean isTry = step.equals("try");
+            if (isTry && body.contains("nested")) {
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write(NESTED_RESULT.getBytes(UTF_8));
+              return;
+            }
             exchange.sendResponseHeaders(
                 isTry && body.contains("reject")
                     ? 422
@@ -238,6 +246,43 @@ final class GatewayTest {
     assertThat(duplicate.status()).isEqualTo(409);
     assertThat(duplicate.getText("code")).isEqualTo("DUPLICATE_KEY");
     assertThat(duplicate.getText("transactionId")).isEqualTo(begin.getText("transactionId"));
+  }
+
+  @Test
+  void beginOfADisconnectedCallerTakesNoKey() throws Exception {
+    String request = "{\"timeoutMs\":60000,\"key\":\"checkout/8\"}";
+    Reply holder = postJson("begin", request);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getUrl().getPort())) {
+      String head = "POST /v1/begin HTTP/1.1\r\nContent-Length: " + request.length() + "\r\n\r\n";
+      socket.getOutputStream().write((head + request).getBytes(UTF_8));
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+
+    // The abandoned begin would take the key after one of these rollbacks.
+    for (int attempt = 0; attempt < 10; attempt++) {
+      postJson("rollback", "{'header':'%s'}", holder.getText("header"));
+      postJson("outcome", "{'transactionId':'%s'}", holder.getText("transactionId"));
+      holder = postJson("begin", "{'timeoutMs':10000,'key':'checkout/8'}");
+      assertThat(holder.status()).as(holder.toString()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void deepestResultIsReturnedAndCancelled() throws Exception {
+    Reply begin = beginTransaction();
+    String body = "{\"header\":\"%s\",\"request\":\"nested\"}".formatted(formatCallHeader(begin, 1));
+
+    HttpResponse<String> response =
+        HTTP.send(
+            createRequest(gateway.getUrl(), "actions/ship/try", body)
+                .timeout(Duration.ofSeconds(30))
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
+    postJson("rollback", "{'header':'%s'}", begin.getText("header"));
+
+    assertThat(response.body()).contains(NESTED_RESULT);
+    waitForSteps("nested", "try", "cancel");
   }
 
   @Test
