@@ -73,7 +73,11 @@ final class ShippingCheck {
           new ShippingCheck(new ShippingDeployment(Path.of(arguments[0]), directory, arguments[2]));
       check.insertRows();
       Thread load = Thread.startVirtualThread(() -> check.runLoad(Integer.parseInt(arguments[3])));
-      check.injectFaults();
+      if (Boolean.parseBoolean(arguments[4])) {
+        check.injectShippingCrashes();
+      } else {
+        check.injectFaults();
+      }
       check.isStopped = true;
       load.join();
       Files.write(directory.resolve("history.txt"), check.history.stream().map(String::valueOf).toList());
@@ -153,6 +157,15 @@ final class ShippingCheck {
     } catch (SQLException unavailable) {
       return "";
     }
+  }
+
+  /** The faults of {@code --quick}. */
+  private void injectShippingCrashes() throws Exception {
+    waitForCommits("the start");
+    for (String name : List.of("shipping", "gateway")) {
+      injectFault("killing " + name, () -> deployment.killProcess(name), () -> deployment.startProcess(name));
+    }
+    injectFault("killing shipping's database", deployment.shippingServer::kill, deployment.shippingServer::restart);
   }
 
   private void injectFaults() throws Exception {
