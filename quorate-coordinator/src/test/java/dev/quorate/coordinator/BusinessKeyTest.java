@@ -154,6 +154,26 @@ class BusinessKeyTest {
         .isEqualTo(Status.INVALID_REQUEST);
   }
 
+  @Test
+  void lateCopyFromAnEarlierConnectionTakesNoKey() {
+    BeginRequest.Builder begin =
+        BeginRequest.newBuilder()
+            .setTimeoutMs(TestCluster.TIMEOUT_MS)
+            .setInitiatorToken(7)
+            .setTransactionToken(++nextToken);
+    // The client releases its unanswered begin on the next connection.
+    cluster.rollBack(sendRequest(begin.setConnectionEpoch(1)).getReply().getTransactionId());
+
+    begin.setConnectionEpoch(0).setBusinessKey(BusinessKeyHash.newBuilder().setLow(KEY));
+    assertThat(sendRequest(begin).getStatus()).isEqualTo(Status.INVALID_REQUEST);
+
+    assertThat(beginWithKey(KEY).getStatus()).isEqualTo(Status.OK);
+  }
+
+  private TestClient.Call sendRequest(BeginRequest.Builder begin) {
+    return cluster.connectToHome().call((batch, id) -> batch.addBegins(begin.setRequestId(id)));
+  }
+
   private TestClient.Call beginWithKey(long key) {
     return sendBegin(BusinessKeyHash.newBuilder().setLow(key));
   }

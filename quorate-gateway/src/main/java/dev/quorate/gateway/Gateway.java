@@ -92,7 +92,8 @@ final class Gateway implements AutoCloseable {
     if (settings == null) {
       return;
     }
-    // A server closes an idle connection after a few seconds, and a try that meets that close cannot
+    // A server closes an idle connection after a few seconds, and a try that meets that close
+    // cannot
     // be repeated. The JDK has only this setting, and reads it when the first client is built.
     System.getProperties().putIfAbsent("jdk.httpclient.keepalive.timeout", CALLBACK_IDLE_TIMEOUT_S);
     HttpClient.Builder builder =

@@ -33,7 +33,8 @@ final class GatewayException extends RuntimeException {
       case GatewayException converted -> converted;
       case QuorateException refusal ->
           new GatewayException(findStatus(refusal), refusal.getCode().name(), message, refusal);
-      case CancellationException _ -> new GatewayException(503, "UNAVAILABLE", "The caller has disconnected");
+      case CancellationException _ ->
+          new GatewayException(503, "UNAVAILABLE", "The caller has disconnected");
       case TryRejectedException _ -> new GatewayException(422, "TRY_REJECTED", message);
       case TccStoreException _ -> new GatewayException(503, "DATABASE_FAILED", message);
       case IllegalArgumentException _ -> new GatewayException(400, "INVALID_REQUEST", message);

@@ -35,7 +35,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
   private record Request(
-      Function<CompletionStage<Void>, CompletableFuture<Router.Response>> handler, boolean keepsConnection) {}
+      Function<CompletionStage<Void>, CompletableFuture<Router.Response>> handler,
+      boolean keepsConnection) {}
 
   private final Router router;
 
@@ -124,7 +125,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 response -> sendResponse(context, request, response), context.executor())
             .exceptionally(
                 failure -> {
-                  LOGGER.error("A response to {} was not sent", context.channel().remoteAddress(), failure);
+                  LOGGER.error(
+                      "A response to {} was not sent", context.channel().remoteAddress(), failure);
                   var _ = context.close();
                   return null;
                 });

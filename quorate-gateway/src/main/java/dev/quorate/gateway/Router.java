@@ -67,7 +67,8 @@ final class Router {
   }
 
   /** It does not block, and the future never fails. */
-  CompletableFuture<Response> routeRequest(HttpRequest request, byte[] body, CompletionStage<Void> abandonment) {
+  CompletableFuture<Response> routeRequest(
+      HttpRequest request, byte[] body, CompletionStage<Void> abandonment) {
     int queryIndex = request.uri().indexOf('?');
     String path = queryIndex < 0 ? request.uri() : request.uri().substring(0, queryIndex);
     try {

@@ -49,10 +49,14 @@ final class ServiceProbe {
             .method("OPTIONS", HttpRequest.BodyPublishers.noBody())
             .timeout(timeout)
             .build();
-    var _ = http.sendAsync(request, BodyHandlers.discarding()).whenComplete((_, failure) -> handleResult(failure));
+    var _ =
+        http.sendAsync(request, BodyHandlers.discarding())
+            .whenComplete((_, failure) -> handleResult(failure));
   }
 
-  /** Any status shows that the service runs. After another failure, a callback fails at once too. */
+  /**
+   * Any status shows that the service runs. After another failure, a callback fails at once too.
+   */
   private void handleResult(@Nullable Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     isUnresponsive = cause instanceof HttpTimeoutException;

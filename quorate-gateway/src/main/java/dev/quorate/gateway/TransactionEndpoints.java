@@ -40,7 +40,8 @@ final class TransactionEndpoints {
     return TransactionHeader.parseValue(Json.getText(body, "header"));
   }
 
-  private CompletableFuture<JsonNode> beginTransaction(JsonNode body, CompletionStage<Void> abandonment) {
+  private CompletableFuture<JsonNode> beginTransaction(
+      JsonNode body, CompletionStage<Void> abandonment) {
     Json.checkFields(body, "timeoutMs", "key");
     JsonNode timeoutMs = body.path("timeoutMs");
     if (!timeoutMs.isInt()

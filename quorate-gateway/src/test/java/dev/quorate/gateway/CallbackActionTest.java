@@ -26,7 +26,8 @@ final class CallbackActionTest {
         exchange -> {
           try (exchange) {
             resumption.join();
-            exchange.sendResponseHeaders(exchange.getRequestMethod().equals("POST") ? 200 : 404, -1);
+            exchange.sendResponseHeaders(
+                exchange.getRequestMethod().equals("POST") ? 200 : 404, -1);
           }
         });
     service.start();
@@ -36,7 +37,8 @@ final class CallbackActionTest {
       ServiceProbe probe = new ServiceProbe(url, http);
       CallbackAction action = new CallbackAction("ship", url, http, probe);
       CompletableFuture<Void> first =
-          CompletableFuture.runAsync(() -> action.confirm("1", "1", "1"), Thread::startVirtualThread);
+          CompletableFuture.runAsync(
+              () -> action.confirm("1", "1", "1"), Thread::startVirtualThread);
       await().atMost(Duration.ofSeconds(20)).until(probe::isUnresponsive);
 
       assertThatThrownBy(() -> action.confirm("2", "2", "2")).hasMessageContaining("no request");

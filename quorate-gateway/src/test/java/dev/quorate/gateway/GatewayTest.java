@@ -271,7 +271,8 @@ final class GatewayTest {
   @Test
   void deepestResultIsReturnedAndCancelled() throws Exception {
     Reply begin = beginTransaction();
-    String body = "{\"header\":\"%s\",\"request\":\"nested\"}".formatted(formatCallHeader(begin, 1));
+    String body =
+        "{\"header\":\"%s\",\"request\":\"nested\"}".formatted(formatCallHeader(begin, 1));
 
     HttpResponse<String> response =
         HTTP.send(

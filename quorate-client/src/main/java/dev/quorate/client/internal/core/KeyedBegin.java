@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * from the last request.
  */
 final class KeyedBegin {
+  /** By default, Linux retransmits the data of a closed connection for about 100 s. */
+  private static final long RETRANSMISSION_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   private final Dispatcher dispatcher;
   private final BusinessKey key;
   private final BusinessKeyHash hash;
@@ -99,6 +102,7 @@ final class KeyedBegin {
     return BeginRequest.newBuilder()
         .setRequestId(requestId)
         .setInitiatorToken(dispatcher.getInitiatorToken())
+        .setConnectionEpoch(dispatcher.getSession(groupId).getConnectionEpoch())
         .setTransactionToken(token);
   }
 
@@ -196,11 +200,12 @@ final class KeyedBegin {
 
   /**
    * Rolls back the transaction of an unanswered begin, which would otherwise delay its own retry
-   * until its timeout. If the token has none, the request begins an empty one without the key.
+   * until its timeout. If the token has none, the request begins an empty one without the key. Its
+   * connection epoch also makes the leader refuse a copy of the begin that arrives later.
    */
   private final class ReleaseCall extends Call {
     ReleaseCall() {
-      super(groupId, TimeUnit.MILLISECONDS.toNanos(timeoutMs));
+      super(groupId, TimeUnit.MILLISECONDS.toNanos(timeoutMs) + RETRANSMISSION_NANOS);
     }
 
     @Override

@@ -98,6 +98,7 @@ public final class HomeLeader implements HomeObserver {
     var pending =
         new BeginAdmission.PendingBegin(
             new Request(session, begin.getRequestId()), begin, idListener);
+    keyedBegins.recordEpoch(begin);
     if (tryAnswerRepetition(pending) || !checkKey(pending)) {
       return;
     } else if (checkBegin(pending.request(), begin)) {

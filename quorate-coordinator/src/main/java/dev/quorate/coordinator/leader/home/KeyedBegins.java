@@ -11,6 +11,7 @@ import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.BusinessKeyHash;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
  */
 final class KeyedBegins {
   private static final int MAX_WAITER_COUNT = 10_000;
+  private static final int MAX_CLIENT_COUNT = 4_096;
 
   private record Waiter(Request request, long transactionId, long deadlineMs) {}
 
@@ -42,11 +44,24 @@ final class KeyedBegins {
 
   private final Map<Long, ArrayDeque<Waiter>> waitersByTransactionId = new HashMap<>();
 
+  /** By initiator token, the latest connection epoch of the clients that have reconnected. */
+  private final Long2LongLinkedOpenHashMap epochsByClient = new Long2LongLinkedOpenHashMap(2);
+
   /** {@code beginHandler} serves a begin again that has waited for an entry with its key. */
   KeyedBegins(LeaderContext context, Consumer<PendingBegin> beginHandler) {
     this.context = context;
     this.beginHandler = beginHandler;
     table = context.state.getTransactions();
+  }
+
+  /** Precedes {@link #checkKey}, also for a repeated begin and for one without a key. */
+  void recordEpoch(BeginRequest begin) {
+    if (begin.getConnectionEpoch() != 0 && !isSuperseded(begin)) {
+      epochsByClient.putAndMoveToLast(begin.getInitiatorToken(), begin.getConnectionEpoch());
+      if (epochsByClient.size() > MAX_CLIENT_COUNT) {
+        epochsByClient.removeFirstLong();
+      }
+    }
   }
 
   /** Returns whether {@code begin} may be appended now. Otherwise this object answers it. */
@@ -87,7 +102,17 @@ final class KeyedBegins {
     }
   }
 
+  /** TCP can deliver a request after its client has closed the connection and used another. */
+  private boolean isSuperseded(BeginRequest begin) {
+    return begin.getConnectionEpoch() < epochsByClient.get(begin.getInitiatorToken());
+  }
+
   private boolean checkRequest(Request request, BeginRequest begin) {
+    if (isSuperseded(begin)) {
+      request.refuse(
+          Status.INVALID_REQUEST, "The client has replaced the connection of this begin");
+      return false;
+    }
     int keyGroupId = BusinessKey.computeGroupId(begin.getBusinessKey(), context.foundingGroupCount);
     boolean isValid =
         context.proposals.getFormatVersion() >= FormatVersions.V4
