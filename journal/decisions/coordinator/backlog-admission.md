@@ -39,6 +39,20 @@ Single runs on 8 cores of a machine with a load average of 50 to 70; one node, l
 | Release 0.4, in the run that found the bug | 48,135 | 243,092 after 90 s | Not noted | 0 |
 | With the limit | 46,483 | 965 after 55 s | 1,900 to 2,600 | 0 |
 
+`database_outage.toml` ran once with each database, on all 32 cores of that machine; three nodes, loopback, fsync. Neither run had a safety violation or a duplicate delivery.
+
+| Run | Load average | Backlog | Drain | Eligible transactions of that database that committed meanwhile | p99 then |
+|---|---|---|---|---|---|
+| Unchanged, `--scale 0.1`, SQLite | 50 to 85 | 3.38 million, falling from 5 s after the outage | 157 s | 0.69 | 577 ms |
+| Only the ledger's fault, for 90 s; 1,500 ledger branches per second, `--scale 0.01`, PostgreSQL | 60 to 125 | 139,000 | 29 s | 0.84; the others were refused at their begin | 1,004 ms |
+
+Both missed their p99s and the unrelated commit share, with 0.96 and 0.86. Most failures were refused begins, and after the warm-up only the ledger of the first run got `BACKLOG_FULL`.
+
+At that scale a third of the wallets are unreachable, so 55% of the backlog are undos instead of 35%. The first 75 s applied 34,000 commands per second, and the rest, which were undos, 16,000.
+The deletions ran ahead of their share, because a batch has at most 1,024 undos and its verifications return as arrivals. So batches took about 70 ms, which alone would miss the p99 of 100 ms.
+
+In the first 20 s, three cold databases lagged and refused 1,440 branches. The benchmark ends its search for the peak backlog at the first refusal, so it reported 14,665. It now ignores the warm-up there, as in its other expectations.
+
 ## What remains
 
 Callbacks that outlast their batch are reported as blocked, so a backlog of slow confirms limits no tries.

@@ -148,7 +148,9 @@ public final class HistoryAnalysis {
     boolean isExpectedToCommit = isEligible && !impact.lacksDependency(observation);
     timeline.recordTransaction(observation);
     outageMeter.recordTransaction(observation, isExpectedToCommit);
-    if (transaction.hasBranchResult(BranchResult.BACKLOG_FULL)) {
+    // Phase two of a cold service can lag, which also refuses branches.
+    if (transaction.hasBranchResult(BranchResult.BACKLOG_FULL)
+        && measuredInterval.containsTime(transaction.arrivalTimeUs())) {
       firstBacklogRefusalUs.accumulate(transaction.arrivalTimeUs());
     }
     if (observation.getActiveEndUs() >= measuredInterval.startUs()) {
