@@ -7,7 +7,6 @@
 **Cause.** An instance read one page of 256 due records per second.
 
 **Fix.** The search reads the next page as soon as the workers have taken the last. The repetitions queue with the retries, behind first attempts.
+The search omits an action for which 128 tasks wait, whose records would otherwise fill every page.
 
-**What remains.** Due records are read oldest first, so over 256 that wait for a hung action delay the repetitions of other actions.
-
-**Test.** `ActionIsolationTest.oneSearchRepeatsSeveralPagesOfDueCancels`.
+**Test.** `ActionIsolationTest.oneSearchRepeatsSeveralPagesOfDueCancels` and `dueCancelsOfAHungActionDoNotHideThoseOfAnother`.

@@ -123,6 +123,14 @@ final class ActionSlots {
     return true;
   }
 
+  /** Returns the actions for which at least {@code minCount} tasks wait. */
+  synchronized List<String> listBusyActions(int minCount) {
+    return shares.entrySet().stream()
+        .filter(entry -> entry.getValue().countWaitingTasks() >= minCount)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   private void grantSlots() {
     List<Runnable> grants = new ArrayList<>();
     synchronized (this) {

@@ -285,7 +285,11 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       long nowMs = store.readTimeMs();
       Set<EndedBranch> previousBranches = Set.of();
       for (boolean hasNextPage = true; hasNextPage; ) {
-        List<BranchRecord> records = store.readDueRecords(nowMs, MAX_REPEAT_BATCH_SIZE);
+        List<BranchRecord> records =
+            store.readDueRecords(
+                nowMs,
+                MAX_REPEAT_BATCH_SIZE,
+                finisher.getSlots().listBusyActions(MAX_REPEAT_BATCH_SIZE / 2));
         Set<EndedBranch> branches = new HashSet<>();
         List<CompletableFuture<PhaseTwoReport>> results = new ArrayList<>();
         for (BranchRecord record : records) {

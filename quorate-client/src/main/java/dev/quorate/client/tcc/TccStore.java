@@ -64,6 +64,14 @@ public interface TccStore {
   List<BranchRecord> readDueRecords(long nowMs, int limit);
 
   /**
+   * Like {@link #readDueRecords(long, int)}, and may omit the records of {@code busyActionNames}.
+   * Unless a store does, those of a hung action can fill every result.
+   */
+  default List<BranchRecord> readDueRecords(long nowMs, int limit, List<String> busyActionNames) {
+    return readDueRecords(nowMs, limit);
+  }
+
+  /**
    * Stores {@code record} if the stored version is exactly one lower and the stored term is at most
    * {@code term}. Returns whether it did.
    */

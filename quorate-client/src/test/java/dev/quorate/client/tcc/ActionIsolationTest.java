@@ -106,6 +106,26 @@ class ActionIsolationTest {
     assertThat(searchTimesMs).as("the times of the searches with a full page").hasSizeLessThan(3);
   }
 
+  @Test
+  void dueCancelsOfAHungActionDoNotHideThoseOfAnother() {
+    int dueCount = 1_000;
+    for (long id = 1; id <= dueCount; id++) {
+      addRecord(
+          id, id < dueCount ? "slow" : "healthy", TryState.FAILED, new Progress(true, 0, 25, 0));
+    }
+    TccOptions options =
+        new TccOptions(8, TccOptions.DEFAULTS.callbackLease(), Duration.ofMillis(10));
+
+    try (PhaseTwoWorkers ignored = startWorkers(options)) {
+      try {
+        await().atMost(TIMEOUT).until(() -> healthyAction.cancelCount.get() == 1);
+      } finally {
+        providerResponse.countDown();
+      }
+      await().atMost(TIMEOUT).until(() -> slowAction.cancelCount.get() == dueCount - 1);
+    }
+  }
+
   private PhaseTwoWorkers startWorkers(TccOptions options) {
     ActionRegistry actions = new ActionRegistry(List.of(slowAction, healthyAction));
     return new PhaseTwoWorkers(store, new BranchFinisher(store, actions, options), options);
@@ -126,11 +146,12 @@ class ActionIsolationTest {
     records.put(id, new BranchRecord(id, 1, 0, 0, actionName, "\"\"", state, null, progress));
   }
 
-  private List<BranchRecord> listDueRecords(long nowMs, int limit) {
+  private List<BranchRecord> listDueRecords(long nowMs, int limit, List<?> busyActionNames) {
     List<BranchRecord> page =
         records.values().stream()
             .filter(record -> record.progress().repeatTimeMs() <= nowMs)
             .filter(record -> record.progress().leaseExpiryMs() <= nowMs)
+            .filter(record -> !busyActionNames.contains(record.actionName()))
             .limit(limit)
             .toList();
     if (page.size() == limit) {
@@ -151,7 +172,8 @@ class ActionIsolationTest {
       case "getResourceName" -> new ResourceName("payments");
       case "raiseTerm" -> arguments[0];
       case "readRecords" -> Stream.ofNullable(records.get((Long) arguments[0])).toList();
-      case "readDueRecords" -> listDueRecords((Long) arguments[0], (Integer) arguments[1]);
+      case "readDueRecords" ->
+          listDueRecords((Long) arguments[0], (Integer) arguments[1], (List<?>) arguments[2]);
       case "replaceRecord" -> replaceRecord((BranchRecord) arguments[0]);
       case "readTimeMs" -> clockMs.incrementAndGet();
       default -> null;

@@ -297,9 +297,20 @@ public final class JdbcTccStore implements TccStore {
 
   @Override
   public List<BranchRecord> readDueRecords(long nowMs, int limit) {
+    return readDueRecords(nowMs, limit, List.of());
+  }
+
+  @Override
+  public List<BranchRecord> readDueRecords(long nowMs, int limit, List<String> busyActionNames) {
+    List<Object> parameters = new ArrayList<>(List.of(name, nowMs, nowMs));
+    parameters.addAll(busyActionNames);
+    parameters.add(limit);
     return queryRows(
-        SELECT_SQL + "repeat_time_ms <= ? AND lease_expiry_ms <= ? ORDER BY repeat_time_ms LIMIT ?",
-        List.of(name, nowMs, nowMs, limit),
+        SELECT_SQL
+            + "repeat_time_ms <= ? AND lease_expiry_ms <= ?"
+            + " AND action_name <> ?".repeat(busyActionNames.size())
+            + " ORDER BY repeat_time_ms LIMIT ?",
+        parameters,
         TccTables::readRecord);
   }
 
