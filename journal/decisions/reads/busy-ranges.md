@@ -1,39 +1,44 @@
-# Ranges that keep meeting undone updates
+# Reports of a busy table
 
 Status: current.
 
 ## Problem
 
-To keep exports live, `RangeRepair` replaced each row of an undone update with its value from a later run. A local transaction that changed such a row and another one between the runs was then
-half visible. `BusyTableReadTest#exportNeverShowsHalfOfALocalTransaction` moves one unit between two rows after each undo, and the exported total differed from 60. The bare database never returns that.
+A query without an indexed equality depends on every writer of its table. A run beside N writers passes with probability 0.97^N at 3% rollbacks, which is one in 440 for 200. Beside writers with [two branches](multi-branch-writers.md) it never passes, because each snapshot has some of their intermediate rows.
+
+Release 0.4 validated only the returned rows, and left aggregates and absence provisional. That gave wrong answers, and an export beside undone updates still failed.
 
 ## Options
 
 | Option | Verdict |
 |---|---|
-| Keep the later row, and document it | A weaker promise than one SQL statement gives |
-| Accept the later row if an earlier run had the same value | Two transfers that cancel out defeat it, and a hot row never passes |
-| Ask the coordinator whether the row was written after the undo | It keeps no history of local writers' checks, and a hot row never passes |
-| Hold back the table's new writers | Live, but a report then stalls checkouts |
-| Prove that the later row equals the undo record's before image | Exact. It needs every column of every joined row from both runs, and a copy of the undo record before phase two deletes it. Not built; this is the next thing to try |
-| **Repeat the whole query; omit only rows that no longer exist** | Chosen |
+| Replace the row of an undone update with its value from a later run | Tried for 0.4. A local transaction between the runs was half visible |
+| Repeat the query, and omit the rows that no longer exist | Release 0.4. It took a deleted row for an undone insert, missed the keys of joins, and did nothing for aggregates. Commit 56d60d96 has the code |
+| Compute the result from before images | Not built; see below |
+| Pause writers with a lock that each of them reserves, as 0.4 did for credits | A logged key in every branch, and each instance has its own budget |
+| Pause every new transaction of the database, as for a change of declarations | Stalls the writers of unrelated tables |
+| **The leader defers the new writers of the query's keys** | Chosen, as rule V12 |
 
-A second look at the exact option found three further needs, so it is still not built:
+Before images would cost the writers nothing, but the comparison is by reasoning only:
 
-- The undo record and the row's other columns must be read in the query's own snapshot. A later record may belong to a later writer, whose before image contains a local transaction that the run has not seen.
-- A stale key does not say which transaction was undone, so the outcome of the record's transaction must be queried.
-- The restored row can move in the `ORDER BY`, or leave the predicate. Only the database can evaluate that, as on a common table expression that shadows the table, with every type and collation of its columns.
+- The undo records must be read in the query's own snapshot, and every writer in them must be classified.
+- Only the database can evaluate the query on restored rows. That needs a common table expression that shadows each table, with its types and collations. It cannot reach into a view, a policy or a routine, so a pause would be needed anyway.
+- A commit reply precedes the release, so restoring every held row would break read-your-writes.
 
-An omitted row stays within the documented promise, because absence from a range is provisional.
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A writer that asks while it holds a connection | Decline it. It rolls back, waits without the connection, and is replayed | Deferring it fills the pool, which the current writers need for their second branch. That remains for a writer that cannot be replayed, and for older clients |
+| The end of the wait for current writers | When one is eight times as old as their median, within 0.5 to 4 s | A fixed limit either fails for slow checkouts, or lets one abandoned writer stall a fast table. A limit that doubles after each timeout uses up the query's 10 s |
+| A query that is slower than the pause | Take a snapshot and validate it during the pause, and run afterwards | Holding the pause for the whole query |
+| A page and its count under REPEATABLE READ | Remember the tables that are valid in the snapshot | A second check counts the writers since the pause, and so always fails |
+
+InnoDB takes no snapshot for a query such as `LIMIT 0`. So a scan in a REPEATABLE READ transaction there first reads `quorate_undo`, which costs one round trip.
 
 ## Cost
 
-A run passes with probability 0.97^N at 3% rollbacks, where N counts the undecided transactions that updated a returned row: 13% for 67 and 0.2% for 200. Lists of the latest inserts are unaffected.
+Nothing changes for a writer while no pause is requested. Under continual reports, the new writers of those tables are paused for up to a fifth of the time, each for about one transaction's duration, and an insert is replayed once.
+A range now waits for every writer of its table, so one abandoned transaction fails it after 10 s, even for other rows.
 
-## Changed test
-
-The first half of `exportKeepsTheRowsOfUndoneUpdatesInOrder` made every run meet an undone update, forever. It is now the expected failure `exportEndsAlthoughEveryRunContainsAnUndoneUpdate`, with a README row.
-
-An independent review accepts this. The replaced half asserted the behaviour that mixed two runs, and 0.3 had no decided reads. The expected failure is deterministic, because each wait starts the next writer.
-By reading the code, one case remains: if a local transaction deletes the row of an undone update before the lookup, the row is omitted, while that transaction's other rows show their earlier values.
-Absence is provisional, so this is within the promise, but a total needs `quorate:snapshot`.
+A mark for "updates or deletes an existing row" would let a list of rows ignore inserts that it does not return. It was not built.

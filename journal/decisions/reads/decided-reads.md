@@ -1,6 +1,6 @@
 # Local queries return only decided rows
 
-Status: current.
+Status: current. Release 0.5 has [replaced](#release-05-reverses-the-provisional-default) the rules for ranges, streams and views.
 
 ## The problem
 
@@ -30,6 +30,18 @@ key-less results stay provisional. Substituting before images, or omitting undec
 | Streams | Check the tables. If they are busy, fetch a small result at once, and let a large one wait | A check per row fails in the middle of a report, and is stale for every later undo |
 | Views, derived tables, unions | Validate a column that has the label of a table's key | Waiting for whole tables, which stops reports |
 | Opt-out | `quorate:provisional`, which a write still validates | `quorate:unvalidated` alone would lose that protection |
+
+## Release 0.5 reverses the provisional default
+
+Testers showed that the exceptions above are wrong answers in ordinary use, and that a form which the analysis did not understand fell into them silently. Now a table without a known lookup counts as a whole, and [a pause](busy-ranges.md) keeps such queries live. That removed the hidden key columns, the matching of keys by label, and the repair of ranges.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A query of a global transaction | Decided before it returns, by the same code. It costs one check, unless the transaction holds its rows or is provisional | Validating with the next write, which saves that round but lets a cache keep the value. Running it like a locking read, which also waits for every debit, and starves on a row that always has a writer |
+| Its wait | An acquire of a branch without keys, which deadlock probes follow. Short waits are checks, because a failed acquire rolls the transaction back | |
+| A view or a routine that DDL has replaced | Each query that uses one verifies its definition, in one more database round trip | Leaving that to a later write returned undone values for up to 10 s |
+| A transaction whose begin is deferred | The check of a local query, so that the begin still travels with the first acquire | |
+| A debit with `sold = sold + 1` | From format version 5 on, it has marks of its own that only writes validate. `sold` stays provisional, like the stock | Validating only the returned rows missed other writers. Waiting for the buyers would pause a sale for every category page |
 
 ## Mistakes on the way
 

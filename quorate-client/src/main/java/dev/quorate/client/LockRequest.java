@@ -15,6 +15,8 @@ import java.util.OptionalLong;
  * @param amounts granted with the keys; see {@link AcquireResult#getMargin}
  * @param additionColumn empty, or a column to which the write only adds. If the request waits,
  *     operators are told that it could be reservable
+ * @param isReplayable whether a {@link WriterPause} declines the request if it has no wait, instead
+ *     of deferring it
  */
 public record LockRequest(
     Collection<LockKey> writeKeys,
@@ -24,7 +26,8 @@ public record LockRequest(
     OptionalLong declarationsVersion,
     List<EscrowAmount> amounts,
     WaitKind waitKind,
-    String additionColumn) {
+    String additionColumn,
+    boolean isReplayable) {
   /** How a request with a lock wait behaves. */
   public enum WaitKind {
     ORDINARY,
@@ -59,6 +62,41 @@ public record LockRequest(
         amounts,
         WaitKind.ORDINARY,
         "");
+  }
+
+  /** Creates a request that is not replayable. */
+  public LockRequest(
+      Collection<LockKey> writeKeys,
+      Collection<LockKey> reservationKeys,
+      Collection<Mark> marks,
+      List<ReadSet> reads,
+      OptionalLong declarationsVersion,
+      List<EscrowAmount> amounts,
+      WaitKind waitKind,
+      String additionColumn) {
+    this(
+        writeKeys,
+        reservationKeys,
+        marks,
+        reads,
+        declarationsVersion,
+        amounts,
+        waitKind,
+        additionColumn,
+        /* isReplayable= */ false);
+  }
+
+  public LockRequest toReplayable() {
+    return new LockRequest(
+        writeKeys,
+        reservationKeys,
+        marks,
+        reads,
+        declarationsVersion,
+        amounts,
+        waitKind,
+        additionColumn,
+        /* isReplayable= */ true);
   }
 
   /** Creates a request without amounts. */

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A participant's handle of one database or other resource. It is thread-safe. */
 public interface Resource extends AutoCloseable {
@@ -96,6 +97,22 @@ public interface Resource extends AutoCloseable {
 
   CompletableFuture<CheckResult> checkAsync(
       Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait);
+
+  /**
+   * Like {@link #check} without keys, but ignores what the transaction of {@code context} holds.
+   * Deadlock detection does not see its wait, and a failure does not roll the transaction back.
+   */
+  CheckResult checkReads(TransactionContext context, List<ReadSet> reads, Duration maxWait);
+
+  /**
+   * Asks the group to defer the new writers of {@code keys}, so that a read can run without
+   * undecided ones (V12). That read still needs its validation. It does not block.
+   *
+   * @param context a transaction that has an id, and is neither deferred nor awaited
+   * @param maxWait bounds the time until the pause starts
+   */
+  WriterPause pauseWriters(
+      @Nullable TransactionContext context, Collection<ReadKey> keys, Duration maxWait);
 
   /**
    * Finds whether {@code request} could be granted to a caller outside any global transaction,

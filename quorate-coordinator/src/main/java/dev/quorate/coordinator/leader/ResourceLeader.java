@@ -123,6 +123,7 @@ final class ResourceLeader implements ResourceObserver {
     for (AttachedResource resource : dueResources) {
       resource.backlogAdmission.flush(locks);
       resource.declarations.flush(locks);
+      resource.pauses.flush(locks);
       resource.dependencies.flush(context.nowMs);
     }
     priorityQueries.flush();

@@ -31,7 +31,9 @@ public enum Engine {
   }
 
   public static Stream<Engine> listAll() {
+    String namePattern = System.getProperty("quorate.test.engines", ".*");
     return Stream.of(values())
+        .filter(engine -> engine.name().matches(namePattern))
         .filter(
             engine ->
                 !engine.isMysql() || !"false".equals(System.getProperty("quorate.test.mysql")));

@@ -343,6 +343,7 @@ final class BranchHandle implements Branch {
                 || request.waitKind() == LockRequest.WaitKind.EARLIER_AMOUNTS_TOWARD_BOUND)
         .setApproachesBound(request.waitKind() == LockRequest.WaitKind.EARLIER_AMOUNTS_TOWARD_BOUND)
         .setIsPreferredVictim(request.waitKind() == LockRequest.WaitKind.PREFERRED_VICTIM)
+        .setIsReplayable(request.isReplayable())
         .setAdditionColumn(request.additionColumn());
     request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
     return message;

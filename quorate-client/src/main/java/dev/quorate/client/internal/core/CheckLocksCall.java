@@ -53,6 +53,11 @@ final class CheckLocksCall<T> extends FutureCall<T> {
     return this;
   }
 
+  CheckLocksCall<T> setPauseId(long pauseId) {
+    request.setPauseId(pauseId);
+    return this;
+  }
+
   /** Starts the check for {@code branch}, which is null outside a global transaction. */
   CompletableFuture<T> submit(@Nullable BranchHandle branch) {
     signingBranch = branch;

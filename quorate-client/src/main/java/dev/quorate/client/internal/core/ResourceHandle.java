@@ -11,6 +11,7 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.WriterPause;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceEpochs;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link Resource}. */
 final class ResourceHandle implements Resource {
@@ -157,6 +159,28 @@ final class ResourceHandle implements Resource {
     return new CheckLocksCall<>(
             dispatcher, route, keys, reads, waitMs, (result, hasConflict) -> result)
         .submit(null);
+  }
+
+  @Override
+  public CheckResult checkReads(TransactionContext context, List<ReadSet> reads, Duration maxWait) {
+    int waitMs = LockConversions.convertWaitToMs("maxWait", maxWait);
+    var unused = context.getTransactionId(); // Completes a deferred begin.
+    return dispatcher.awaitResult(
+        () ->
+            new CheckLocksCall<>(
+                    dispatcher, route, List.of(), reads, waitMs, (result, hasConflict) -> result)
+                .submit(new BranchHandle(dispatcher, this, context)));
+  }
+
+  @Override
+  public WriterPause pauseWriters(
+      @Nullable TransactionContext context, Collection<ReadKey> keys, Duration maxWait) {
+    return new WriterPauseHandle(
+        dispatcher,
+        route,
+        context == null ? null : new BranchHandle(dispatcher, this, context),
+        keys,
+        LockConversions.convertWaitToMs("maxWait", maxWait));
   }
 
   @Override

@@ -24,6 +24,7 @@ public final class AttachedResource {
   final Attachments attachments = new Attachments();
   public final DatabaseBinder binder;
   public final DeclarationChanger declarations;
+  public final WriterPauses pauses;
   public final PhaseTwoDispatcher dispatcher;
   public final BacklogAdmission backlogAdmission;
 
@@ -51,6 +52,7 @@ public final class AttachedResource {
     this.dependencies = new DependencyWaits(state, context.memory);
     this.binder = new DatabaseBinder(context, state, attachments);
     this.declarations = new DeclarationChanger(context, state, attachments);
+    this.pauses = new WriterPauses(context, state, attachments);
     this.dispatcher = new PhaseTwoDispatcher(context, state, binder);
     this.backlogAdmission = new BacklogAdmission(context, state, dispatcher);
   }
@@ -62,7 +64,7 @@ public final class AttachedResource {
   public int countDependencyWaits() {
     long queuedCount =
         waiting.values().stream().filter(PendingAcquire::isAwaitingDependencies).count();
-    return dependencies.getWaitCount() - (int) queuedCount;
+    return dependencies.getWaitCount() - (int) queuedCount + pauses.countWaits();
   }
 
   /** Returns a copy of the transaction's requests that wait now. */

@@ -96,7 +96,9 @@ public final class AttachedResources {
   public List<AttachedResource> listDueResources() {
     if (context.nowMs >= lastScanMs + SCAN_INTERVAL_MS) {
       lastScanMs = context.nowMs;
-      activeResources.forEach(resource -> resource.isActive = resource.declarations.isChanging());
+      activeResources.forEach(
+          resource ->
+              resource.isActive = resource.declarations.isChanging() || resource.pauses.isActive());
       activeResources.removeIf(resource -> !resource.isActive);
     }
     return context.nowMs == lastScanMs ? resources : List.copyOf(activeResources);

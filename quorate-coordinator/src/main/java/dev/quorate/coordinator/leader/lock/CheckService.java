@@ -65,6 +65,9 @@ public final class CheckService {
             Limits.MARKS_PER_AMOUNT * message.getAmountsCount(),
             message.getReadsList())) {
       return;
+    } else if (message.getPauseId() != 0) {
+      resources.markActive(resource).pauses.handleRequest(request, message);
+      return;
     }
     ReadValidation validation =
         new ReadValidation(

@@ -77,6 +77,7 @@ final class LocalCheckQueue {
   /** The check of a local write has keys. It is not delayed, because it holds database locks. */
   private static boolean isLocalQuery(CheckLocksRequest message) {
     return message.getTransactionId() == 0
+        && message.getPauseId() == 0
         && message.getKeysCount() == 0
         && message.getReservationKeysCount() == 0
         && message.getReadsCount() > 0;

@@ -68,12 +68,13 @@ public final class LockService {
   void handleAdmittedAcquire(ClientSession session, AcquireRequest acquire) {
     if (!(resources.findAttached(session, acquire.getResourceId())
             instanceof AttachedResource resource
-        && resource.declarations.tryDefer(session, acquire))) {
+        && (resource.declarations.tryDefer(session, acquire)
+            || resource.pauses.tryDefer(session, acquire)))) {
       serveAcquire(session, acquire);
     }
   }
 
-  /** Serves a request that a change of the declarations does not defer, or no longer does. */
+  /** Serves a request that neither a change of the declarations nor a pause defers. */
   public void serveAcquire(ClientSession session, AcquireRequest acquire) {
     Request request = new Request(session, acquire.getRequestId());
     AttachedResource resource = resources.authorize(request, acquire.getResourceId());

@@ -62,6 +62,8 @@ public final class Capture implements SessionSupplier {
 
     BranchEscrow getEscrow();
 
+    int getFormatVersion();
+
     /** Notes that the branch relies on row locks of {@code table} without changing those rows. */
     void recordLockedTable(TableName table);
 

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.capture;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.client.Mark;
 import dev.quorate.jdbc.internal.capture.Capture.BranchState;
 import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
@@ -530,7 +532,10 @@ final class ReservationPlan implements Plan.Write {
       LockKey rowValue = MarkFormat.createRowAdditionValue(columnValue, reservation.getLockKey());
       capture.getLocks().addMark(Mark.ofValue(columnValue));
       capture.getLocks().addMark(Mark.ofValue(rowValue));
-      table.getMarkFormat().addAdditionMarks(image, capture.getLocks());
+      table
+          .getMarkFormat()
+          .addAdditionMarks(
+              image, requireNonNull(capture.getBranch()).getFormatVersion(), capture.getLocks());
     }
   }
 

@@ -4,8 +4,6 @@ import dev.quorate.client.Mark;
 import dev.quorate.client.ReadKey;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.MarkHashes;
-import java.util.Collection;
-import java.util.List;
 
 /**
  * A credit under a reservation has the marks of a debit, and a second mark for each of them. A
@@ -29,19 +27,12 @@ public final class CreditMarks {
     return new ReadKey.MarkPattern(convertHash(((ReadKey.MarkPattern) key).pattern()));
   }
 
-  /** Returns the key that each credit of a row reserves, so that its write lock pauses them. */
+  /**
+   * Returns the key that each credit of a row reserves, so that a query of release 0.4 can pause
+   * them with its write lock.
+   */
   public static LockKey createPauseKey(long creditHash) {
     return LockKey.inNamespace("credits of row").addInteger(creditHash).build();
-  }
-
-  /** Returns a superset of the keys that pause the credits of the rows that {@code keys} name. */
-  public static List<LockKey> listPauseKeys(Collection<ReadKey> keys) {
-    return keys.stream()
-        .filter(ReadKey.MarkPattern.class::isInstance)
-        .mapToLong(key -> ((ReadKey.MarkPattern) key).pattern())
-        .filter(pattern -> (pattern & ~VALUE_MASK) == VALUE_PREFIX)
-        .mapToObj(CreditMarks::createPauseKey)
-        .toList();
   }
 
   private static long convertHash(long hash) {

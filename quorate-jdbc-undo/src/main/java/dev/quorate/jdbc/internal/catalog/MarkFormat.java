@@ -11,6 +11,7 @@ import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.LockKey;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -219,9 +220,22 @@ public final class MarkFormat {
         .build();
   }
 
-  /** Marks a change that every reader depends on, although it has no write lock on its row. */
-  public void addAdditionMarks(Tuple image, LockSet locks) {
-    addMarks(image, image, locks);
+  /**
+   * Marks a reservation that also adds to a column which is not reservable. Before {@code
+   * formatVersion} 5, it has the marks of an ordinary change, which queries wait for.
+   */
+  public void addAdditionMarks(Tuple image, int formatVersion, LockSet locks) {
+    if (formatVersion < FormatVersions.V5) {
+      addMarks(image, image, locks);
+    } else {
+      LockSet ordinary = new LockSet();
+      if (locks.getMarks().size() < MAX_MARK_COUNT) {
+        addMarks(image, image, ordinary);
+      } else {
+        ordinary.addMark(incompleteTableMark);
+      }
+      ordinary.getMarks().forEach(mark -> locks.addMark(AdditionMarks.convertMark(mark)));
+    }
     for (MarkedIndex index : indexes) {
       List<Object> values =
           index.getKind() == Kind.ROW_KEY ? readKeyValues(index, image, null) : null;

@@ -166,7 +166,7 @@ public final class Table {
   /** Refuses a table that belongs to another resource. */
   public SQLException createResourceRefusal() {
     return SqlErrors.createRefusal(
-        "the use of %s in a transaction that may write, because %s"
+        "the use of %s, because %s. A query that may return undone writes can have the comment /* quorate:unvalidated */"
             .formatted(this, policy.refusalReason()));
   }
 

@@ -13,10 +13,21 @@ public interface StoredCode {
   /**
    * A stored function or procedure. Its name is {@linkplain Dialect#foldIdentifier folded}.
    *
+   * @param isVolatile whether it may write, or read a later snapshot than its caller
    * @param version changes with its definition; null if the database {@link #locksAllNames}
    */
   record Function(
-      String schema, String name, boolean mayWrite, @Nullable String version, SqlBody body) {}
+      String schema,
+      String name,
+      boolean mayWrite,
+      boolean isVolatile,
+      @Nullable String version,
+      SqlBody body) {
+    public Function(
+        String schema, String name, boolean mayWrite, @Nullable String version, SqlBody body) {
+      this(schema, name, mayWrite, /* isVolatile= */ mayWrite, version, body);
+    }
+  }
 
   /** A function that SQL in which {@code pattern} occurs can call without naming it as one. */
   record ImplicitUse(Pattern pattern, Function function) {}

@@ -9,29 +9,36 @@ import dev.quorate.jdbc.internal.reads.ResultUsage;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.ReplanException;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
-import dev.quorate.jdbc.internal.transaction.CreditPause;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
+import dev.quorate.jdbc.internal.transaction.ReadPause;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import dev.quorate.jdbc.internal.transaction.SnapshotValidation;
+import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 
 /**
- * Runs a query outside global transactions until its result contains only decided writes. See
+ * Runs a query until its result contains only decided writes. See
  * journal/decisions/reads/decided-reads.md.
  */
 final class DecidedQuery {
-  /** After this many runs, a range is validated row by row, and the application gets a copy. */
-  private static final int RUN_COUNT_BEFORE_REPAIR = 2;
-
-  /** After this many runs, a query may pause the credits of its rows. */
+  /** After this many runs, or after two and {@link #DELAY_BEFORE_PAUSE}, it pauses its writers. */
   private static final int RUN_COUNT_BEFORE_PAUSE = 4;
+
+  private static final Duration DELAY_BEFORE_PAUSE = Duration.ofMillis(500);
+
+  /**
+   * The snapshot of a slower query is validated first, so that its pause need not cover its run.
+   */
+  private static final Duration MAX_PAUSED_RUN_TIME = Duration.ofMillis(100);
 
   private final LogicalConnection connection;
   private final SessionHolder holder;
@@ -39,21 +46,20 @@ final class DecidedQuery {
   private final ReadPlan plan;
   private final Command command;
   private final Supplier<ValidatedStep> stepFactory;
+  private final UnaryOperator<Step> callCheckFactory;
   private final boolean hasSideEffect;
+  private final boolean isGlobal;
   private final boolean isFirstStatement;
 
   /** Whether the transaction can end without a replay, should it lose its snapshot. */
   private final boolean canDeferReplay;
 
   private final QueryWait wait;
+  private final ReadPause pause;
   private Fetch fetch = Fetch.AS_REQUESTED;
   private int waitCount;
   private int runCount;
-  private boolean isRepairable;
-  private @Nullable CreditPause pause;
-
-  /** Whether the next repair must give up the transaction's snapshot for its wait. */
-  private boolean releasesSnapshot;
+  private boolean isSlow;
 
   /** With {@code hasSideEffect}, the query can run again only after a rollback. */
   DecidedQuery(
@@ -61,7 +67,10 @@ final class DecidedQuery {
       ReadPlan plan,
       Command command,
       boolean hasSideEffect,
-      Supplier<ValidatedStep> stepFactory) {
+      Supplier<ValidatedStep> stepFactory,
+      UnaryOperator<Step> callCheckFactory) {
+    this.callCheckFactory = callCheckFactory;
+    isGlobal = router.context() != null;
     this.plan = plan;
     this.command = command;
     this.stepFactory = stepFactory;
@@ -76,18 +85,18 @@ final class DecidedQuery {
         new QueryWait(
             connection.getParticipant(),
             holder,
+            transaction,
             router.options().getQueryTimeoutSeconds(),
             canRestart() || canRepeatInPlace());
+    pause = new ReadPause(connection.getParticipant());
   }
 
   /** Returns the run whose result the application gets. */
   QueryRun runQuery() throws SQLException {
     ResultUsage usage = isEarlyReleaseUseful() ? plan.getResultUsage() : null;
     QueryRun run;
-    try {
+    try (pause) {
       run = repeatUntilDecided(usage != null && usage.permitsCopy());
-    } finally {
-      resumeCredits();
     }
     checkDeclarations(run);
     if (usage != null) {
@@ -120,6 +129,7 @@ final class DecidedQuery {
     Participant participant = connection.getParticipant();
     return participant.poolQueue().isExhausted()
         && connection.isAutoCommit()
+        && !isGlobal
         && !hasSideEffect
         && holder.hasServer()
         && !holder.isInUse()
@@ -133,39 +143,41 @@ final class DecidedQuery {
     for (boolean isFirstRun = true; ; isFirstRun = false) {
       Fetch previousFetch = fetch;
       transaction.resumeTransaction();
-      QueryRun run = new QueryRun(connection, stepFactory.get(), command, parameterKeys, fetch);
+      prepareSnapshot(parameterKeys);
+      ValidatedStep step = stepFactory.get();
+      QueryRun run =
+          new QueryRun(
+              connection, step, callCheckFactory.apply(step), command, parameterKeys, fetch);
       boolean isDetached = false;
+      boolean isSnapshotValid = false;
+      long startNanos = System.nanoTime();
       if (mayDetach && isFirstRun) {
         isDetached = run.executeAndDetach(plan.getResultUsage());
+      } else if (needsOwnSnapshot(run)) {
+        isSnapshotValid = executeInOwnSnapshot(run, parameterKeys.keys());
       } else {
         run.executeQuery();
       }
+      isSlow = System.nanoTime() - startNanos > MAX_PAUSED_RUN_TIME.toNanos();
       try {
-        ReadStatus status = isDetached ? validateDetachedRun(run) : validateRun(run);
+        ReadStatus status =
+            isSnapshotValid
+                ? ReadStatus.VALID
+                : isDetached ? validateDetachedRun(run) : validateRun(run);
         if (status == ReadStatus.VALID) {
           run.acceptResult(wait.hasIgnoredWriter());
+          recordValidKeys(run);
           return run;
         } else if (fetch != previousFetch) {
           continue;
         }
         runCount++;
-        // Earlier results rarely survive a new snapshot of a busy database.
-        boolean dependsOnSnapshot = needsSnapshot() && !isFirstStatement;
-        if (isRepairable && (runCount >= RUN_COUNT_BEFORE_REPAIR || dependsOnSnapshot)) {
-          QueryRun repaired = repairRange();
-          if (repaired != null) {
-            return repaired;
-          }
-        }
         if (status != ReadStatus.UNDECIDED) {
           renewSnapshot();
         }
         wait.prepareRepetition(run.getRead());
-        if (runCount >= RUN_COUNT_BEFORE_PAUSE && !holdsLocks() && wait.canFindStaleKeys()) {
-          if (connection.isAutoCommit() && !holder.isPinned()) {
-            holder.releaseSession();
-          }
-          pause = CreditPause.tryStartPause(connection.getParticipant(), run.getKeys().keys());
+        if (isPauseDue()) {
+          pauseWriters(run);
         }
       } catch (SQLException | RuntimeException failure) {
         run.abortQuery(failure);
@@ -198,8 +210,7 @@ final class DecidedQuery {
   private ReadStatus validateRun(QueryRun run) throws SQLException {
     RecordedRead read = run.getRead();
     Set<ReadKey> keys = run.getKeys().keys();
-    ReadStatus status = wait.checkKeys(read, keys);
-    resumeCredits();
+    ReadStatus status = isValidInSnapshot(keys) ? ReadStatus.VALID : wait.checkKeys(read, keys);
     if (status != ReadStatus.VALID
         && fetch == Fetch.AS_REQUESTED
         && run.isStreamedRange()
@@ -208,7 +219,7 @@ final class DecidedQuery {
       discardRun(run);
       return ReadStatus.STALE;
     }
-    isRepairable = status != ReadStatus.VALID && !hasSideEffect && run.isCopyableRange();
+
     if (status == ReadStatus.UNDECIDED) {
       waitCount++;
       if (!canRestart() || (!holdsLocks() && (run.isPinnedByOthers() || fetch == Fetch.STREAM))) {
@@ -220,27 +231,115 @@ final class DecidedQuery {
         status = wait.tryAwaitWithConnection(read, keys, keepsSnapshot());
       }
     }
-    releasesSnapshot =
-        status == ReadStatus.UNDECIDED
-            && runCount == 0
-            && isRepairable
-            && keepsSnapshot()
-            && !isFirstStatement
-            && canDeferReplay;
     if (status == ReadStatus.VALID) {
       return status;
-    } else if (status == ReadStatus.UNDECIDED && !releasesSnapshot) {
+    } else if (status == ReadStatus.UNDECIDED) {
       return awaitWithoutConnection(run) ? ReadStatus.VALID : status;
     }
     discardRun(run);
     return status;
   }
 
-  private void resumeCredits() {
-    if (pause != null) {
+  /** Lets a scan share its validation, and lets a pause end before a slow query has run. */
+  private void prepareSnapshot(QueryKeys keys) throws SQLException {
+    if (sharesSnapshot()
+        && keys.hasWholeTable()
+        && (pause.isActive() || locksBeyondSnapshot())
+        && holder.getSnapshotValidation().tryTakeSnapshot()
+        && pause.isActive()
+        && wait.checkSnapshot(plan, keys.keys()) == ReadStatus.VALID) {
+      holder.getSnapshotValidation().recordValidKeys(keys.keys());
       pause.close();
-      pause = null;
     }
+  }
+
+  private boolean needsOwnSnapshot(QueryRun run) throws SQLException {
+    return isSlow
+        && pause.isActive()
+        && (connection.isAutoCommit() || holder.hasStatementSnapshots())
+        && canDeferReplay
+        && !holdsLocks()
+        && !hasSideEffect
+        && !isGlobal
+        && holder.hasServer()
+        && !holder.isPinned()
+        && !holder.hasCursors()
+        && run.fetchesAllRows();
+  }
+
+  /** Returns whether the result is valid, because {@code keys} were before the query ran. */
+  private boolean executeInOwnSnapshot(QueryRun run, Set<ReadKey> keys) throws SQLException {
+    SnapshotValidation validation = holder.getSnapshotValidation();
+    try {
+      RecordedRead read = validation.tryBeginOwnSnapshot(plan);
+      if (read != null && wait.checkKeys(read, keys) == ReadStatus.VALID) {
+        pause.close();
+        run.executeQuery();
+        if (run.hasChangedDefinition()) {
+          SQLException failure =
+              SqlErrors.createSerializationFailure(
+                  "a view or a routine of its query has changed", null);
+          run.abortQuery(failure);
+          throw failure;
+        }
+        return true;
+      }
+    } finally {
+      validation.endOwnSnapshot();
+    }
+    run.executeQuery();
+    return false;
+  }
+
+  private void recordValidKeys(QueryRun run) {
+    if (sharesSnapshot()
+        && run.getKeys().hasWholeTable()
+        && !wait.hasIgnoredWriter()
+        && holder.isSnapshotOf(run.getRead())) {
+      if (!locksBeyondSnapshot()) {
+        holder.getSnapshotValidation().recordSnapshot();
+      }
+      holder.getSnapshotValidation().recordValidKeys(run.getKeys().keys());
+    }
+  }
+
+  private boolean isValidInSnapshot(Set<ReadKey> keys) throws SQLException {
+    if (connection.isAutoCommit() || !holder.getSnapshotValidation().hasValidKeys()) {
+      return false;
+    }
+    SnapshotValidation validation = holder.getSnapshotValidation();
+    return validation.areKeysValid(keys)
+        || (!keys.contains(ReadKey.EVERY_WRITER)
+            && validation.areKeysValid(QueryKeys.computeForTables(plan).keys()));
+  }
+
+  /** The check of a global transaction ignores its own writes, so its result is not kept. */
+  private boolean sharesSnapshot() {
+    return !connection.isAutoCommit() && !isGlobal && !holdsLocks() && holder.hasRepeatableReads();
+  }
+
+  private boolean locksBeyondSnapshot() {
+    return connection.getParticipant().sessions().getDialect().locksBeyondSnapshot();
+  }
+
+  private boolean isPauseDue() {
+    return !pause.isActive()
+        && (canRestart() || !holdsLocks())
+        && (runCount >= RUN_COUNT_BEFORE_PAUSE
+            || (runCount >= 2 && wait.getElapsedTime().compareTo(DELAY_BEFORE_PAUSE) >= 0));
+  }
+
+  /** The awaited writers may need the connection, or the transaction's database locks. */
+  private void pauseWriters(QueryRun run) throws SQLException {
+    if (canRestart()) {
+      if (!connection.isAutoCommit()) {
+        transaction.suspendForReplay();
+      }
+      if (!holder.isPinned()) {
+        holder.releaseSession();
+      }
+    }
+    wait.awaitPause(pause, run.getKeys().keys());
   }
 
   private void renewSnapshot() throws SQLException {
@@ -249,50 +348,6 @@ final class DecidedQuery {
     } else if (!canRepeatInPlace() && !connection.isAutoCommit()) {
       transaction.suspendForReplay();
     }
-  }
-
-  /** Returns an accepted run with the result of {@link RangeRepair}, or null. */
-  private @Nullable QueryRun repairRange() throws SQLException {
-    if (holdsLocks() || !wait.canFindStaleKeys()) {
-      return null;
-    }
-    RangeCopy base = readCopy();
-    if (base == null) {
-      return null;
-    }
-    BufferedRows rows =
-        new RangeRepair(base, wait, connection.getParticipant().outsideReader()).repairRows();
-    QueryRun run = base.run();
-    if (rows == null) {
-      run.getRead().discardKeys();
-      return null;
-    }
-    if (!connection.isAutoCommit()) {
-      transaction.restoreQuery(run.getStep(), releasesSnapshot);
-    }
-    run.attachRows(rows);
-    run.acceptResult(/* hasUnvalidatedKeys= */ true);
-    return run;
-  }
-
-  /** Runs the query, and then releases the connection unless the application depends on it. */
-  private @Nullable RangeCopy readCopy() throws SQLException {
-    transaction.resumeTransaction();
-    QueryKeys parameterKeys = QueryKeys.computeForParameters(plan, command.parameters(), holder);
-    QueryRun run = new QueryRun(connection, stepFactory.get(), command, parameterKeys, fetch);
-    RangeCopy copy = run.executeForCopy();
-    if (copy == null) {
-      discardRun(run);
-      return null;
-    }
-    removeRun(run);
-    if (releasesSnapshot || (!needsSnapshot() && canRestart() && !holder.isPinned())) {
-      if (!connection.isAutoCommit()) {
-        transaction.suspendForReplay();
-      }
-      holder.releaseSession();
-    }
-    return copy;
   }
 
   /** Returns whether to keep the snapshot during a long wait. SQLite's can block an undo. */
@@ -343,7 +398,7 @@ final class DecidedQuery {
       return false;
     }
     if (!connection.isAutoCommit()) {
-      transaction.restoreQuery(run.getStep(), needsSnapshot());
+      transaction.restoreQuery(run.getTransactionStep(), needsSnapshot());
     }
     run.attachRows(rows);
     return true;
@@ -356,7 +411,7 @@ final class DecidedQuery {
 
   private void removeRun(QueryRun run) throws SQLException {
     run.getStep().getStatement().closeCursor();
-    transaction.getLog().removeStep(run.getStep());
+    transaction.getLog().removeStep(run.getTransactionStep());
   }
 
   /** Returns whether the transaction, if any, can be rolled back and replayed up to the query. */

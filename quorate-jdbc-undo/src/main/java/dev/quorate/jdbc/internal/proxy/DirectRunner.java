@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.jdbc.internal.capture.LockingReadPlan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
@@ -35,6 +37,7 @@ import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -185,6 +188,7 @@ record DirectRunner(
     if (plan.hasUncapturedWrites()) {
       return isLocalCall ? runOpaqueWrite(plan, OpaqueStep.Kind.ROUTINE) : runWrite(plan);
     }
+    plan.checkResource();
     awaitUndos(plan);
     if (needsDecidedResult(plan)) {
       return runDecidedQuery(planned, query, plan);
@@ -213,11 +217,7 @@ record DirectRunner(
       }
     }
     ReadTracker reads = connection.getTransaction().getReads();
-    if (connection.isAutoCommit()
-        && query.kind() != Direct.Kind.SESSION
-        && planned.calls().sessionUse() == SessionUse.NONE) {
-      reads.markRepeatable();
-    }
+    markIfRepeatable(planned, query);
     try {
       ValidatedStep validated =
           new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
@@ -241,13 +241,20 @@ record DirectRunner(
     return createExecution(step);
   }
 
+  private void markIfRepeatable(PlannedStatement planned, Direct query) {
+    if (getConnection().isAutoCommit()
+        && query.kind() != Direct.Kind.SESSION
+        && planned.calls().sessionUse() == SessionUse.NONE) {
+      getConnection().getTransaction().getReads().markRepeatable();
+    }
+  }
+
   private boolean needsDecidedResult(ReadPlan plan) {
-    return router.context() == null
-        && !plan.isEmpty()
+    // DDL may have made a view or a routine read a table.
+    return (!plan.isEmpty() || plan.hasDefinitions())
         && !isBatch
         && plan.getValidationLevel() != ValidationLevel.PROVISIONAL
-        && !getHolder().mayReadUncommitted()
-        && !getConnection().getTransaction().getReads().hasContext();
+        && !getHolder().mayReadUncommitted();
   }
 
   private Execution runDecidedQuery(PlannedStatement planned, Direct query, ReadPlan plan)
@@ -261,20 +268,48 @@ record DirectRunner(
             || effects.hasKind(SessionEffects.Kind.CALLS_UNKNOWN_CODE)
             || plan.writesThroughStoredCode()
             || DiagnosticCalls.mayContain(command.sql(), "pg_notify");
+    boolean needsTransaction = isInTransaction() || router.context() != null;
+    // In autocommit mode, each run has its own transaction.
+    AtomicReference<ValidatedStep> lastStep = new AtomicReference<>();
     Supplier<ValidatedStep> stepFactory =
         () -> {
-          DirectStep step = createStep(Access.READ, isInTransaction());
+          DirectStep step = createStep(Access.READ, needsTransaction);
+          if (needsTransaction) {
+            markIfRepeatable(planned, query);
+          }
           if (query.construct().equals("CALL")) {
             step.expectFurtherResults();
           }
-          return new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
+          lastStep.set(
+              new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan)));
+          return requireNonNull(lastStep.get());
         };
-    QueryRun run = new DecidedQuery(router, plan, command, hasSideEffect, stepFactory).runQuery();
+    QueryRun run;
+    try {
+      run =
+          new DecidedQuery(
+                  router,
+                  plan,
+                  command,
+                  hasSideEffect,
+                  stepFactory,
+                  step -> router.addCallCheck(step, usedNames))
+              .runQuery();
+    } catch (SQLException failure) {
+      ValidatedStep failedStep = lastStep.get();
+      if (failedStep == null || !failedStep.getTracker().needsRepeat()) {
+        throw failure;
+      }
+      failedStep.getStatement().closeCursor();
+      failedStep.getRead().discardKeys();
+      return router.executeCommands(commands, isBatch);
+    }
+    run.getStep().getTracker().validateLateReads();
     RecentQueries recentQueries = connection.getParticipant().recentQueries();
     if (run.isDecided()) {
       recentQueries.addDecidedQuery(getHolder(), plan, command, run.getRead());
     } else {
-      ReadTracker reads = isInTransaction() ? connection.getTransaction().getReads() : null;
+      ReadTracker reads = needsTransaction ? run.getStep().getTracker() : null;
       recentQueries.addQuery(getHolder(), reads, plan, command, run.getRead());
     }
     return createExecution(run.getStep().getStatement());

@@ -133,25 +133,24 @@ final class DirectStep implements Step, SessionHolder.Cursor {
             sql, parameterSets, false, request.fetchesAllRows, request.options, request.keyRequest);
   }
 
-  /**
-   * Lets the wrapper read the keys of the rows before the application gets them.
-   *
-   * @param extendedSql replaces the query unless it is null, and ends its select list with {@code
-   *     hiddenColumnCount} further columns
-   * @param scrolls whether to fetch all rows into a scrollable result
-   */
-  void exposeRowKeys(@Nullable String extendedSql, int hiddenColumnCount, boolean scrolls) {
+  /** Makes further runs ignore the fetch size. */
+  void fetchAllRows() {
     request =
         new Request(
-            Objects.requireNonNullElse(extendedSql, request.sql),
+            request.sql,
             request.parameterSets,
             request.isBatch,
-            request.fetchesAllRows || scrolls,
+            /* fetchesAllRows= */ true,
             request.options,
             request.keyRequest);
-    isScrollable = scrolls;
-    isReusable &= !scrolls;
-    results.setAppearance(hiddenColumnCount, request.options.resultSetType());
+  }
+
+  /** Fetches all rows into a result that the wrapper can read before the application gets it. */
+  void makeScrollable() {
+    fetchAllRows();
+    isScrollable = true;
+    isReusable = false;
+    results.setRequestedType(request.options.resultSetType());
   }
 
   /**

@@ -94,6 +94,7 @@ final class LocalCodeCheck {
             new QueryWait(
                 connection.getParticipant(),
                 connection.getHolder(),
+                connection.getTransaction(),
                 query.getWaitLimit().queryTimeoutSeconds(),
                 /* isRepeatable= */ false);
         ReadStatus status =

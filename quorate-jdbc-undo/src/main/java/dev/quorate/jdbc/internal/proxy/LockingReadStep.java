@@ -104,7 +104,7 @@ final class LockingReadStep implements Step, Step.RowQuery {
   public void predictLocks(Capture capture, boolean mayRead) throws SQLException {
     if (waitPolicy == WaitPolicy.WAIT) {
       getPlan(capture).predictLocks(capture, command.parameters(), mayRead);
-      query.getTracker().recordLockingRead(capture.getLocks().getWriteKeys());
+      query.getTracker().recordLockingRead(capture.getLocks().getWriteKeys(), query.getPlan());
     }
   }
 
@@ -159,7 +159,7 @@ final class LockingReadStep implements Step, Step.RowQuery {
         getRead().keepValidation();
       }
     }
-    query.getTracker().recordLockingRead(capture.getLocks().getWriteKeys());
+    query.getTracker().recordLockingRead(capture.getLocks().getWriteKeys(), query.getPlan());
     if (!capture.getLocks().getWriteKeys().isEmpty()) {
       plan.recordLockedTables(capture);
     }

@@ -4,35 +4,30 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.PlanMarker;
 import dev.quorate.jdbc.internal.reads.QueryKeys;
-import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.reads.ResultUsage;
-import dev.quorate.jdbc.internal.reads.RowKeys;
 import dev.quorate.jdbc.internal.session.BufferedRows;
-import dev.quorate.jdbc.internal.session.Parameters;
-import dev.quorate.jdbc.internal.session.Parameters.Argument;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
-import dev.quorate.jdbc.internal.sql.RowLimit;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
+import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
 import java.sql.Blob;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Types;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link DecidedQuery}: its result, and the keys that validate it. */
 final class QueryRun {
-  /** How a range with a fetch size is read. */
+  /** How a join with a fetch size is read, if its rows could narrow its keys. */
   enum Fetch {
     AS_REQUESTED,
     /** The result is small, so it is fetched at once and validated by its rows. */
@@ -44,7 +39,6 @@ final class QueryRun {
   /** The estimated heap size up to which a result with a fetch size may be fetched at once. */
   private static final long MAX_BUFFERED_BYTE_COUNT = 8 << 20;
 
-  private static final int MIN_SPARE_ROW_COUNT = 256;
   private static final int VALUE_OVERHEAD_BYTE_COUNT = 32;
 
   /** Their values may refer to the physical connection. */
@@ -65,6 +59,10 @@ final class QueryRun {
 
   private final LogicalConnection connection;
   private final ValidatedStep step;
+
+  /** {@link #step} as the transaction runs it. */
+  private final Step transactionStep;
+
   private final DirectStep statement;
   private final Command command;
   private final QueryKeys parameterKeys;
@@ -83,12 +81,14 @@ final class QueryRun {
   QueryRun(
       LogicalConnection connection,
       ValidatedStep step,
+      Step transactionStep,
       Command command,
       QueryKeys parameterKeys,
       Fetch fetch)
       throws SQLException {
     this.connection = connection;
     this.step = step;
+    this.transactionStep = transactionStep;
     this.command = command;
     this.parameterKeys = parameterKeys;
     keys = parameterKeys;
@@ -98,6 +98,7 @@ final class QueryRun {
         parameterKeys.needsRows()
             && !isEmbedded
             && fetch != Fetch.BUFFER
+            && !statement.getRequest().fetchesAllRows()
             && statement
                 .getRequest()
                 .options()
@@ -112,6 +113,10 @@ final class QueryRun {
     return step;
   }
 
+  Step getTransactionStep() {
+    return transactionStep;
+  }
+
   RecordedRead getRead() {
     return step.getRead();
   }
@@ -121,7 +126,9 @@ final class QueryRun {
   }
 
   void executeQuery() throws SQLException {
-    exposeRowKeys();
+    if (readsRowKeys && !isEmbedded) {
+      statement.makeScrollable();
+    }
     runStep();
   }
 
@@ -137,7 +144,7 @@ final class QueryRun {
       executeQuery();
       return false;
     }
-    statement.exposeRowKeys(null, 0, /* scrolls= */ true);
+    statement.makeScrollable();
     executeQuery();
     try {
       return tryDetachResult(usage);
@@ -167,99 +174,27 @@ final class QueryRun {
     return true;
   }
 
-  private void exposeRowKeys() {
-    if (readsRowKeys) {
-      ReadPlan plan = step.getPlan();
-      statement.exposeRowKeys(plan.findSqlWithRowKeys(), plan.getHiddenColumnCount(), !isEmbedded);
-    }
-  }
-
   private void runStep() throws SQLException {
     LocalCodeCheck.prepareQuery(connection, step);
     statement.setRunListener(this::computeKeys);
-    if (connection.isAutoCommit()) {
+    getRead().setValidatedByQuery(true);
+    if (connection.isAutoCommit() && TransactionContext.getCurrent() == null) {
       connection.getHolder().prepareSnapshot();
       step.beginRun();
       statement.runStatement();
     } else {
       planMarker = LocalCodeCheck.markQuery(connection, step);
       try {
-        connection.runStep(step);
+        connection.runStep(transactionStep);
+      } catch (SQLException | RuntimeException failure) {
+        getRead().setValidatedByQuery(false); // The error may depend on the rows.
+        throw failure;
       } finally {
         if (planMarker != null) {
           LocalCodeCheck.discardMarker(connection);
         }
       }
     }
-  }
-
-  /** Returns whether another run of this query could use {@link #executeForCopy}. */
-  boolean isCopyableRange() throws SQLException {
-    return readsRowKeys
-        && !isEmbedded
-        && !hasRunUnknownCode
-        && keys.coverage() != QueryKeys.Coverage.ALL_WRITERS
-        && !statement.getRequest().options().limitsRows()
-        && canCopyRows();
-  }
-
-  /** Like {@link #executeQuery}, with spare rows. Returns null if it cannot identify the rows. */
-  @Nullable RangeCopy executeForCopy() throws SQLException {
-    exposeRowKeys();
-    DirectStep.Request original = statement.getRequest();
-    String sql = original.sql();
-    RowLimit limit =
-        RowLimit.parseLimit(sql, connection.getParticipant().sessions().getDialect().getSyntax());
-    if (limit == null || !readsRowKeys) {
-      return null;
-    }
-    long maxRowCount = Integer.MAX_VALUE;
-    if (limit.parameterIndex() > 0) {
-      if (!(command.parameters().getArgument(limit.parameterIndex()).value()
-          instanceof Long count)) {
-        return null;
-      }
-      maxRowCount = Math.min(count, Integer.MAX_VALUE - 1);
-      long extendedCount = addSpareRows(maxRowCount);
-      List<@Nullable Argument> arguments = new ArrayList<>(command.parameters().arguments());
-      arguments.set(
-          limit.parameterIndex() - 1,
-          new Argument(extendedCount, (target, index) -> target.setLong(index, extendedCount)));
-      statement.setQuery(sql, List.of(new Parameters(arguments)));
-    } else if (!limit.equals(RowLimit.NONE)) {
-      maxRowCount = Long.parseLong(sql.substring(limit.startOffset(), limit.endOffset()));
-      statement.setQuery(
-          sql.substring(0, limit.startOffset())
-              + addSpareRows(maxRowCount)
-              + sql.substring(limit.endOffset()),
-          original.parameterSets());
-    }
-    try {
-      runStep();
-    } finally {
-      statement.setQuery(sql, original.parameterSets()); // A replay returns no spare rows.
-    }
-    ResultSet rows = statement.getResults().findDelegate();
-    if (rows == null || hasRunUnknownCode || !canCopyRows()) {
-      return null;
-    }
-    RowKeys rowKeys =
-        QueryKeys.computeByRow(step.getPlan(), command.parameters(), this::prepareKeyQuery, rows);
-    if (rowKeys == null) {
-      return null;
-    }
-    rows.beforeFirst();
-    return new RangeCopy(
-        this,
-        copyRows(),
-        rowKeys,
-        (int) maxRowCount,
-        rowKeys.rows().size() >= addSpareRows(maxRowCount));
-  }
-
-  /** Spare rows fill a page, and let a later run find a row that inserts have shifted. */
-  private static long addSpareRows(long rowCount) {
-    return rowCount + rowCount / 4 + MIN_SPARE_ROW_COUNT;
   }
 
   /** Follows each execution, including those of a replay. */
@@ -279,24 +214,19 @@ final class QueryRun {
                 ? statement.readSecondRun(this::computeRowKeys)
                 : computeRowKeys(null);
       }
-    } else if (parameterKeys.needsRows() && rows != null) {
-      keys = parameterKeys.coverColumns(step.getPlan(), rows.getMetaData());
-    } else if (parameterKeys.coverage() == QueryKeys.Coverage.ALL_WRITERS
-        && step.getPlan().usesStoredCode()) {
-      Set<ReadKey> extended = new HashSet<>(parameterKeys.keys());
-      // An open stream permits no query of the definitions.
-      extended.addAll(
+    }
+    if (step.getPlan().usesStoredCode()) {
+      // An open stream permits no other query on its connection.
+      CatalogReader reader =
           statement.isStreaming()
-              ? Set.of(ReadKey.EVERY_WRITER)
-              : step.getPlan().computeRedefinitionKeys(connection.getHolder()).getKeys());
-      keys = new QueryKeys(extended, parameterKeys.coverage(), false);
+              ? connection.getParticipant().outsideReader()
+              : connection.getHolder();
+      keys = keys.withKeys(step.getPlan().readRedefinitionKeys(reader).getKeys());
     }
     hasRunUnknownCode = LocalCodeCheck.hasRunUnknownCode(connection, step, planMarker);
     planMarker = null;
     if (hasRunUnknownCode) {
-      Set<ReadKey> extended = new HashSet<>(keys.keys());
-      extended.add(ReadKey.EVERY_WRITER);
-      keys = new QueryKeys(extended, keys.coverage(), false);
+      keys = keys.withKeys(Set.of(ReadKey.EVERY_WRITER));
     }
     if (isAccepted) {
       statement.getResults().setNewRowCheck(this::validateReplayedRows);
@@ -320,7 +250,13 @@ final class QueryRun {
 
   /** Precedes the first row in which a replayed result may differ from the validated one. */
   private void validateReplayedRows() throws SQLException {
-    QueryWait wait = new QueryWait(connection.getParticipant(), connection.getHolder(), 0, false);
+    QueryWait wait =
+        new QueryWait(
+            connection.getParticipant(),
+            connection.getHolder(),
+            connection.getTransaction(),
+            0,
+            false);
     try {
       ReadStatus status = wait.awaitWithConnection(getRead(), keys.keys(), /* holdsLocks= */ true);
       if (status != ReadStatus.VALID) {
@@ -343,17 +279,18 @@ final class QueryRun {
    */
   void acceptResult(boolean hasUnvalidatedKeys) throws SQLException {
     isAccepted = true;
+    getRead().setValidatedByQuery(false);
     if (!hasUnvalidatedKeys) {
-      isDecided = keys.coverage() == QueryKeys.Coverage.ALL_WRITERS;
+      isDecided = !keys.omitsDebits();
       getRead().recordDecidedKeys(keys.keys(), isDecided);
-    }
-    if (keys.coverage() == QueryKeys.Coverage.PARTIAL) {
-      step.getPlan().logProvisionalOnce();
     }
   }
 
   /** Closes the result, and rolls back the transaction, if any. */
   void abortQuery(Exception failure) {
+    if (!isAccepted) {
+      getRead().discardKeys();
+    }
     try {
       statement.closeCursor();
     } catch (SQLException closeFailure) {
@@ -362,6 +299,22 @@ final class QueryRun {
     if (!connection.isAutoCommit()) {
       connection.getTransaction().abort(failure);
     }
+  }
+
+  /** Returns whether the result will not need the database transaction that it is read in. */
+  boolean fetchesAllRows() throws SQLException {
+    DirectStep.Request request = statement.getRequest();
+    return !statement.mayHaveFurtherResults()
+        && (request.fetchesAllRows()
+            || !request
+                .options()
+                .hasFetchSize(connection.getHolder().getSession().getConnectionForSettings()));
+  }
+
+  /** Returns whether the latest run may have read tables that its plan does not know. */
+  boolean hasChangedDefinition() {
+    return keys.keys().contains(ReadKey.EVERY_WRITER)
+        && !parameterKeys.keys().contains(ReadKey.EVERY_WRITER);
   }
 
   /** Returns whether the application depends on the session for more than this result. */

@@ -9,7 +9,6 @@ import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.ReplayLog;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -45,8 +44,7 @@ final class RecordedResultSet extends JdbcProxy {
   private @Nullable UnreadRows unreadRows;
   private @Nullable UnreadRows expectedRows;
   private @Nullable SqlAction newRowCheck;
-  private int hiddenColumnCount;
-  private @Nullable VisibleColumns visibleColumns;
+
   private @Nullable Integer requestedType;
   private @Nullable ResultUsage usage;
 
@@ -65,9 +63,8 @@ final class RecordedResultSet extends JdbcProxy {
     this.usage = usage;
   }
 
-  /** Hides the last {@code hiddenColumnCount} columns, and reports {@code requestedType}. */
-  void setAppearance(int hiddenColumnCount, int requestedType) {
-    this.hiddenColumnCount = hiddenColumnCount;
+  /** Makes the result report {@code requestedType}, whatever type the driver was given. */
+  void setRequestedType(int requestedType) {
     this.requestedType = requestedType;
   }
 
@@ -132,7 +129,7 @@ final class RecordedResultSet extends JdbcProxy {
   void attachDelegate(@Nullable ResultSet rows) {
     delegate = rows;
     hasRows = rows != null;
-    visibleColumns = null;
+
     newRowCheck = null;
     isOnRow = false;
     expectedRows = null;
@@ -254,22 +251,12 @@ final class RecordedResultSet extends JdbcProxy {
         }
         yield null;
       }
-      case "getMetaData" -> {
-        VisibleColumns columns = findVisibleColumns();
-        yield columns == null
-            ? forwardCall(method, arguments)
-            : columns.createProxy(ResultSetMetaData.class);
-      }
       case "getType" -> {
         Object type = forwardCall(method, arguments);
         yield requestedType == null ? type : requestedType;
       }
-      case "getWarnings", "findColumn" -> forwardCall(method, arguments);
+      case "getMetaData", "getWarnings", "findColumn" -> forwardCall(method, arguments);
       default -> {
-        VisibleColumns columns = findVisibleColumns();
-        if (columns != null && method.getName().startsWith("get")) {
-          columns.checkColumnIndex(arguments);
-        }
         Object result = forwardCall(method, arguments);
         observeCall(method, result);
         if (newRowCheck != null && expectedRows == null) {
@@ -281,13 +268,6 @@ final class RecordedResultSet extends JdbcProxy {
         yield result;
       }
     };
-  }
-
-  private @Nullable VisibleColumns findVisibleColumns() throws SQLException {
-    if (visibleColumns == null && hiddenColumnCount > 0 && delegate != null) {
-      visibleColumns = new VisibleColumns(delegate.getMetaData(), hiddenColumnCount);
-    }
-    return visibleColumns;
   }
 
   private void recordCall(Method method, Arguments arguments, @Nullable Object result) {

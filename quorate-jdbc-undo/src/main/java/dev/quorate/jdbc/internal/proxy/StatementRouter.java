@@ -427,7 +427,7 @@ record StatementRouter(
     connection.runStep(addCallCheck(step, usedNames));
   }
 
-  private Step addCallCheck(Step step, List<UsedNames> usedNames) {
+  Step addCallCheck(Step step, List<UsedNames> usedNames) {
     return usedNames.isEmpty()
         ? step
         : new CallCheckingStep(

@@ -61,6 +61,9 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
     if (statement.mayHaveFurtherResults()) {
       read.expectFurtherResults();
     }
+    if (plan.accessesTablesDuringFetch() && (!plan.isEmpty() || plan.hasUncapturedWrites())) {
+      statement.fetchAllRows(); // The validation follows the execution, and not each fetch.
+    }
     if (plan.hasUncapturedWrites()) {
       tracker.requestScopeReads();
     }

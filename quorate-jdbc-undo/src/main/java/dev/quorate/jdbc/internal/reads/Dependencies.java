@@ -26,6 +26,7 @@ final class Dependencies {
   private SessionEffects sessionEffects = SessionEffects.NONE;
   private boolean hasWritingCall;
   private @Nullable String counterRefusal;
+  private boolean hasVolatileCall;
   private boolean hasIndirectRead;
   private boolean hasIndirectWrite;
   private @Nullable RoutineVersions routineVersions;
@@ -68,6 +69,15 @@ final class Dependencies {
   /** Returns whether a routine may write a table, even an excluded one. */
   boolean hasIndirectWrite() {
     return hasIndirectWrite;
+  }
+
+  void recordVolatileCall() {
+    hasVolatileCall = true;
+  }
+
+  /** Returns whether a routine may use tables outside the statement's snapshot. */
+  boolean hasVolatileAccess() {
+    return unknownCause != null || hasIndirectWrite || (hasVolatileCall && hasIndirectRead);
   }
 
   void recordIndirectWrite() {

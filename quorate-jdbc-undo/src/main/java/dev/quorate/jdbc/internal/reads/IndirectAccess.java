@@ -116,6 +116,9 @@ final class IndirectAccess {
       }
     }
     for (StoredCode.Function routine : routines) {
+      if (routine.isVolatile()) {
+        reads.recordVolatileCall();
+      }
       if (collectsWrites
           && routine.mayWrite()
           && !resolver.schema().isSafeFunction(routine.name())) {

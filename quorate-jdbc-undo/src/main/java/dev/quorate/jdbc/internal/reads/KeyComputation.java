@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.reads;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.AdditionMarks;
 import dev.quorate.jdbc.internal.catalog.MarkFormat;
 import dev.quorate.jdbc.internal.catalog.MarkedIndex;
 import dev.quorate.jdbc.internal.catalog.Table;
@@ -59,14 +60,26 @@ final class KeyComputation {
     dependencies.getLegacyDebitKeys().forEach(keys::addKey);
   }
 
-  /** Makes the key of a row ignore the debits that also add to another column. */
+  /** Makes the keys ignore the debits that also add to another column. */
   void omitAdditions() {
     omitsAdditions = true;
   }
 
   void addRead(TableRead read) throws SQLException {
     if (!tryAddLookups(read)) {
-      keys.addTable(read.table());
+      addTable(read.table());
+    }
+  }
+
+  void addTable(Table table) {
+    keys.addTable(table);
+    addAdditionKey(table, table.getMarkFormat().getTableKey());
+  }
+
+  /** Adds the counterpart of {@code key} for the debits that also add to another column. */
+  private void addAdditionKey(Table table, ReadKey key) {
+    if (!omitsAdditions && !table.getPolicy().debitedColumns().isEmpty()) {
+      keys.addKey(AdditionMarks.convertKey(key));
     }
   }
 
@@ -78,22 +91,6 @@ final class KeyComputation {
       }
     }
     return false;
-  }
-
-  /** Converts the {@code values} that a row has in {@code index}; null if that is not possible. */
-  @Nullable List<Object> computeKeyValues(Table table, MarkedIndex index, List<Object> values)
-      throws SQLException {
-    List<Object> keyValues = new ArrayList<>(values.size());
-    for (int position = 0; position < values.size(); position++) {
-      Comparison comparison =
-          requireNonNull(table.findComparison(index.getColumns().getIndex(position)));
-      Object keyValue = computeKeyValue(comparison, values.get(position));
-      if (keyValue == null) {
-        return null;
-      }
-      keyValues.add(keyValue);
-    }
-    return keyValues;
   }
 
   /**
@@ -176,6 +173,8 @@ final class KeyComputation {
     keys.addKey(index.createReadKey(tuple));
     if (usesMarks) {
       keys.addKey(table.getMarkFormat().getIncompleteTableKey());
+      addAdditionKey(table, index.createReadKey(tuple));
+      addAdditionKey(table, table.getMarkFormat().getIncompleteTableKey());
     }
     keys.addFormerDebits(table);
     if (!table.getPolicy().debitedColumns().isEmpty()) {

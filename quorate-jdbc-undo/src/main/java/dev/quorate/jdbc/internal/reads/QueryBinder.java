@@ -3,7 +3,6 @@ package dev.quorate.jdbc.internal.reads;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.reads.Scope.BoundColumn;
-import dev.quorate.jdbc.internal.reads.ValueSource.ResultColumn;
 import dev.quorate.jdbc.internal.sql.Condition;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.Operand.ColumnReference;
@@ -37,7 +36,6 @@ final class QueryBinder {
   private final List<SourceRead> reads = new ArrayList<>();
   private @Nullable ResultBinder resultBinder;
   private boolean hasMissingTable;
-  private boolean isAggregatedBySubquery;
 
   /**
    * Binds {@code structure}.
@@ -77,17 +75,10 @@ final class QueryBinder {
     return flow.findConstants(new BoundColumn(source.scope, source.sourceIndex, columnIndex));
   }
 
-  /** Returns whether a subquery of the select list may aggregate the query's rows. */
-  boolean isAggregatedBySubquery() {
-    return isAggregatedBySubquery;
-  }
-
-  /** Returns where the result has a column of {@code source}, or null. */
-  @Nullable ResultColumn findResultColumn(SourceRead source, int columnIndex) {
-    return resultBinder == null
-        ? null
-        : resultBinder.findResultColumn(
-            new BoundColumn(source.scope, source.sourceIndex, columnIndex));
+  /** Returns whether the select list has the plain value of a column of {@code source}. */
+  boolean isReturned(SourceRead source, int columnIndex) {
+    return resultBinder != null
+        && resultBinder.isSelected(new BoundColumn(source.scope, source.sourceIndex, columnIndex));
   }
 
   private void bindBlock(
@@ -107,8 +98,7 @@ final class QueryBinder {
       }
     }
     if (isOutermost && returnsRows) {
-      isAggregatedBySubquery = hasNestedAggregate(block, scope);
-      resultBinder = new ResultBinder(scope, joins, flow, isAggregatedBySubquery);
+      resultBinder = new ResultBinder(scope, joins, flow, hasNestedAggregate(block, scope));
     }
     for (int index = 0; index < tables.size(); index++) {
       Table table = tables.get(index);

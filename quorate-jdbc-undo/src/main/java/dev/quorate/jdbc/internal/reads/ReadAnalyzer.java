@@ -46,11 +46,7 @@ public final class ReadAnalyzer {
         new StatementAnalysis(new NameResolver(dialect, schema, sessions, namespace), sql, false);
     ReadPlan plan =
         new ReadPlan(
-            analysis.findReads(),
-            catalog,
-            schema.getAgreement(),
-            remedy -> logRemedy(sql, remedy),
-            () -> logProvisionalQuery(sql));
+            analysis.findReads(), catalog, schema.getAgreement(), remedy -> logRemedy(sql, remedy));
     if (analysis.isCacheable()) {
       entries.putValue(sql, new Entry(schema, namespace, plan));
     }
@@ -65,8 +61,7 @@ public final class ReadAnalyzer {
         new StatementAnalysis(resolver, sql, true).findReads(),
         catalog,
         resolver.schema().getAgreement(),
-        remedy -> logRemedy(sql, remedy),
-        () -> {});
+        remedy -> logRemedy(sql, remedy));
   }
 
   /**
@@ -79,15 +74,6 @@ public final class ReadAnalyzer {
     }
     return new CommitAnalysis(new NameResolver(dialect, catalog.getSchema(), sessions, namespace))
         .findCause(new SqlBody(sql, List.of()), "the statement");
-  }
-
-  private void logProvisionalQuery(String sql) {
-    String text = StatementParser.removeLiterals(sql, dialect.getSyntax());
-    if (loggedStatements.putValue("provisional " + text, true)) {
-      LOGGER.info(
-          "A query can reflect writes that are undone later, because it uses rows that it neither seeks by an indexed equality nor returns with their key. Add the comment /* quorate:snapshot */ to wait for all writers of its tables, or /* quorate:provisional */ to accept that. The query is: {}",
-          text);
-    }
   }
 
   private void logRemedy(String sql, String remedy) {

@@ -43,7 +43,7 @@ public final class ReadPlan {
       boolean readsOnlyLockedRows,
       Set<TableName> assignedCounterTables,
       Set<TableName> capturedTables,
-      RowKeyPlan rowKeyPlan,
+      ColumnUsage columnUsage,
       @Nullable ValidationLevel validationLevel) {}
 
   private final Reads reads;
@@ -51,20 +51,14 @@ public final class ReadPlan {
   private final Agreement agreement;
   private final Consumer<String> remedyLogger;
   private final AtomicBoolean isRemedyLogged = new AtomicBoolean();
-  private final Runnable provisionalLogger;
-  private final AtomicBoolean isProvisionalLogged = new AtomicBoolean();
+
   private final List<ResultColumn> resultColumns;
   private final List<TableName> readTables;
   private final ResultUsage resultUsage = new ResultUsage();
 
-  ReadPlan(
-      Reads reads,
-      Catalog catalog,
-      Agreement agreement,
-      Consumer<String> remedyLogger,
-      Runnable provisionalLogger) {
+  ReadPlan(Reads reads, Catalog catalog, Agreement agreement, Consumer<String> remedyLogger) {
     this.agreement = agreement;
-    this.provisionalLogger = provisionalLogger;
+
     this.catalog = catalog;
     this.reads = reads;
     this.remedyLogger = remedyLogger;
@@ -186,13 +180,23 @@ public final class ReadPlan {
 
   /** Returns the key of every writer if DDL may have replaced a view or a routine of the plan. */
   public ReadKeys computeRedefinitionKeys(SessionSupplier sessions) throws SQLException {
-    CatalogReader.CatalogQuery<Boolean> query = reads.others::verifyDefinitions;
+    return readRedefinitionKeys(
+        new CatalogReader() {
+          @Override
+          public <T> T readCatalog(CatalogQuery<T> query) throws SQLException {
+            CatalogReader outsideReader = sessions.findOutsideReader();
+            return outsideReader == null
+                ? query.runQuery(sessions.getSession().getConnection())
+                : outsideReader.readCatalog(query);
+          }
+        });
+  }
+
+  /** Like {@link #computeRedefinitionKeys}, on the connection of {@code reader}. */
+  public ReadKeys readRedefinitionKeys(CatalogReader reader) throws SQLException {
     ReadKeys keys = new ReadKeys();
     try {
-      CatalogReader outsideReader = sessions.findOutsideReader();
-      if (outsideReader == null
-          ? query.runQuery(sessions.getSession().getConnection())
-          : outsideReader.readCatalog(query)) {
+      if (reader.readCatalog(reads.others::verifyDefinitions)) {
         return keys;
       }
       catalog.invalidateSchema();
@@ -214,6 +218,11 @@ public final class ReadPlan {
     return reads.others.hasIndirectWrite();
   }
 
+  /** Returns whether a later fetch of its result could write, or read a later snapshot. */
+  public boolean accessesTablesDuringFetch() {
+    return reads.others.hasVolatileAccess();
+  }
+
   public boolean readsThroughStoredCode() {
     return reads.others.hasIndirectRead();
   }
@@ -232,22 +241,18 @@ public final class ReadPlan {
         .flatMap(lookup -> lookup.values().stream());
   }
 
-  /** Returns the level of a local execution on the calling thread. */
+  /** Returns whether its result replaces all that {@code earlier} can have read of the same row. */
+  public boolean returnsColumnsOf(ReadPlan earlier) {
+    return reads.columnUsage.returnsColumnsOf(earlier.reads.columnUsage);
+  }
+
+  public boolean returnsAllColumns() {
+    return reads.columnUsage.returnsAllColumns();
+  }
+
+  /** Returns the level of an execution on the calling thread. */
   public ValidationLevel getValidationLevel() {
     return reads.validationLevel == null ? ValidationLevel.getCurrent() : reads.validationLevel;
-  }
-
-  /** Returns the query with {@link #getHiddenColumnCount} appended key columns, if it needs any. */
-  public @Nullable String findSqlWithRowKeys() {
-    return reads.rowKeyPlan.extendedSql();
-  }
-
-  public int getHiddenColumnCount() {
-    return reads.rowKeyPlan.hiddenColumnCount();
-  }
-
-  RowKeyPlan getRowKeyPlan() {
-    return reads.rowKeyPlan;
   }
 
   List<ResultColumn> getResultColumns() {
@@ -262,12 +267,9 @@ public final class ReadPlan {
     return reads.others.getUnknownCause() != null;
   }
 
-  /** Logs the query, without its literals, when it first returns a result without row keys. */
-  public void logProvisionalOnce() {
-    if ((!readTables.isEmpty() || hasUnknownReads())
-        && isProvisionalLogged.compareAndSet(false, true)) {
-      provisionalLogger.run();
-    }
+  /** Refuses a read of a table whose undecided writers belong to another resource. */
+  public void checkResource() throws SQLException {
+    reads.others.checkResource();
   }
 
   /** Starts an execution, without computing anything. */
@@ -278,9 +280,10 @@ public final class ReadPlan {
 
   /** Returns the keys of every writer and every debit of the tables that it reads. */
   public ReadKeys computeTableKeys() {
-    ReadKeys keys = new ReadKeys();
+    KeyComputation computation = new KeyComputation(null, Parameters.NONE, null);
     Stream.concat(Stream.ofNullable(reads.target), reads.others.getReads().stream())
-        .forEach(read -> keys.addTable(read.table()));
+        .forEach(read -> computation.addTable(read.table()));
+    ReadKeys keys = computation.getKeys();
     if (reads.others.getUnknownCause() != null) {
       keys.addKey(ReadKey.EVERY_WRITER);
     }
@@ -356,11 +359,6 @@ public final class ReadPlan {
       keys.getDebitKeys().remove(table);
     }
     return keys;
-  }
-
-  /** Returns whether the statement may use a reservable column of {@code table}. */
-  boolean usesCounter(Table table) {
-    return reads.others.getCounterTables().contains(table.getName());
   }
 
   /** Like {@link #includeUsedDebits}, for the credits among those reservations (C4). */

@@ -90,8 +90,8 @@ final class ResultBinder {
     return findSingleValue(column);
   }
 
-  @Nullable ResultColumn findResultColumn(BoundColumn column) {
-    return selected.get(column);
+  boolean isSelected(BoundColumn column) {
+    return selected.containsKey(column);
   }
 
   private @Nullable ValueSource findSingleValue(BoundColumn column) {

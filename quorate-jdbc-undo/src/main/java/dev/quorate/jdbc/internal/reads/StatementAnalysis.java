@@ -36,6 +36,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +57,12 @@ final class StatementAnalysis {
 
   private final Set<TableName> assignedCounterTables = new HashSet<>();
   private final Set<TableName> capturedTables = new HashSet<>();
+  private final ColumnUsage columnUsage = new ColumnUsage();
   private @Nullable TableRead target;
   private long skippableRowCount;
   private boolean readsOnlyLockedRows;
   private boolean isCacheable = true;
-  private RowKeyPlan rowKeyPlan = RowKeyPlan.NONE;
+
   private @Nullable ValidationLevel validationLevel;
 
   StatementAnalysis(NameResolver resolver, String sql, boolean isUncaptured) {
@@ -108,7 +110,7 @@ final class StatementAnalysis {
             true,
             assignedCounterTables,
             capturedTables,
-            RowKeyPlan.NONE,
+            columnUsage,
             null);
       }
       validationLevel = ValidationLevel.parseComment(sql, syntax);
@@ -125,7 +127,7 @@ final class StatementAnalysis {
         readsOnlyLockedRows,
         assignedCounterTables,
         capturedTables,
-        rowKeyPlan,
+        columnUsage,
         validationLevel);
   }
 
@@ -190,11 +192,47 @@ final class StatementAnalysis {
     }
     addSourceReads(binder.getReads(), lockedSources, statement);
     findCounterReads(binder.getReads(), lockedSources, statement);
-    if (statement instanceof Direct direct
-        && direct.kind() == Direct.Kind.READ
-        && !direct.construct().equals("CALL")) {
-      rowKeyPlan = RowKeyPlan.planRowKeys(sql, resolver.dialect(), binder, others.getReads());
+    if (statement instanceof Direct || statement instanceof LockingRead) {
+      findColumnUsage(binder);
     }
+  }
+
+  private void findColumnUsage(QueryBinder binder) throws SQLException {
+    ColumnUses uses = findColumnUses(sql);
+    for (SourceRead source : binder.getReads()) {
+      Table table = source.read().table();
+      boolean usesWholeRow = usesWholeRow(uses, source, binder.getReads());
+      columnUsage.addTable(table);
+      for (int index = 0; index < table.getColumnCount(); index++) {
+        Column column = table.getColumn(index);
+        if ((usesWholeRow && !column.hasTrait(Column.Trait.HIDDEN))
+            || uses.containsName(column.name())) {
+          columnUsage.addUsedColumn(table, index);
+        }
+        if (binder.isReturned(source, index)) {
+          columnUsage.addReturnedColumn(table, index);
+        } else if (!column.hasTrait(Column.Trait.HIDDEN)
+            && !table.getKey().getNames().contains(column.name())) {
+          columnUsage.recordOmittedColumn();
+        }
+      }
+    }
+    for (TableRead read : others.getReads()) {
+      if (others.hasIndirectRead()
+          || binder.getReads().stream().noneMatch(source -> source.read().equals(read))) {
+        IntStream.range(0, read.table().getColumnCount())
+            .forEach(index -> columnUsage.addUsedColumn(read.table(), index));
+      }
+    }
+  }
+
+  private static boolean usesWholeRow(ColumnUses uses, SourceRead source, List<SourceRead> sources)
+      throws SQLException {
+    String label = getLabel(source);
+    return uses.hasWildcard()
+        || uses.hasComputedField(label, name -> source.read().table().findColumn(name) >= 0)
+        || uses.countBareLabels(label)
+            > sources.stream().filter(other -> getLabel(other).equalsIgnoreCase(label)).count();
   }
 
   private void addSourceReads(
@@ -264,14 +302,7 @@ final class StatementAnalysis {
         }
       }
       ColumnUses uses = findColumnUses(sql);
-      String label = getLabel(source);
-      boolean usesWholeRow =
-          uses.hasWildcard()
-              || uses.hasComputedField(label, name -> table.findColumn(name) >= 0)
-              || uses.countBareLabels(label)
-                  > sources.stream()
-                      .filter(other -> getLabel(other).equalsIgnoreCase(label))
-                      .count();
+      boolean usesWholeRow = usesWholeRow(uses, source, sources);
       if ((usesWholeRow && !isAddition)
           || counters.stream()
               .anyMatch(index -> uses.containsName(table.getColumn(index).name()))) {

@@ -68,7 +68,7 @@ final class OutputParser {
         !mayAggregate(list)
             && !(isDistinct && hasOffset)
             && !list.containsMatch(
-                index -> list.isKeyword(index, "SQL_CALC_FOUND_ROWS", "DISTINCTROW"))
+                index -> list.isKeyword(index, "SQL_CALC_FOUND_ROWS", "DISTINCTROW", "UNIQUE"))
             && tail.findKeyword(0, "GROUP", "HAVING") == tail.size();
     return new Output(
         items, returnsEveryRow, orderItems, limitIndex < tail.size(), hasOffset, aliases);

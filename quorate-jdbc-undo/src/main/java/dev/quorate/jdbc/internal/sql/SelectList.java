@@ -23,7 +23,7 @@ public final class SelectList {
     boolean isPlain =
         tokens.isKeyword(0, "SELECT")
             && tokens.findSetOperator(0) == tokens.size()
-            && tokens.findKeyword(0, "DISTINCT", "DISTINCTROW") >= endIndex;
+            && tokens.findKeyword(0, "DISTINCT", "DISTINCTROW", "UNIQUE") >= endIndex;
     items =
         isPlain
             ? tokens.slice(1, Math.min(endIndex, tokens.findKeyword(0, "INTO"))).splitList()

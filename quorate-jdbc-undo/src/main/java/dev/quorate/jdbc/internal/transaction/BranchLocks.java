@@ -76,6 +76,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final LockSet privateLocks = new LockSet();
 
   private boolean mayBeCovered;
+  private boolean isReplayable;
   private @Nullable Runnable waitListener;
 
   /**
@@ -181,9 +182,9 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     earlyMarks.recordReads(reads);
     AcquireResult result;
     try {
-      result =
-          sender.apply(
-              GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion)));
+      LockRequest request =
+          GlobalLocks.createRequest(missing, reads, OptionalLong.of(declarationsVersion));
+      result = sender.apply(isReplayable ? request.toReplayable() : request);
     } catch (QuorateException refusal) {
       if (refusal.getCode() == ErrorCode.DEADLOCK_VICTIM) {
         earlyMarks.recordDeadlock();
@@ -226,6 +227,11 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   @Override
+  public int getFormatVersion() {
+    return resource.getFormatVersion();
+  }
+
+  @Override
   public BranchEscrow getEscrow() {
     return escrow;
   }
@@ -236,8 +242,18 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   /** Precedes the requests of {@code step}. */
-  void beginStep(Step step) {
+  void beginStep(Step step, boolean isReplayable) {
+    this.isReplayable = isReplayable;
     earlyMarks.beginStep(step);
+  }
+
+  /** Precedes a request of a query of this branch. */
+  void recordReads(List<ReadSet> reads) {
+    earlyMarks.recordReads(reads);
+  }
+
+  void recordDeadlock() {
+    earlyMarks.recordDeadlock();
   }
 
   /** Returns whether the current step's request for {@code locks} also carries the marks. */

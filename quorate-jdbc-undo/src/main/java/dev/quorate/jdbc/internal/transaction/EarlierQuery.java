@@ -139,6 +139,21 @@ final class EarlierQuery {
     return readsAnyTable(other.tables);
   }
 
+  /** Returns whether it replaces what {@code earlier} has read of a row that both name. */
+  boolean supersedesQuery(EarlierQuery earlier) {
+    return execution != null
+        && (earlier.isSupersededBy(execution.plan)
+            || (earlier.execution != null
+                && earlier.execution.command.sql().equals(execution.command.sql())));
+  }
+
+  /** A merged query may have used any column. */
+  boolean isSupersededBy(ReadPlan laterPlan) {
+    return execution == null
+        ? laterPlan.returnsAllColumns()
+        : laterPlan.returnsColumnsOf(execution.plan);
+  }
+
   boolean readsAnyTable(Collection<TableName> names) {
     return !Collections.disjoint(tables, names);
   }

@@ -18,7 +18,7 @@ public final class HotRows {
 
   private final List<String> tablesWithCombinableTriggers;
   private final FinalFailures finalFailures = new FinalFailures();
-  private final CreditPauseBudget pauseBudget = new CreditPauseBudget();
+
   private final FailedDebitQueues failedDebitQueues = new FailedDebitQueues();
   private final Map<Target, Integer> debitCounts = new HashMap<>();
   private final Map<Target, HotRow> contendedRows = new HashMap<>();
@@ -120,9 +120,5 @@ public final class HotRows {
 
   FailedDebitQueues getFailedDebitQueues() {
     return failedDebitQueues;
-  }
-
-  CreditPauseBudget getPauseBudget() {
-    return pauseBudget;
   }
 }

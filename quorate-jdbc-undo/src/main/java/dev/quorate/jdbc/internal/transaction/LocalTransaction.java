@@ -76,6 +76,10 @@ public final class LocalTransaction {
     events.addEvent(row);
   }
 
+  @Nullable BranchLocks findBranch() {
+    return branch;
+  }
+
   public ReplayLog getLog() {
     return log;
   }

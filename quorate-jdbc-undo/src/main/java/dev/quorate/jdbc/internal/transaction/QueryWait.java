@@ -5,8 +5,8 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.core.CoordinatorErrors;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
-import dev.quorate.jdbc.internal.transaction.PoolServers.Routing;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The validations of the runs of one local query, which share one timeout. */
+/** The validations of the runs of one query, which share one timeout. */
 public final class QueryWait {
   /** Bounds a wait with a connection or with database locks, which an undo may need. */
   private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(1);
@@ -27,6 +27,7 @@ public final class QueryWait {
 
   private final Participant participant;
   private final SessionHolder holder;
+  private final @Nullable ContextQueryValidator contextValidator;
   private final Duration timeout;
   private final boolean isQueryTimeout;
   private final boolean isRepeatable;
@@ -40,8 +41,19 @@ public final class QueryWait {
   public QueryWait(
       Participant participant,
       SessionHolder holder,
+      LocalTransaction transaction,
       int queryTimeoutSeconds,
       boolean isRepeatable) {
+    TransactionContext context = TransactionContext.getCurrent();
+    BranchLocks branch = transaction.findBranch();
+    // A transaction without an id holds nothing, and its begin can still share a later request.
+    contextValidator =
+        context == null || !context.hasId()
+            ? null
+            : new ContextQueryValidator(
+                participant,
+                context,
+                branch != null && branch.getContext().hasSameTransaction(context) ? branch : null);
     this.participant = participant;
     this.holder = holder;
     this.isRepeatable = isRepeatable;
@@ -54,6 +66,11 @@ public final class QueryWait {
   /** Validates {@code keys} of the latest run of {@code read} without a wait for their writers. */
   public ReadStatus checkKeys(RecordedRead read, Set<ReadKey> keys) throws SQLException {
     return validateKeys(read, keys, Duration.ZERO);
+  }
+
+  /** Like {@link #checkKeys}, for the open snapshot of the transaction. */
+  public ReadStatus checkSnapshot(ReadPlan plan, Set<ReadKey> keys) throws SQLException {
+    return validateKeys(RecordedRead.createForSnapshot(holder, plan), keys, Duration.ZERO);
   }
 
   /** Waits until the timeout. The caller has released its connection. */
@@ -73,7 +90,10 @@ public final class QueryWait {
         return validateKeys(read, keys, keepsSnapshot ? timeout : MAX_HOLD_TIME);
       }
       return keepsSnapshot ? awaitWithoutPermit(read, keys) : ReadStatus.UNDECIDED;
-    } catch (SQLTransactionRollbackException unanswered) {
+    } catch (SQLTransactionRollbackException failure) {
+      if (contextValidator != null && contextValidator.context().isRollbackOnly()) {
+        throw failure;
+      }
       return ReadStatus.UNDECIDED; // A failover can outlast this wait, but need not fail the query.
     } finally {
       releasePermit(hasPermit);
@@ -93,27 +113,23 @@ public final class QueryWait {
     }
   }
 
-  /** Returns whether {@link #findStaleKeys} applies to the pool and the calling thread. */
-  public boolean canFindStaleKeys() {
-    return participant.queryValidator().getRouting() == Routing.PRIMARY
-        && TransactionContext.listSuspended().isEmpty()
-        && !isExpired();
-  }
-
-  /** Waits for all writers of {@code keys}. Returns null if that is not possible. */
-  public @Nullable Set<ReadKey> findStaleKeys(RecordedRead read, Set<ReadKey> keys) {
+  /** Starts {@code pause} for {@code keys}, if that is possible before the timeout. */
+  public void awaitPause(ReadPause pause, Set<ReadKey> keys) {
     boolean hasConnection = holder.findSession() != null;
     boolean hasPermit = hasConnection && tryAcquirePermit();
-    long startNanos = System.nanoTime();
     try {
-      return new StaleKeyFinder(participant.resource(), read.getSnapshot())
-          .findStaleKeys(
-              keys,
-              () ->
-                  (hasConnection && !hasPermit) ? mayWaitWithoutPermit(startNanos) : !isExpired());
+      // A suspended transaction may hold the keys, and cannot end during the pause.
+      if (hasPermit == hasConnection && !hasIgnoredWriter) {
+        pause.awaitPause(keys, getRemainingNanos());
+      }
     } finally {
       releasePermit(hasPermit);
     }
+  }
+
+  /** Returns the time since the first validation. */
+  public Duration getElapsedTime() {
+    return timeout.minusNanos(getRemainingNanos());
   }
 
   public boolean isExpired() {
@@ -228,11 +244,21 @@ public final class QueryWait {
               ? Duration.ZERO
               : isPolling ? POLL_INTERVAL : Duration.ofNanos(remainingNanos).plusMillis(1);
       status =
-          participant.queryValidator().validateQuery(holder, read, keys, maxWait, isRepeatable);
+          contextValidator == null
+              ? participant
+                  .queryValidator()
+                  .validateQuery(holder, read, keys, maxWait, isRepeatable)
+              : contextValidator.validateQuery(
+                  snapshot,
+                  keys,
+                  maxWait,
+                  !isPolling && !maxWait.isZero() && maxWait.toNanos() >= getRemainingNanos());
       if (isPolling && status == ReadStatus.UNDECIDED) {
         hasIgnoredWriter = true;
         try {
-          status = ReadTracker.checkAsSuspendedTransactions(participant, snapshot, keys);
+          status =
+              ReadTracker.checkAsSuspendedTransactions(
+                  participant, snapshot, keys, /* ignoresCurrent= */ true);
         } catch (QuorateException refusal) {
           throw CoordinatorErrors.translateRefusal(refusal);
         }

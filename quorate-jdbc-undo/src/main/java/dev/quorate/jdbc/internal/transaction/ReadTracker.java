@@ -66,7 +66,9 @@ public final class ReadTracker {
   private final CompletableFuture<Void> transactionEnd = new CompletableFuture<>();
   private final Set<ReadPlan> plans = new CompactSet<>();
   private final Set<ReadKey> overwrittenKeys = new CompactSet<>();
-  private final Set<ReadKey> rereadKeys = new CompactSet<>();
+
+  /** The locking reads of each row. */
+  private final Map<ReadKey, Set<ReadPlan>> lockingPlansByRow = new HashMap<>();
 
   /** The rows that a write or a locking read has used in their latest version. */
   private final Set<ReadKey> lockedKeys = new CompactSet<>();
@@ -107,11 +109,6 @@ public final class ReadTracker {
     this.isResuming = isResuming;
   }
 
-  /** Returns whether a step has run in a global transaction. */
-  public boolean hasContext() {
-    return contextReads != null;
-  }
-
   /** Precedes a query under READ UNCOMMITTED, which no validation covers. */
   public void recordUncommittedRead() throws SQLException {
     checkIsolation(hasWrite || TransactionContext.getCurrent() != null);
@@ -136,9 +133,11 @@ public final class ReadTracker {
   }
 
   /** Notes the rows of a locking read, on which a later write of them is then based. */
-  public void recordLockingRead(Collection<LockKey> writeKeys) {
+  public void recordLockingRead(Collection<LockKey> writeKeys, ReadPlan plan) {
     for (LockKey key : writeKeys) {
-      rereadKeys.add(ReadKey.ofLock(key));
+      lockingPlansByRow
+          .computeIfAbsent(ReadKey.ofLock(key), absent -> new CompactSet<>())
+          .add(plan);
       lockedKeys.add(ReadKey.ofLock(key));
     }
   }
@@ -148,7 +147,7 @@ public final class ReadTracker {
     for (LockKey writeKey : writeKeys) {
       ReadKey key = ReadKey.ofLock(writeKey);
       lockedKeys.add(key);
-      if (isOverwrite && !rereadKeys.contains(key)) {
+      if (isOverwrite && !lockingPlansByRow.containsKey(key)) {
         overwrittenKeys.add(key);
       }
     }
@@ -161,7 +160,11 @@ public final class ReadTracker {
     Set<LockKey> addedRows = threadReadRows.computeIfAbsent(query, absent -> new CompactSet<>());
     List<LockKey> unlockedRows =
         rows.stream()
-            .filter(row -> !rereadKeys.contains(ReadKey.ofLock(row)) && !addedRows.contains(row))
+            .filter(
+                row ->
+                    !addedRows.contains(row)
+                        && lockingPlansByRow.getOrDefault(ReadKey.ofLock(row), Set.of()).stream()
+                            .noneMatch(query::isSupersededBy))
             .toList();
     if (!unlockedRows.isEmpty()) {
       addedRows.addAll(unlockedRows);
@@ -461,15 +464,23 @@ public final class ReadTracker {
         || scopeReads.values().stream().noneMatch(added -> added.read.equals(request.read()))) {
       return null;
     }
-    return checkAsSuspendedTransactions(participant, request.snapshot(), request.keys());
+    return checkAsSuspendedTransactions(
+        participant, request.snapshot(), request.keys(), /* ignoresCurrent= */ false);
   }
 
   /**
    * Validates {@code keys} against all writers but the transactions that the thread has suspended.
    */
   static ReadStatus checkAsSuspendedTransactions(
-      Participant participant, Snapshot snapshot, Collection<ReadKey> keys) {
-    List<TransactionContext> suspended = TransactionContext.listSuspended();
+      Participant participant,
+      Snapshot snapshot,
+      Collection<ReadKey> keys,
+      boolean ignoresCurrent) {
+    List<TransactionContext> suspended = new ArrayList<>(TransactionContext.listSuspended());
+    TransactionContext current = TransactionContext.getCurrent();
+    if (ignoresCurrent && current != null && current.hasId()) {
+      suspended.add(current);
+    }
     // A check ignores only one transaction, but that can be another one for each key.
 
     List<ReadSet> reads =

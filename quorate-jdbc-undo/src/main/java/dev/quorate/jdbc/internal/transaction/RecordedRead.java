@@ -74,6 +74,7 @@ public final class RecordedRead {
 
   private Set<ReadKey> validatedKeys = Set.of();
   private Set<ReadKey> previousValidatedKeys = Set.of();
+  private Set<ReadKey> requestedKeys = Set.of();
   private Set<TableName> unvalidatedDebitTables = Set.of();
   private final long creationNanos = System.nanoTime();
   private Snapshot snapshot = new Snapshot(0, creationNanos);
@@ -85,6 +86,7 @@ public final class RecordedRead {
   private boolean mayLoseValidation;
   private boolean awaitsCredits;
   private boolean isDecided;
+  private boolean isValidatedByQuery;
   private int creditWaitCount;
   private int changeCount;
 
@@ -104,6 +106,14 @@ public final class RecordedRead {
           read.addKeys(keys);
           return query.hasSameResult(holder);
         });
+    return read;
+  }
+
+  /** Returns a read of {@code plan} at the snapshot that the next statement would use. */
+  static RecordedRead createForSnapshot(SessionHolder holder, ReadPlan plan) {
+    RecordedRead read = new RecordedRead();
+    read.beginRun(holder);
+    var unused = read.addStatement(plan, Parameters.NONE);
     return read;
   }
 
@@ -292,6 +302,16 @@ public final class RecordedRead {
     }
   }
 
+  /** Sets whether its query is still validating it, so that no other request includes it. */
+  public synchronized void setValidatedByQuery(boolean isValidatedByQuery) {
+    this.isValidatedByQuery = isValidatedByQuery;
+  }
+
+  /** Returns the keys of the latest {@link #createRequest}. */
+  synchronized List<ReadKey> getRequestedKeys() {
+    return List.copyOf(requestedKeys);
+  }
+
   public synchronized void setRepetition(Repetition repetition) {
     this.repetition = repetition;
   }
@@ -374,7 +394,9 @@ public final class RecordedRead {
       Set<TableName> assignedTables,
       BiPredicate<ReadKey, Snapshot> wasHeld)
       throws SQLException {
-    if (isStale() || (isValid() && Collections.disjoint(assignedTables, unvalidatedDebitTables))) {
+    if (isStale()
+        || isValidatedByQuery
+        || (isValid() && Collections.disjoint(assignedTables, unvalidatedDebitTables))) {
       return null;
     }
     ReadKeys all = computeKeys(sessions);
@@ -390,6 +412,7 @@ public final class RecordedRead {
     unvalidatedDebitTables = new CompactSet<>(all.getDebitKeys().keySet());
     unvalidatedDebitTables.removeAll(assignedTables);
     keys.removeIf(key -> validatedKeys.contains(key) || wasHeld.test(key, snapshot));
+    requestedKeys = keys;
     status = keys.isEmpty() ? ReadStatus.VALID : ReadStatus.UNDECIDED;
     return keys.isEmpty() ? null : new Request(this, snapshot, keys, changeCount);
   }

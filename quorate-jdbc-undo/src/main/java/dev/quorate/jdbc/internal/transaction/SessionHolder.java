@@ -61,6 +61,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private final List<Cursor> cursors = new ArrayList<>(0);
   private final LastGeneratedKey lastKey = new LastGeneratedKey();
   private final ReadScope readScope;
+  private @Nullable SnapshotValidation snapshotValidation;
   private volatile @Nullable Session session;
   private @Nullable Diagnostics lastDiagnostics;
 
@@ -108,6 +109,13 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     isolationLevel = participant.poolDefaults().isolationLevel();
     snapshot = createSnapshot();
     readScope = participant.recentQueries().createConnectionScope();
+  }
+
+  public SnapshotValidation getSnapshotValidation() {
+    if (snapshotValidation == null) {
+      snapshotValidation = new SnapshotValidation(this);
+    }
+    return snapshotValidation;
   }
 
   ReadScope getReadScope() {
@@ -400,6 +408,14 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
         && participant.sessions().getDialect().getSingleWriter().isEmpty();
   }
 
+  /** Returns whether the queries of a transaction on a server certainly share one snapshot. */
+  public boolean hasRepeatableReads() {
+    return isolationLevel == Connection.TRANSACTION_REPEATABLE_READ
+        && !isSessionModified
+        && !participant.hasSqlSetIsolation().get()
+        && hasServer();
+  }
+
   /** Returns null unless {@code sql} runs no stored code, and a guard can verify that. */
   public @Nullable CodeGuard findCodeGuard(String sql, boolean isGlobal) throws SQLException {
     return hasStatementSnapshots() && isolationLevel != Connection.TRANSACTION_READ_UNCOMMITTED
@@ -423,6 +439,11 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
         && (current.getDialect().getSingleWriter().isPresent()
             || (isolationLevel == Connection.TRANSACTION_REPEATABLE_READ
                 && !participant.hasSqlSetIsolation().get()));
+  }
+
+  /** Returns whether the next query reads the same database snapshot as {@code read}. */
+  public boolean isSnapshotOf(RecordedRead read) {
+    return isSnapshotOpen(read.getSnapshot());
   }
 
   /** Returns whether a transaction is open, which may have either level. */

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.client.ReadKey;
 import dev.quorate.client.internal.participant.HeaderVerification;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
@@ -19,6 +20,7 @@ import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.sql.SQLIntegrityConstraintViolationException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ final class StepRunner {
    */
   private static final int MIN_ROW_PERMIT_COUNT = 4;
 
+  private static final int STALE_ATTEMPT_COUNT_BEFORE_PAUSE = 3;
+
   private final Participant participant;
   private final Dialect dialect;
   private final SessionHolder holder;
@@ -49,6 +53,7 @@ final class StepRunner {
   private final GlobalWait wait;
   private final DebitPermit debitPermit;
   private final @Nullable EqualDebitWait equalDebits;
+  private final ReadPause pause;
   private Capture capture;
   private boolean isReplayPending;
 
@@ -65,6 +70,7 @@ final class StepRunner {
   private @Nullable OverlappedRead overlappedRead;
 
   private int failedAttemptCount;
+  private int staleAttemptCount;
   private @Nullable FailedDebitCheck debitCheck;
   private boolean hasRepeatedSkippingRead;
   private boolean hasAwaitedOutage;
@@ -92,8 +98,9 @@ final class StepRunner {
     reads = conditions.getReads();
     branch = conditions.getLocks() instanceof BranchLocks branchLocks ? branchLocks : null;
     if (branch != null) {
-      branch.beginStep(step);
+      branch.beginStep(step, log.isRecording());
     }
+    pause = new ReadPause(participant);
     wait = new GlobalWait(participant, holder, conditions, step.getWaitLimit());
     debitPermit = new DebitPermit(participant.hotRows().getFailedDebitQueues());
     equalDebits =
@@ -118,8 +125,10 @@ final class StepRunner {
 
   /** Returns once the earlier steps have their locks and valid reads. */
   void confirmConditions() throws SQLException {
-    if (!confirmOrWait(conditions.getUnconfirmedLocks(precedesCommit))) {
-      runStep();
+    try (pause) {
+      if (!confirmOrWait(conditions.getUnconfirmedLocks(precedesCommit))) {
+        runStep();
+      }
     }
   }
 
@@ -139,7 +148,7 @@ final class StepRunner {
   }
 
   void runStep() throws SQLException {
-    try {
+    try (pause) {
       repeatAttempts();
     } finally {
       debitPermit.leaveRow();
@@ -717,7 +726,25 @@ final class StepRunner {
     } else if (mayWait()
         || !step.skipRows(conditions.getLocks().findLockedKeys(missing.getWriteKeys()))) {
       recordContention(missing);
-      wait.awaitConditions(missing.withoutMarks());
+      boolean hasStaleRead = dueReads.stream().anyMatch(RecordedRead::isStale);
+      // Otherwise only a pause can have declined the marks, and no request would wait for its end.
+      wait.awaitConditions(missing.isEmpty() && !hasStaleRead ? missing : missing.withoutMarks());
+      pauseWriters(dueReads);
+    }
+  }
+
+  /** Lets the next attempt succeed on a table whose writers would make each one stale. */
+  private void pauseWriters(List<RecordedRead> dueReads) throws SQLException {
+    Set<ReadKey> keys = new HashSet<>();
+    for (RecordedRead read : dueReads) {
+      if (read.isStale()) {
+        keys.addAll(read.getRequestedKeys());
+      }
+    }
+    if (!keys.isEmpty()
+        && ++staleAttemptCount >= STALE_ATTEMPT_COUNT_BEFORE_PAUSE
+        && !pause.isActive()) {
+      wait.runWait(() -> pause.awaitPause(keys, wait.getRemainingNanos()));
     }
   }
 

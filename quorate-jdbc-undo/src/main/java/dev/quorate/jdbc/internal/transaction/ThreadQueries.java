@@ -19,13 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 
 /**
  * One thread's plain queries in one database. They may belong to other requests, so a write
- * validates only the latest read of each row that it overwrites.
+ * validates only the latest read of each column of a row that it overwrites or deletes.
  */
 final class ThreadQueries {
   private static final int MAX_QUERY_COUNT = 32;
+  private static final int MAX_OLDER_QUERIES_PER_ROW = 8;
 
   /** An older query applies only to the rows that it names. */
   private static final Duration MAX_AGE = Duration.ofSeconds(30);
@@ -35,8 +37,8 @@ final class ThreadQueries {
   /** Latest first. */
   private final Deque<EarlierQuery> latestQueries = new ArrayDeque<>();
 
-  /** The latest of the other queries that names each row, unless that is obsolete. */
-  private final Map<LockKey, EarlierQuery> olderQueriesByRow = new HashMap<>();
+  /** The other queries that name each row, unless they are obsolete or superseded. */
+  private final Map<LockKey, List<EarlierQuery>> olderQueriesByRow = new HashMap<>();
 
   private final List<EarlierQuery> mergedQueries = new ArrayList<>(0);
 
@@ -64,30 +66,38 @@ final class ThreadQueries {
       ReadTracker tracker, SessionSupplier sessions, Set<TableName> tables, LockSet locks)
       throws SQLException {
     evictQueries();
-    Set<LockKey> remainingRows = new HashSet<>(locks.getWriteKeys());
+    Set<LockKey> writtenRows = locks.getWriteKeys();
     Map<EarlierQuery, Set<LockKey>> rowsByQuery = new LinkedHashMap<>();
+    Map<LockKey, List<EarlierQuery>> laterQueriesByRow = new HashMap<>();
+    BiConsumer<EarlierQuery, LockKey> addRead =
+        (query, row) -> {
+          if (laterQueriesByRow.getOrDefault(row, List.of()).stream()
+              .noneMatch(later -> later.supersedesQuery(query))) {
+            rowsByQuery.computeIfAbsent(query, absent -> new HashSet<>()).add(row);
+          }
+        };
     Set<Object> laterSignatures = new HashSet<>();
     for (EarlierQuery query : latestQueries) {
-      if (remainingRows.isEmpty() || !query.readsAnyTable(tables)) {
+      if (writtenRows.isEmpty() || !query.readsAnyTable(tables)) {
         continue;
       }
       ReadKeys keys = query.getQueryKeys(sessions);
-      Set<LockKey> namedRows = new HashSet<>(keys.listRows());
-      namedRows.retainAll(remainingRows);
+      List<LockKey> namedRows = keys.listRows().stream().filter(writtenRows::contains).toList();
       // A query that does not name a row may not have returned it, and hides only its own earlier
       // runs.
-      if (laterSignatures.add(query.createSignature())) {
-        rowsByQuery.put(
-            query, keys.mayReadUnnamedRows() ? new HashSet<>(remainingRows) : namedRows);
+      if (laterSignatures.add(query.createSignature()) && isRetained(query)) {
+        (keys.mayReadUnnamedRows() ? writtenRows : namedRows)
+            .forEach(row -> addRead.accept(query, row));
       }
-      remainingRows.removeAll(namedRows);
+      namedRows.forEach(
+          row -> laterQueriesByRow.computeIfAbsent(row, absent -> new ArrayList<>()).add(query));
     }
-    for (LockKey row : remainingRows) {
-      EarlierQuery older = olderQueriesByRow.get(row);
-      for (EarlierQuery query : older == null ? mergedQueries : List.of(older)) {
-        if (query.readsAnyTable(tables)) {
-          rowsByQuery.computeIfAbsent(query, absent -> new HashSet<>()).add(row);
-        }
+    for (LockKey row : writtenRows) {
+      for (List<EarlierQuery> queries :
+          List.of(olderQueriesByRow.getOrDefault(row, List.of()), mergedQueries)) {
+        queries.stream()
+            .filter(query -> query.readsAnyTable(tables))
+            .forEach(query -> addRead.accept(query, row));
       }
     }
     for (Map.Entry<EarlierQuery, Set<LockKey>> entry : rowsByQuery.entrySet()) {
@@ -118,18 +128,19 @@ final class ThreadQueries {
 
   private void evictQueries() throws SQLException {
     long nowNanos = System.nanoTime();
+    boolean hasLongList = false;
     while (latestQueries.size() > MAX_QUERY_COUNT
         || (!latestQueries.isEmpty()
             && nowNanos - latestQueries.getLast().getSnapshot().timeNanos() > MAX_AGE.toNanos())) {
       EarlierQuery query = latestQueries.removeLast();
-      if (isRetained(query)) {
-        query.getCoveringKeys().listRows().forEach(row -> olderQueriesByRow.put(row, query));
-      } else if (!olderQueriesByRow.isEmpty()) {
-        query.getCoveringKeys().listRows().forEach(olderQueriesByRow::remove);
+      if (isRetained(query) || !olderQueriesByRow.isEmpty()) {
+        for (LockKey row : query.getCoveringKeys().listRows()) {
+          hasLongList |= addOlderQuery(row, query) > MAX_OLDER_QUERIES_PER_ROW;
+        }
       }
     }
-    if (olderQueriesByRow.size() > EarlierQuery.MAX_KEY_COUNT) {
-      compactQueries();
+    if (hasLongList || olderQueriesByRow.size() > EarlierQuery.MAX_KEY_COUNT) {
+      compactQueries(hasLongList);
     }
     mergedQueries.removeIf(query -> !isRetained(query));
     for (EarlierQuery merged : mergedQueries) {
@@ -139,10 +150,25 @@ final class ThreadQueries {
     }
   }
 
-  private void compactQueries() throws SQLException {
-    olderQueriesByRow.values().removeIf(query -> !isRetained(query));
-    if (olderQueriesByRow.size() > EarlierQuery.MAX_KEY_COUNT / 2) {
-      Set<EarlierQuery> queries = new HashSet<>(olderQueriesByRow.values());
+  /** Returns the number of older queries of {@code row}. */
+  private int addOlderQuery(LockKey row, EarlierQuery query) {
+    List<EarlierQuery> queries =
+        olderQueriesByRow.computeIfAbsent(row, absent -> new ArrayList<>(1));
+    queries.removeIf(older -> !isRetained(older) || query.supersedesQuery(older));
+    if (isRetained(query)) {
+      queries.add(query);
+    } else if (queries.isEmpty()) {
+      olderQueriesByRow.remove(row);
+    }
+    return queries.size();
+  }
+
+  private void compactQueries(boolean mustMerge) throws SQLException {
+    olderQueriesByRow.values().forEach(queries -> queries.removeIf(query -> !isRetained(query)));
+    olderQueriesByRow.values().removeIf(List::isEmpty);
+    if (mustMerge || olderQueriesByRow.size() > EarlierQuery.MAX_KEY_COUNT / 2) {
+      Set<EarlierQuery> queries = new HashSet<>();
+      olderQueriesByRow.values().forEach(queries::addAll);
       queries.addAll(mergedQueries);
       olderQueriesByRow.clear();
       mergedQueries.clear();

@@ -481,6 +481,7 @@ public final class WriteStep implements Step {
           && insert.conflictAction() != ConflictAction.SKIP;
     }
     return !(planned.statement() instanceof Modification modification)
+        || modification.assignments().isEmpty() // A delete discards every value.
         || countDeltas(modification) < modification.assignments().size();
   }
 

@@ -377,7 +377,7 @@ final class ReservationTest extends EngineTest {
   void saveDoesNotRestoreUndoneCredit(boolean isUndoneBeforeSave) throws Exception {
     GlobalTransaction credit = executeInNewTransaction(CREDIT);
     assertStale(
-        "SELECT cents FROM wallet WHERE id = 1",
+        "SELECT cents FROM wallet WHERE id = 1 /* quorate:provisional */",
         "UPDATE wallet SET note = 1, cents = 110 WHERE id = 1",
         credit::rollback,
         isUndoneBeforeSave);
@@ -401,7 +401,7 @@ final class ReservationTest extends EngineTest {
   void deleteDoesNotFollowReadOfUndoneCredit() throws Exception {
     GlobalTransaction credit = executeInNewTransaction(CREDIT);
     assertStale(
-        "SELECT cents FROM wallet WHERE id = 1",
+        "SELECT cents FROM wallet WHERE id = 1 /* quorate:provisional */",
         "DELETE FROM wallet WHERE id = 1",
         credit::rollback,
         true);

@@ -13,6 +13,7 @@ import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.ProvisionalReads;
 import dev.quorate.jdbc.servers.ServiceInstance;
 import dev.quorate.jdbc.servers.TestCluster;
 import dev.quorate.jdbc.servers.reads.UndecidedWriteTest;
@@ -190,6 +191,7 @@ final class ChangedDeclarationsTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void readOfAnInstanceThatHasMissedTheChangeDependsOnDebits() throws SQLException {
     disconnectInstance(wrapped.getInstance());
     GlobalTransaction writer = beginWriter(startInstance(createReservableOptions()), DEBIT);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.ProvisionalReads;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import dev.quorate.jdbc.servers.reads.UndecidedWriteTest;
 import java.sql.Connection;
@@ -41,6 +42,7 @@ final class OverlappedReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void queryRunsDuringTheOnlyRequest() throws Exception {
     List<List<String>> unlockedIds = new CopyOnWriteArrayList<>();
     wrapped

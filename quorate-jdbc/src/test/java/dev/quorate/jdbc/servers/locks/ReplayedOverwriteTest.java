@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.ProvisionalReads;
 import dev.quorate.jdbc.servers.reads.UndecidedWriteTest;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under READ COMMITTED, a row changes between its read and the replay of its write. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
+@ProvisionalReads
 final class ReplayedOverwriteTest extends UndecidedWriteTest {
   private static final String QUERY = "SELECT cents FROM wallet WHERE id = 1";
 
@@ -118,7 +120,7 @@ final class ReplayedOverwriteTest extends UndecidedWriteTest {
               executeSql(connection, sql);
               connection.commit();
             });
-    wrapped.execute(holder, "UPDATE wallet SET cents = 150 WHERE id = 1");
+    database.execute("UPDATE wallet SET cents = 150 WHERE id = 1");
     holder.commit();
     waiter.join();
   }

@@ -138,7 +138,8 @@ final class RefusedTableTest extends UndecidedWriteTest {
         createSafeOptions(),
         GLOBAL_UPDATE,
         connection -> {
-          String sum = queryString(connection, "SELECT sum(quantity) FROM item");
+          String sum =
+              queryString(connection, "SELECT sum(quantity) FROM item /* quorate:provisional */");
           assertSerializationFailure(
               () -> executeSql(connection, "INSERT INTO report VALUES (" + sum + ")"));
         });

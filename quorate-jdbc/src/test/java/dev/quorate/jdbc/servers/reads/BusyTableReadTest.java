@@ -6,6 +6,7 @@ import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.WriterPause;
 import dev.quorate.jdbc.servers.ServiceInstance;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.lang.reflect.Method;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -69,14 +69,12 @@ final class BusyTableReadTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = CompletionException.class)
   void exportEndsAlthoughEveryRunContainsAnUndoneUpdate() throws Exception {
     createStock();
     runBesideRollbacks(
         index -> UPDATE + (index % 3 + 1),
         connection -> {
           try (Statement query = connection.createStatement()) {
-            query.setQueryTimeout(1);
             for (ResultSet rows = query.executeQuery(LATEST); rows.next(); ) {
               values.add(rows.getString(1));
             }
@@ -127,31 +125,68 @@ final class BusyTableReadTest extends UndecidedWriteTest {
   }
 
   @Test
-  void repeatableReadKeepsItsSnapshotAfterAnUndoneInsert() throws Exception {
+  void queriesOfARepeatableReadShareTheValidationOfATable() throws Exception {
     createStock();
-    runAfterUndo(formatInsert(0), Scope.LOCAL, this::runRepeatableReport);
-    assertThat(values).containsExactly("20", "30", "20");
+
+    runBesideRollbacks(
+        this::formatInsert,
+        connection -> {
+          connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+          connection.setAutoCommit(false);
+          values.addAll(queryStrings(connection, LATEST + "LIMIT 2"));
+          // The pause has ended, and these writers follow the snapshot.
+          beginWriter(UPDATE + 3, "UPDATE stock SET quantity = 31 WHERE id = 3").commit();
+          values.add(queryString(connection, "SELECT SUM(quantity) FROM stock"));
+          values.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 3"));
+          connection.commit();
+        });
+
+    assertThat(values).containsExactly("30", "20", "60", "30");
   }
 
   @Test
-  void lastQueryOfARepeatableReadNeedsNoPermit() throws Exception {
+  void slowQueryRunsAfterItsPauseHasEnded() throws Exception {
     createStock();
-    GlobalTransaction blocker = beginWriter(UPDATE + 1);
-    List<CompletableFuture<?>> permitHolders = startPermitHolders();
-    GlobalTransaction writer = beginWriter(formatInsert(0));
-    CompletableFuture<Void> report = startReader(Scope.LOCAL, this::runRepeatableReport);
-    // The report has released its connection when only phase two and the permit holders have one.
-    createWait()
-        .until(
-            () ->
-                !values.isEmpty()
-                    && wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections()
-                        == permitHolders.size() + 1);
-    writer.rollback();
-    blocker.commit();
-    report.join();
-    permitHolders.forEach(CompletableFuture::join);
-    assertThat(values).containsExactly("20", "30", "20");
+    String query =
+        "SELECT SUM(quantity), " + chooseSql("pg_sleep(0.15)", "SLEEP(0.15)") + " FROM stock";
+
+    runBesideRollbacks(
+        this::formatInsert,
+        connection -> {
+          connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+          connection.setAutoCommit(false);
+          wrapped
+              .getInstance()
+              .getPausePoint()
+              .setExecutionListener(
+                  sql -> {
+                    if (sql.contains("SUM(quantity)")) {
+                      createWait()
+                          .until(
+                              () ->
+                                  wrapped.readStatus().waiterCount()
+                                      == 0); // No writer is deferred.
+                    }
+                  });
+          values.add(queryString(connection, query));
+          database.execute("UPDATE stock SET quantity = 11 WHERE id = 1");
+          values.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 1"));
+          connection.commit();
+        });
+
+    assertThat(values).containsExactly("60", "11");
+  }
+
+  @Test
+  void rangeWriteEndsAlthoughEveryRunContainsAnUndoneInsert() throws Exception {
+    createStock();
+
+    runBesideRollbacks(
+        this::formatInsert,
+        connection ->
+            executeUpdate(connection, "UPDATE stock SET quantity = 0 WHERE quantity > 25"));
+
+    assertThat(readQuantities()).containsExactly("10", "20", "0");
   }
 
   @Test
@@ -202,15 +237,6 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     }
   }
 
-  private void runRepeatableReport(Connection connection) throws SQLException {
-    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-    connection.setAutoCommit(false);
-    values.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 2"));
-    database.execute("UPDATE stock SET quantity = 21 WHERE id = 2");
-    values.addAll(queryStrings(connection, LATEST + "LIMIT 2"));
-    connection.commit();
-  }
-
   private static void readBesideOpenResult(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.executeQuery("SELECT 1");
@@ -245,27 +271,53 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     return connection -> values.addAll(queryStrings(connection, query));
   }
 
-  /** During each wait of {@code reader}, undoes one of {@code writes} and makes the next one. */
+  /**
+   * During each wait of {@code reader}, undoes one of {@code writes} and makes the next one. During
+   * a pause, that one is deferred.
+   */
   private void runBesideRollbacks(IntFunction<String> writes, ConnectionAction reader)
       throws SQLException {
     AtomicInteger writeIndex = new AtomicInteger();
     AtomicReference<GlobalTransaction> writer = new AtomicReference<>(beginWriter(writes.apply(0)));
+    AtomicReference<CompletableFuture<Void>> write =
+        new AtomicReference<>(CompletableFuture.completedFuture(null));
+    AtomicReference<Thread> readerThread = new AtomicReference<>();
     wrapped
         .getInstance()
         .setCoordinatorInterceptor(
             (method, arguments, invocation) -> {
-              if (isQueryWait(method, arguments)) {
-                wrapped.rollBack(writer.get());
-                writer.set(wrapped.beginTransaction());
-                wrapped
-                    .executeAsync(writer.get(), writes.apply(writeIndex.incrementAndGet()))
-                    .join();
+              boolean isPause = method.getName().equals("pauseWriters");
+              boolean isWait =
+                  method.getName().matches("check(Async)?")
+                      && arguments.length == 3
+                      && !arguments[2].equals(Duration.ZERO);
+              if (!Thread.currentThread().equals(readerThread.get()) || !(isPause || isWait)) {
+                return invocation.call();
               }
-              return invocation.call();
+              write.get().join();
+              wrapped.rollBack(writer.get());
+              WriterPause pause = isPause ? (WriterPause) invocation.call() : null;
+              boolean isPaused = pause != null && pause.getResult().join();
+              writer.set(wrapped.beginTransaction());
+              write.set(
+                  wrapped.executeAsync(writer.get(), writes.apply(writeIndex.incrementAndGet())));
+              createWait()
+                  .until(
+                      () ->
+                          write.get().isDone()
+                              || (isPaused && wrapped.readStatus().waiterCount() > 0));
+              return isPause ? pause : invocation.call();
             });
     try {
-      startReader(Scope.LOCAL, reader).join();
+      startReader(
+              Scope.LOCAL,
+              connection -> {
+                readerThread.set(Thread.currentThread());
+                reader.runAction(connection);
+              })
+          .join();
     } finally {
+      write.get().join();
       wrapped.rollBack(writer.get());
     }
   }

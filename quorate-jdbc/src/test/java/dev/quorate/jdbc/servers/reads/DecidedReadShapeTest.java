@@ -69,6 +69,7 @@ final class DecidedReadShapeTest extends UndecidedWriteTest {
           "SELECT depot FROM stock FORCE INDEX (PRIMARY)",
           "SELECT STRAIGHT_JOIN DISTINCT depot FROM stock",
           "SELECT DISTINCTROW depot FROM stock",
+          engine.isMysql() ? "SELECT 1" : "SELECT UNIQUE depot FROM stock",
           "SELECT a.depot FROM stock a STRAIGHT_JOIN stock ON stock.id = a.id",
           "SELECT depot FROM " + database.getName() + ".stock",
           "SELECT depot FROM (stock)",

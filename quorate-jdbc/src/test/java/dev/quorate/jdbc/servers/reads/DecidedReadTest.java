@@ -5,11 +5,15 @@ import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static dev.quorate.jdbc.internal.product.Queries.queryStrings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.ReadMode;
+import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.ProvisionalReads;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.lang.reflect.Method;
 import java.sql.Connection;
@@ -22,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,7 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A query outside global transactions returns only decided rows. */
+/** A query returns only decided rows. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class DecidedReadTest extends UndecidedWriteTest {
   private static final String UPDATE = "UPDATE stock SET quantity = 7 WHERE id = ";
@@ -159,8 +164,7 @@ final class DecidedReadTest extends UndecidedWriteTest {
   }
 
   @Test
-  void rangeIgnoresWritersOfOtherRowsAndHidesItsKeyColumns() throws Exception {
-    GlobalTransaction writer = beginWriter(UPDATE + 3);
+  void rangeKeepsItsColumnsAndItsType() throws Exception {
     try (Connection connection = openConnection();
         PreparedStatement query =
             connection.prepareStatement("SELECT quantity FROM stock WHERE id < ?")) {
@@ -173,15 +177,13 @@ final class DecidedReadTest extends UndecidedWriteTest {
       assertThatThrownBy(() -> rows.getInt(2)).isInstanceOf(SQLException.class);
       assertThat(rows.next()).isFalse();
     }
-    wrapped.rollBack(writer);
   }
 
   @Test
-  void reportsAndOptOutsDoNotWait() throws Exception {
+  void optOutsDoNotWait() throws Exception {
     GlobalTransaction writer = beginWriter(UPDATE + 1);
     try (Connection connection = openConnection()) {
-      assertThat(queryString(connection, SUM)).isEqualTo("57");
-      assertThat(queryStrings(connection, "SELECT DISTINCT depot FROM stock")).hasSize(2);
+      assertThat(queryString(connection, SUM + " /* quorate:provisional */")).isEqualTo("57");
       assertThat(queryString(connection, READ + "1 /* quorate:provisional */")).isEqualTo("7");
       try (ReadMode.Scope ignored = ReadMode.PROVISIONAL.openScope()) {
         assertThat(queryString(connection, READ + 1)).isEqualTo("7");
@@ -189,6 +191,111 @@ final class DecidedReadTest extends UndecidedWriteTest {
       assertThat(ReadMode.getCurrent()).isEqualTo(ReadMode.DECIDED);
     }
     wrapped.rollBack(writer);
+  }
+
+  @Test
+  void reportsAndAbsenceFromARangeAreDecided() throws Exception {
+    assertResultAfterUndo(UPDATE + 1, SUM, "60");
+    assertResultAfterUndo("DELETE FROM stock WHERE id = 2", SCAN, "10", "20", "30");
+    assertResultAfterUndo("DELETE FROM stock WHERE id = 1", READ + "ABS(1)", "10");
+  }
+
+  @Test
+  void queryOfAGlobalTransactionIsDecidedExceptForItsOwnWrites() throws Exception {
+    runAfterUndo(
+        UPDATE + 1,
+        Scope.GLOBAL,
+        connection -> {
+          executeSql(connection, UPDATE + 2);
+          values.addAll(queryStrings(connection, SCAN));
+        });
+
+    assertThat(values).containsExactly("10", "7", "30");
+  }
+
+  @Test
+  void queryOfAHeldRowSendsNoRequest() throws Exception {
+    GlobalTransaction writer = beginWriter(UPDATE + 1);
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              assertThat(isQueryCheck(method)).isFalse();
+              return invocation.call();
+            });
+
+    wrapped.runInTransaction(writer, connection -> values.add(queryString(connection, READ + 1)));
+
+    assertThat(values).containsExactly("7");
+    wrapped.rollBack(writer);
+  }
+
+  @Test
+  void queriesThatWaitForEachOtherAreADeadlock() throws Exception {
+    GlobalTransaction first = beginWriter(UPDATE + 1);
+    GlobalTransaction second = beginWriter(UPDATE + 2);
+
+    List<CompletableFuture<Void>> readers =
+        List.of(wrapped.executeAsync(first, READ + 2), wrapped.executeAsync(second, READ + 1));
+
+    assertThat(readers.stream().map(reader -> catchThrowable(reader::join)))
+        .filteredOn(Objects::nonNull)
+        .singleElement()
+        .asString()
+        .containsIgnoringCase("deadlock");
+    first.rollback();
+    wrapped.rollBack(second);
+  }
+
+  @Test
+  void laterQuerySupersedesOnlyTheColumnsThatItReturns() throws Exception {
+    createProduct();
+    String save = "UPDATE product SET quantity = 99 WHERE id = 1";
+    for (List<String> statements :
+        List.of(
+            List.of("SELECT COUNT(*) FROM product WHERE id = 1", save),
+            List.of(
+                "SELECT id FROM product WHERE id = 1" + chooseSql("", " FOR UPDATE", " FOR UPDATE"),
+                save),
+            List.of("DELETE FROM product WHERE id = 1"))) {
+      GlobalTransaction buyer = wrapped.beginTransaction();
+      wrapped.executeAsync(buyer, "UPDATE product SET quantity = quantity - 1 WHERE id = 1").join();
+      try (Connection reader = openConnection();
+          Connection other = openConnection()) {
+        queryString(reader, "SELECT quantity FROM product WHERE id = 1");
+        wrapped.rollBack(buyer);
+        other.setAutoCommit(false);
+        assertSerializationFailure(
+            () -> {
+              for (String sql : statements) {
+                executeSql(other, sql);
+              }
+              other.commit();
+            });
+      }
+    }
+  }
+
+  @Test
+  void streamedQueryRunsItsVolatileFunctionBeforeItsValidation() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only its functions take a snapshot for each call");
+    database.execute(
+        "CREATE FUNCTION read_quantity(n INT) RETURNS INT LANGUAGE plpgsql AS 'BEGIN RETURN ("
+            + READ
+            + "n); END'");
+    try (Connection connection = openConnection();
+        Statement query = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      query.setFetchSize(1);
+      ResultSet rows = query.executeQuery("SELECT read_quantity(n) FROM generate_series(1, 3) n");
+      GlobalTransaction writer = beginWriter(UPDATE + 3);
+      while (rows.next()) {
+        values.add(rows.getString(1));
+      }
+      writer.commit();
+    }
+
+    assertThat(values).containsExactly("10", "20", "30");
   }
 
   @Test
@@ -204,6 +311,7 @@ final class DecidedReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void absenceFromARangeIsValidatedByALaterWrite() throws Exception {
     GlobalTransaction writer = beginWriter("DELETE FROM stock WHERE id = 2");
     try (Connection connection = openConnection()) {
@@ -386,7 +494,7 @@ final class DecidedReadTest extends UndecidedWriteTest {
                   try (Statement statement = connection.createStatement();
                       ResultSet rows =
                           statement.executeQuery(
-                              "SELECT quantity FROM stock WHERE id > 1 ORDER BY id")) {
+                              "SELECT quantity FROM stock WHERE id IN (2, 3) ORDER BY id")) {
                     while (rows.next()) {
                       values.add(rows.getString(1));
                       executeUpdate(connection, "UPDATE stock SET depot = 5 WHERE id = 1");
@@ -420,10 +528,14 @@ final class DecidedReadTest extends UndecidedWriteTest {
   }
 
   @Test
-  void smallStreamWaitsOnlyForTheWritersOfItsRows() throws Exception {
+  void smallStreamOfAJoinWaitsOnlyForTheWritersOfItsRows() throws Exception {
     runAfterUndo(UPDATE + 2, Scope.LOCAL, streamRows(SCAN));
     GlobalTransaction writer = beginWriter(UPDATE + 2);
-    startReader(Scope.LOCAL, streamRows("SELECT quantity FROM stock WHERE id < 2")).join();
+    startReader(
+            Scope.LOCAL,
+            streamRows(
+                "SELECT b.quantity, a.depot FROM stock a LEFT JOIN stock b ON b.id = a.depot WHERE a.id = 1"))
+        .join();
     wrapped.rollBack(writer);
     assertThat(values).containsExactly("10", "20", "30", "10");
   }

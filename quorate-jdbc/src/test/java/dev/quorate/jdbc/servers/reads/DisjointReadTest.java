@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
 class DisjointReadTest extends EngineTest {
   @Test
-  void readsAddNoWaitFailureOrCoordinatorRequest() throws SQLException {
+  void queryAddsOneCheckAndNoWaitOrFailure() throws SQLException {
     database.execute(
         "CREATE TABLE customer (id INT PRIMARY KEY, email VARCHAR(20) UNIQUE, points INT)",
         "CREATE TABLE purchase (id INT PRIMARY KEY, customer_id INT, cents INT,"
@@ -42,7 +42,11 @@ class DisjointReadTest extends EngineTest {
                 "select c.id,p.id from customer c left join purchase p on c.id=p.customer_id where c.email=?",
                 "ann"));
 
-    assertThat(requestCount).isPositive().isEqualTo(countRequests());
+    assertThat(requestCount).isEqualTo(countRequests() + 4);
+    assertThat(
+            countRequests(
+                SqlCall.of("select * from purchase where id=? /* quorate:provisional */", 1)))
+        .isEqualTo(countRequests());
     wrapped.rollBack(writer);
   }
 

@@ -313,7 +313,8 @@ final class EarlierReadTest extends UndecidedWriteTest {
           Connection writer = isSameConnection ? reader : other;
           assertSerializationFailure(
               () -> executeUpdate(writer, SAVE + (isSameConnection ? 2 : 1)));
-          assertThat(queryString(writer, READ + 1)).isEqualTo("10");
+          assertThat(queryString(writer, "SELECT quantity, depot FROM stock WHERE id = 1"))
+              .isEqualTo("10");
           executeUpdate(writer, "UPDATE stock SET quantity = 10 WHERE id = 1");
         }
       }

@@ -5,10 +5,9 @@ import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static dev.quorate.jdbc.servers.reads.UndecidedWriteTest.catchSqlFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
-import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.ProvisionalReads;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.SQLException;
 import java.util.List;
@@ -40,21 +39,7 @@ final class IndirectReadTest extends UndecidedWriteTest {
           database.execute("DELETE FROM report");
         }
         defineAmount(READ);
-        if (scope == Scope.LOCAL && engine == Engine.POSTGRESQL) {
-          // A query that notices the DDL itself may wait for the undo and run again.
-          Throwable failure = catchThrowable(() -> runAfterUndo(WRITE, scope, createCopy(query)));
-          if (failure != null) {
-            assertSerializationFailure(
-                () -> {
-                  throw failure;
-                });
-          }
-          assertThat(database.queryRows("SELECT total FROM report"))
-              .isEqualTo(failure == null ? database.queryRows(READ) : List.of());
-          database.execute("DELETE FROM report");
-        } else {
-          assertCopyOfUndoneValueFails(scope, query);
-        }
+        assertCopyHasCommittedValue(scope, query);
       }
     }
   }
@@ -65,7 +50,7 @@ final class IndirectReadTest extends UndecidedWriteTest {
     assertThat(catchSqlFailure(startReader(Scope.LOCAL, createCopy(query))::join).getSQLState())
         .startsWith("42");
     defineAmount(READ);
-    assertCopyOfUndoneValueFails(Scope.LOCAL, query);
+    assertCopyHasCommittedValue(Scope.LOCAL, query);
   }
 
   @Test
@@ -90,6 +75,7 @@ final class IndirectReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void autoCommitQueryOfViewThatReplacedTableIsRepeatedAndValidated() throws Exception {
     startReader(Scope.GLOBAL, connection -> queryString(connection, READ)).join();
     wrapped.waitUntilSettled();
@@ -146,6 +132,12 @@ final class IndirectReadTest extends UndecidedWriteTest {
         "CREATE FUNCTION get_amount() RETURNS INT "
             + chooseSql(
                 "LANGUAGE sql AS '" + query + "'", "READS SQL DATA RETURN (" + query + ")"));
+  }
+
+  private void assertCopyHasCommittedValue(Scope scope, String query) throws SQLException {
+    runAfterUndo(WRITE, scope, createCopy(query));
+    assertThat(database.queryRows("SELECT total FROM report")).containsExactly("10");
+    database.execute("DELETE FROM report");
   }
 
   private void assertCopyOfUndoneValueFails(Scope scope, String query) throws SQLException {

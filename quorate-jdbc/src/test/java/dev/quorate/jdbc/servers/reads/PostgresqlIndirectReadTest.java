@@ -4,6 +4,7 @@ import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.ProvisionalReads;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +25,7 @@ final class PostgresqlIndirectReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void namedObjectsAreValidatedOnlyWhereTheyAreUsed() throws Exception {
     database.execute(
         "CREATE TABLE shop AS SELECT 1 AS id",
@@ -44,6 +46,7 @@ final class PostgresqlIndirectReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void castIsValidated() throws Exception {
     database.execute(
         "CREATE TYPE article AS ENUM ('pen')",

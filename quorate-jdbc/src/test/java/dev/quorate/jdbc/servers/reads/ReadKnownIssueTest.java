@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.servers.ProvisionalReads;
 import dev.quorate.jdbc.servers.WrappedDatabase;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -22,6 +23,7 @@ final class ReadKnownIssueTest extends UndecidedWriteTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  @ProvisionalReads
   void writeThatDoesNotUseAnUndoneScanSucceeds() throws Exception {
     createStock();
     GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
@@ -34,6 +36,7 @@ final class ReadKnownIssueTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void undoneValueOfAnOpenScanIsNotSaved() throws Exception {
     createStock();
     GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
@@ -51,6 +54,7 @@ final class ReadKnownIssueTest extends UndecidedWriteTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  @ProvisionalReads
   void writersBetweenAScanAndItsBackgroundCheckFailNoWrite() throws Exception {
     createStock();
     wrapped

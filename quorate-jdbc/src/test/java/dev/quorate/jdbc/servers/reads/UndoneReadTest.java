@@ -171,6 +171,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void readInEarlierLocalTransactionFailsLaterBranch() throws Exception {
     ConnectionAction read = connection -> queryString(connection, READ);
     ConnectionAction rolledBackRead =
@@ -193,6 +194,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void commitRequestValidatesReadsOfOpenAndEndedTransactions() throws Exception {
     for (boolean isAutoCommit : List.of(true, false)) {
       GlobalTransaction writer = beginWriter(WRITE);
@@ -214,6 +216,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void participantWithoutDeferralValidatesAtEndOfLocalTransaction() throws Exception {
     runAfterUndo(
         WRITE,
@@ -287,6 +290,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void rowsOfOpenResultThatFollowReplayAreValidatedAgain() throws Exception {
     GlobalTransaction writer = beginWriter(WRITE);
     CompletableFuture<GlobalTransaction> later = new CompletableFuture<>();
@@ -313,6 +317,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void waitDoesNotHideCommittedChangeOfOverwrittenRow() throws Exception {
     GlobalTransaction writer = beginWriter(WRITE);
     CompletableFuture<Void> reader =
@@ -332,6 +337,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void valueInSessionVariableIsValidated() throws Exception {
     List<String> assignments =
         engine.isMysqlFamily()
@@ -385,6 +391,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void lockSupersedesEarlierReadOfItsRow() throws Exception {
     for (boolean isReread : List.of(true, false)) {
       GlobalTransaction writer = beginWriter(WRITE);
@@ -423,6 +430,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  @ProvisionalReads
   void readsWithoutWriteNeedNoCoordinator() throws Exception {
     beginWriter(WRITE);
     wrapped.getInstance().getClient().abort();

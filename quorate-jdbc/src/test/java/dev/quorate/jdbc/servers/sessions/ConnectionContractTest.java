@@ -11,6 +11,7 @@ import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.servers.EngineTest;
+import dev.quorate.jdbc.servers.ProvisionalReads;
 import dev.quorate.jdbc.servers.ServiceInstance;
 import dev.quorate.jdbc.servers.TestCluster;
 import dev.quorate.jdbc.servers.WrappedDatabase;
@@ -231,6 +232,7 @@ final class ConnectionContractTest extends EngineTest {
   }
 
   @Test
+  @ProvisionalReads
   void localWriteFailsWithoutCoordinator() throws Exception {
     wrapped.getInstance().getClient().abort();
     try (Connection connection = dataSource.getConnection()) {

@@ -61,7 +61,10 @@ class OtherResourceTest extends EngineTest {
       other.assertRefused(table, update, "belongs to another resource");
       assertThatThrownBy(() -> Queries.executeSql(local, update))
           .hasMessageContaining("belongs to another resource");
-      assertThat(Queries.queryStrings(local, "SELECT quantity FROM " + table + " WHERE id = 1"))
+      String query = "SELECT quantity FROM " + table + " WHERE id = 1";
+      assertThatThrownBy(() -> Queries.queryStrings(local, query))
+          .hasMessageContaining("belongs to another resource");
+      assertThat(Queries.queryStrings(local, query + " /* quorate:unvalidated */"))
           .containsExactly("10");
       other.getDatabase().execute("CREATE TABLE copy (id INT PRIMARY KEY)");
       String copy = "INSERT INTO copy SELECT id FROM " + table;

@@ -105,7 +105,11 @@ final class SessionEquivalenceTest extends UndecidedWriteTest {
         connection -> {
           connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
           connection.setAutoCommit(false);
-          queryString(connection, engine == Engine.SQLITE ? "SELECT 1" : "SELECT lock_stock()");
+          queryString(
+              connection,
+              engine == Engine.SQLITE
+                  ? "SELECT 1"
+                  : "SELECT lock_stock() /* quorate:provisional */");
           String cents = queryString(connection, "SELECT cents FROM wallet");
           executeSql(connection, CONFLICT);
           executeSql(connection, "UPDATE wallet SET cents = " + cents + " - 10");

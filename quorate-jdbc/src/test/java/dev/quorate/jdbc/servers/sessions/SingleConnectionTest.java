@@ -68,7 +68,8 @@ final class SingleConnectionTest {
                     waiter,
                     connection -> {
                       try (var query = connection.createStatement();
-                          var openRows = query.executeQuery("SELECT id FROM stock");
+                          var openRows =
+                              query.executeQuery("SELECT id FROM stock /* quorate:provisional */");
                           var update = connection.createStatement()) {
                         assertThat(openRows.next()).isTrue();
                         update.executeUpdate(DEBIT_SQL);

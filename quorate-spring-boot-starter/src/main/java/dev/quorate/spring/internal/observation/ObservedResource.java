@@ -11,6 +11,7 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.WriterPause;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.internal.context.Invocation;
@@ -107,6 +108,19 @@ final class ObservedResource implements Resource {
   public CompletableFuture<CheckResult> checkAsync(
       Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait) {
     return resource.checkAsync(keys, reads, maxWait);
+  }
+
+  @Override
+  public CheckResult checkReads(TransactionContext context, List<ReadSet> reads, Duration maxWait) {
+    return observations.hasRegistry()
+        ? observeRequest("check", () -> resource.checkReads(context, reads, maxWait))
+        : resource.checkReads(context, reads, maxWait);
+  }
+
+  @Override
+  public WriterPause pauseWriters(
+      @Nullable TransactionContext context, Collection<ReadKey> keys, Duration maxWait) {
+    return resource.pauseWriters(context, keys, maxWait);
   }
 
   @Override

@@ -160,6 +160,7 @@ final class PostgresqlStoredCode implements StoredCode {
                     found.schema(),
                     found.name(),
                     found.mayWrite() && !readers.contains(found.version()),
+                    found.isVolatile(),
                     found.version(),
                     found.body()))
         .toList();
