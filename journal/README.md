@@ -134,7 +134,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 
 ### Reads
 
-- [Ranges that keep meeting undone updates](decisions/reads/busy-ranges.md)
+- [Reports of a busy table](decisions/reads/busy-ranges.md)
 - [Local queries return only decided rows](decisions/reads/decided-reads.md)
 - [A query returns its connection before its check](decisions/reads/early-release.md)
 - [Reads between two branches of one transaction](decisions/reads/multi-branch-writers.md)
