@@ -61,7 +61,7 @@ The plan was to delete about 1,580 lines. It assumed that every result becomes d
 | `ThreadQueries` | An amount with an undecided debit, assigned on another connection | `DecidedReadTest#undoneDebitIsValidatedByALaterAssignmentOfTheThread` |
 | `PendingUndos` | An amount or an aggregate directly after the thread's own rollback | `DecidedReadTest#ownRollbackOfADebitIsNotRead` |
 | `StatementHistory` | A retry that omits an aggregate | None; `WriteRetryTest` uses the opt-out |
-| `RepositoryPostProcessor`, `SessionReads` | A derived delete whose range misses a row | `CachedEntityTest#omittedDeletionOfARangeFailsInTheDefaultMode` |
+| `RepositoryPostProcessor`, `SessionReads` | A derived delete whose range misses a row | `CachedEntityTest#omittedDeletionOfAProvisionalRangeFails` |
 | `CachedReads` | Open-in-view: an absence, then a global transaction | `CachedEntityTest#globalTransactionAfterARangeThatMissedAnEntityRollsBack` |
 | `ScanValidator`, `QueryConfirmer` | Keeping later writers from failing those writes | None; `LaterWriterTest` uses the opt-out |
 

@@ -302,9 +302,9 @@ class CachedEntityTest {
   }
 
   @Test
-  void omittedDeletionOfARangeFailsInTheDefaultMode() {
+  void omittedDeletionOfAProvisionalRangeFails() {
     deleteBookingUndecided();
-    try (ReadMode.Scope ignored = ReadMode.DECIDED.openScope()) {
+    try (ReadMode.Scope ignored = ReadMode.PROVISIONAL.openScope()) {
       assertLocalCommitFails(() -> bookings.removeByIdLike(id));
     }
   }
@@ -315,7 +315,7 @@ class CachedEntityTest {
     runRequest(
         () -> {
           application.getBean(Audits.class).save(new Audit());
-          try (ReadMode.Scope ignored = ReadMode.DECIDED.openScope()) {
+          try (ReadMode.Scope ignored = ReadMode.PROVISIONAL.openScope()) {
             assertThat(bookings.findByIdLike(id)).isEmpty();
           }
           transactions.assertRollback(cancellation::rollback);

@@ -92,7 +92,10 @@ class ParticipantService {
   Integer countEntries(@PathVariable String name) {
     Integer rowCount =
         new JdbcTemplate(database)
-            .queryForObject("SELECT count(*) FROM entry WHERE name = ? /* quorate:provisional */", Integer.class, name);
+            .queryForObject(
+                "SELECT count(*) FROM entry WHERE name = ? /* quorate:provisional */",
+                Integer.class,
+                name);
     firstRowCount.complete(rowCount);
     return rowCount;
   }

@@ -192,7 +192,10 @@ final class LockWaitTest extends EngineTest {
             connection -> {
               connection.setAutoCommit(false);
               executeSql(connection, "UPDATE stock SET quantity = 0 WHERE id = 2");
-String quantity = queryString(connection, "SELECT quantity FROM stock WHERE id = 1 /* quorate:provisional */");
+              String quantity =
+                  queryString(
+                      connection,
+                      "SELECT quantity FROM stock WHERE id = 1 /* quorate:provisional */");
               executeSql(
                   connection, "UPDATE stock SET quantity = " + quantity + " - 1 WHERE id = 1");
               connection.commit();

@@ -139,9 +139,4 @@ final class IndirectReadTest extends UndecidedWriteTest {
     assertThat(database.queryRows("SELECT total FROM report")).containsExactly("10");
     database.execute("DELETE FROM report");
   }
-
-  private void assertCopyOfUndoneValueFails(Scope scope, String query) throws SQLException {
-    assertSerializationFailure(() -> runAfterUndo(WRITE, scope, createCopy(query)));
-    assertThat(database.queryRows("SELECT * FROM report")).isEmpty();
-  }
 }
