@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.sql.Statement;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -34,6 +35,8 @@ import org.slf4j.LoggerFactory;
 final class BranchTarget implements Target, OpenBranches.OpenBranch {
   private static final Logger LOGGER = LoggerFactory.getLogger(BranchTarget.class);
   private static final String SAVEPOINT_NAME = "quorate_local";
+
+  final LostUpdateCheck lostUpdates;
 
   private final PreparedResource resource;
   private final PreparedDatabase database;
@@ -69,6 +72,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     this.resource = resource;
     this.context = context;
     database = resource.database();
+    lostUpdates = new LostUpdateCheck(resource);
   }
 
   @Override
@@ -107,6 +111,10 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       } catch (SQLException | RuntimeException failure) {
         handleStatementFailure(transaction, effects, failure);
         throw failure;
+      } finally {
+        if (effects.access().mayWrite()) {
+          lostUpdates.recordWrite();
+        }
       }
     } finally {
       lock.unlock();
@@ -167,6 +175,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
 
   @Override
   public void recordSavepointRollback() {
+    lostUpdates.forgetRows();
     lock.lock();
     try {
       getSession().settings.recordRollback();
@@ -177,6 +186,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
 
   @Override
   public void recordExposure(LogicalConnection connection) {
+    lostUpdates.recordExposure();
     lock.lock();
     try {
       getSession().recordExposure(connection);
@@ -188,6 +198,12 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   @Override
   public boolean isOpen() {
     return !isEnded && !context.isRollbackOnly();
+  }
+
+  /** Runs within {@link #executeStatement}; see {@link LostUpdateCheck#checkExecution}. */
+  void checkLostUpdates(String sql, StatementEffects effects, List<BoundStatement> executions)
+      throws SQLException {
+    lostUpdates.checkExecution(getConnection(), sql, effects, executions);
   }
 
   /** Fails the branch, because its caller may ignore the refusal. */

@@ -359,7 +359,7 @@ public final class LogicalConnection implements InvocationHandler {
                     target,
                     null,
                     new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments)
-                        .invokeOn(metadata)));
+                        .invokeOn(metadata), null));
   }
 
   private boolean isWrapperFor(DriverCall call) throws SQLException {

@@ -277,6 +277,14 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
     };
   }
 
+  /** A view that a trigger makes updatable may have no rows to lock. */
+  @Override
+  public String findLockClause(Connection connection, String tableSql) throws SQLException {
+    String sql =
+        "SELECT ' FOR NO KEY UPDATE' FROM pg_catalog.pg_class WHERE oid = pg_catalog.to_regclass(?) AND relkind IN ('r', 'p')";
+    return String.join("", Queries.queryStrings(connection, sql, tableSql));
+  }
+
   @Override
   public StatementEffects scanSql(String sql) {
     return StatementScanner.scanSql(sql, /* isPostgresql= */ true);

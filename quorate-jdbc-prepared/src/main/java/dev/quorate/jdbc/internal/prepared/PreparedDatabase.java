@@ -22,6 +22,8 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLNonTransientException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.sql.DataSource;
 
 /** What a data source learns about its database, and checks, before it serves a connection. */
@@ -44,6 +46,9 @@ public final class PreparedDatabase {
   final boolean isReadOnlyDefault;
   final boolean appliesReadOnlyHint;
   final int defaultIsolation;
+
+  /** The results of {@link PreparedDialect#findLockClause}. */
+  final Map<String, String> lockClausesByTable = new ConcurrentHashMap<>();
 
   /** That of the latest server that the coordinator has accepted. */
   volatile String serverDescription = "";

@@ -120,6 +120,11 @@ interface PreparedDialect {
     return () -> connection.setSchema(schema);
   }
 
+  /** Returns the clause that locks a row as an update does, or "" if the table may refuse it. */
+  default String findLockClause(Connection connection, String tableSql) throws SQLException {
+    return " FOR UPDATE";
+  }
+
   StatementEffects scanSql(String sql);
 
   /** Returns whether {@link #mayHaveWritten} can return false. */

@@ -19,12 +19,14 @@ final class ResultSetHandler implements InvocationHandler {
   private final Target target;
   private final @Nullable Statement statementProxy;
   private final ResultSet rows;
+  private final LostUpdateCheck.@Nullable Recorder recorder;
 
   private ResultSetHandler(
       LogicalConnection connection,
       Target target,
       @Nullable Statement statementProxy,
-      ResultSet rows) {
+      ResultSet rows, LostUpdateCheck.@Nullable Recorder recorder) {
+    this.recorder = recorder;
     this.connection = connection;
     this.target = target;
     this.statementProxy = statementProxy;
@@ -42,6 +44,9 @@ final class ResultSetHandler implements InvocationHandler {
   public @Nullable Object invoke(
       Object self, Method method, @Nullable Object @Nullable [] arguments) throws SQLException {
     DriverCall call = new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments);
+    if (recorder != null) {
+      recorder.recordCall(rows, call);
+    }
     return switch (method.getName()) {
       case "equals" -> self == call.arguments()[0];
       case "hashCode" -> System.identityHashCode(self);
@@ -56,7 +61,7 @@ final class ResultSetHandler implements InvocationHandler {
       case "insertRow", "updateRow", "deleteRow" ->
           connection.executeStatement(
               target, StatementEffects.WRITE, null, () -> call.invokeOn(rows));
-      default -> wrapResult(connection, target, statementProxy, call.invokeOn(rows));
+      default -> wrapResult(connection, target, statementProxy, call.invokeOn(rows), null);
     };
   }
 
@@ -68,9 +73,9 @@ final class ResultSetHandler implements InvocationHandler {
       LogicalConnection connection,
       Target target,
       @Nullable Statement statementProxy,
-      @Nullable Object result) {
+      @Nullable Object result, LostUpdateCheck.@Nullable Recorder recorder) {
     return result instanceof ResultSet rows
-        ? new ResultSetHandler(connection, target, statementProxy, rows).createProxy()
+        ? new ResultSetHandler(connection, target, statementProxy, rows, recorder).createProxy()
         : LargeObjectHandler.wrapValue(connection, target, result);
   }
 }

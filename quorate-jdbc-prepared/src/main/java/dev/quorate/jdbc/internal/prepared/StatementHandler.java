@@ -6,6 +6,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Blob;
 import java.sql.Clob;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class StatementHandler implements InvocationHandler {
   private final String preparedSql;
   private final StatementEffects preparedEffects;
   private final Statement statement;
+  private final @Nullable StatementCheck check;
   private StatementEffects batchEffects = StatementEffects.NONE;
 
   StatementHandler(
@@ -28,6 +30,7 @@ final class StatementHandler implements InvocationHandler {
     this.preparedSql = preparedSql;
     preparedEffects = connection.scanSql(preparedSql);
     this.statement = statement;
+    check = target instanceof BranchTarget branch ? new StatementCheck(branch, connection, preparedSql) : null;
   }
 
   Statement createProxy(Class<?> type) {
@@ -39,9 +42,13 @@ final class StatementHandler implements InvocationHandler {
   @Override
   public @Nullable Object invoke(
       Object self, Method method, @Nullable Object @Nullable [] arguments) throws SQLException {
-    Object result =
-        invokeStatement(self, new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments));
-    return ResultSetHandler.wrapResult(connection, target, (Statement) self, result);
+    DriverCall call = new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments);
+    Object result = invokeStatement(self, call);
+    if (check != null) {
+      check.recordCall(call);
+    }
+    return ResultSetHandler.wrapResult(connection, target, (Statement) self, result,
+        check != null && result instanceof ResultSet ? check.createRecorder() : null);
   }
 
   @SuppressWarnings("ReferenceEquality") // It implements equals of the proxy.
@@ -64,7 +71,7 @@ final class StatementHandler implements InvocationHandler {
         effects = batchEffects;
         batchEffects = StatementEffects.NONE;
       }
-      return connection.executeSql(target, sql, effects, statement, () -> call.invokeOn(statement));
+      return executeSql(call, sql, effects);
     }
     if (createsLargeObject(call)) {
       connection.beginUnlessAutoCommit(target);
@@ -87,6 +94,21 @@ final class StatementHandler implements InvocationHandler {
       }
       default -> call.invokeOn(statement);
     };
+  }
+
+  private @Nullable Object executeSql(DriverCall call, String sql, StatementEffects effects)
+      throws SQLException {
+    return connection.executeSql(
+        target,
+        sql,
+        effects,
+        statement,
+        () -> {
+          if (check != null) {
+            check.checkExecution(call, sql, effects);
+          }
+          return call.invokeOn(statement);
+        });
   }
 
   /** pgJDBC writes a large object when it is bound. */

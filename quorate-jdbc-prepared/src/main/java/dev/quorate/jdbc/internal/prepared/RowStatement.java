@@ -1,0 +1,216 @@
+package dev.quorate.jdbc.internal.prepared;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query of a table's columns, or an update that replaces their values in the rows with a key.
+ * Names are as they were written, with their quotes.
+ *
+ * @param columns of a query, by position: a column of {@code table}, "*", or "" for anything else.
+ *     Of an update, those that get a constant
+ * @param conditions the constants of a WHERE clause that has only equalities, by column
+ */
+record RowStatement(
+    boolean isUpdate, String table, List<String> columns, Map<String, Constant> conditions) {
+
+  /** A literal, or with {@code sql} "?" the parameter at {@code parameterIndex}. */
+  record Constant(String sql, int parameterIndex) {}
+
+  private static final Pattern START = Pattern.compile("(?i)\\s*+(?:/\\*|SELECT\\b|UPDATE\\b)");
+
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "/\\*.*?\\*/|--[^\\n]*+|'[^']*+'|\"[^\"]*+\"|`[^`]*+`|-?\\d++(?:\\.\\d++)?|\\w++|\\S",
+          Pattern.DOTALL);
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z_]\\w*+|\"[^\"]++\"|`[^`]++`");
+  private static final Pattern CONSTANT = Pattern.compile("\\?|'[^']*+'|-?\\d++(?:\\.\\d++)?");
+  private static final Set<String> TRAILING_CLAUSES = Set.of("order", "limit", "fetch", "offset");
+  private static final Set<String> JOIN_STARTS = Set.of("join", "left", "inner", "cross");
+
+  /** With these, a column's value need not be that of a current row. */
+  private static final Set<String> EXCLUDED_TOKENS =
+      Set.of("union", "intersect", "except", "rollup", "cube", "grouping", ";", "$", "#", "{");
+
+  /** Returns null for any other statement. */
+  static @Nullable RowStatement parseStatement(String sql) {
+    if (!START.matcher(sql).lookingAt() || sql.indexOf('\\') >= 0) {
+      return null;
+    }
+    List<String> tokens = new ArrayList<>();
+    for (Matcher matcher = TOKEN.matcher(sql.strip().replaceFirst(";$", "")); matcher.find(); ) {
+      String token = matcher.group();
+      if (EXCLUDED_TOKENS.contains(token.toLowerCase(Locale.ROOT))) {
+        return null;
+      } else if (!token.startsWith("/*") && !token.startsWith("--")) {
+        tokens.add(token);
+      }
+    }
+    Parser parser = new Parser(tokens);
+    return switch (parser.getKeyword(0)) {
+      case "select" -> parser.parseQuery();
+      case "update" -> parser.parseUpdate();
+      default -> null;
+    };
+  }
+
+  /** Returns the form in which two spellings of a name are equal. */
+  static String normalizeName(String name) {
+    return name.replace("\"", "").replace("`", "").toLowerCase(Locale.ROOT);
+  }
+
+  private record Parser(List<String> tokens) {
+    @Nullable RowStatement parseQuery() {
+      int fromIndex = findToken("from", 1, tokens.size());
+      int tableEnd = findTableEnd(fromIndex + 1);
+      if (tableEnd < 0) {
+        return null;
+      }
+      int aliasIndex = getKeyword(tableEnd).equals("as") ? tableEnd + 1 : tableEnd;
+      boolean hasAlias = isName(aliasIndex) && !endsTable(aliasIndex) && !startsJoin(aliasIndex);
+      String qualifier = normalizeName(tokens.get(hasAlias ? aliasIndex : tableEnd - 1));
+      int nextIndex = hasAlias ? aliasIndex + 1 : tableEnd;
+      boolean isAlone = endsTable(nextIndex);
+      if (!isAlone && !startsJoin(nextIndex)) {
+        return null;
+      }
+      List<String> columns = new ArrayList<>();
+      for (int index = 1; index < fromIndex; ) {
+        int endIndex = findToken(",", index, fromIndex);
+        int nameIndex = findColumn(index, qualifier, isAlone);
+        if (getKeyword(endIndex - 1).equals("*")) {
+          return fromIndex == endIndex && index == 1 && nameIndex == endIndex - 1
+              ? createQuery(fromIndex, tableEnd, List.of("*"), qualifier, isAlone)
+              : null;
+        }
+        boolean isColumn =
+            isName(nameIndex)
+                && (nameIndex == endIndex - 1
+                    || (nameIndex == endIndex - 3 && getKeyword(nameIndex + 1).equals("as")));
+        columns.add(isColumn ? tokens.get(nameIndex) : "");
+        index = endIndex + 1;
+      }
+      return createQuery(fromIndex, tableEnd, columns, qualifier, isAlone);
+    }
+
+    private RowStatement createQuery(
+        int fromIndex, int tableEnd, List<String> columns, String qualifier, boolean isAlone) {
+      int whereIndex = findToken("where", tableEnd, tokens.size());
+      return new RowStatement(
+          /* isUpdate= */ false,
+          String.join("", tokens.subList(fromIndex + 1, tableEnd)),
+          columns,
+          parseConditions(whereIndex + 1, qualifier, isAlone));
+    }
+
+    /** Returns null if it adds to a column or compares a version, which the database protects. */
+    @Nullable RowStatement parseUpdate() {
+      int tableEnd = findTableEnd(1);
+      if (tableEnd < 0 || !getKeyword(tableEnd).equals("set")) {
+        return null;
+      }
+      int whereIndex = findToken("where", tableEnd, tokens.size());
+      Map<String, Constant> conditions =
+          parseConditions(whereIndex + 1, normalizeName(tokens.get(tableEnd - 1)), true);
+      if (conditions.isEmpty() || findToken("from", tableEnd, whereIndex) < whereIndex) {
+        return null;
+      }
+      Map<String, Integer> mentionCounts = new HashMap<>();
+      tokens
+          .subList(tableEnd + 1, tokens.size())
+          .forEach(token -> mentionCounts.merge(normalizeName(token), 1, Integer::sum));
+      List<String> columns = new ArrayList<>();
+      for (int index = tableEnd + 1; index < whereIndex; ) {
+        int endIndex = findToken(",", index, whereIndex);
+        if (!isName(index)
+            || !getKeyword(index + 1).equals("=")
+            || mentionCounts.getOrDefault(normalizeName(tokens.get(index)), 0) > 1) {
+          return null;
+        } else if (endIndex == index + 3 && isConstant(index + 2)) {
+          columns.add(tokens.get(index));
+        }
+        index = endIndex + 1;
+      }
+      return new RowStatement(
+          /* isUpdate= */ true, String.join("", tokens.subList(1, tableEnd)), columns, conditions);
+    }
+
+    /** Returns nothing unless the clause is a conjunction of equalities. */
+    private Map<String, Constant> parseConditions(
+        int startIndex, String qualifier, boolean isAlone) {
+      Map<String, Constant> conditions = new LinkedHashMap<>();
+      for (int index = startIndex; ; index += 4) {
+        index = findColumn(index, qualifier, isAlone);
+        if (!isName(index) || !getKeyword(index + 1).equals("=") || !isConstant(index + 2)) {
+          return Map.of();
+        }
+        long parameterCount = tokens.subList(0, index).stream().filter("?"::equals).count();
+        conditions.put(
+            tokens.get(index), new Constant(tokens.get(index + 2), (int) parameterCount + 1));
+        if (!getKeyword(index + 3).equals("and")) {
+          return endsTable(index + 3) ? conditions : Map.of();
+        }
+      }
+    }
+
+    /** Returns the index after the table's qualifier, or -1 if the column may be another table's. */
+    private int findColumn(int index, String qualifier, boolean isAlone) {
+      if (getKeyword(index + 1).equals(".")) {
+        return normalizeName(tokens.get(index)).equals(qualifier) ? index + 2 : -1;
+      }
+      return isAlone ? index : -1;
+    }
+
+    private int findTableEnd(int index) {
+      int lastIndex = getKeyword(index + 1).equals(".") ? index + 2 : index;
+      return isName(index) && isName(lastIndex) ? lastIndex + 1 : -1;
+    }
+
+    /** Returns the first index of {@code keyword} outside parentheses, or else {@code endIndex}. */
+    private int findToken(String keyword, int startIndex, int endIndex) {
+      int depth = 0;
+      for (int index = startIndex; index < endIndex; index++) {
+        switch (getKeyword(index)) {
+          case "(", "[" -> depth++;
+          case ")", "]" -> depth--;
+          default -> {
+            if (depth == 0 && getKeyword(index).equals(keyword)) {
+              return index;
+            }
+          }
+        }
+      }
+      return endIndex;
+    }
+
+    private boolean endsTable(int index) {
+      String keyword = getKeyword(index);
+      return keyword.isEmpty() || keyword.equals("where") || TRAILING_CLAUSES.contains(keyword);
+    }
+
+    private boolean startsJoin(int index) {
+      return JOIN_STARTS.contains(getKeyword(index));
+    }
+
+    private boolean isName(int index) {
+      return NAME.matcher(getKeyword(index)).matches();
+    }
+
+    private boolean isConstant(int index) {
+      return CONSTANT.matcher(getKeyword(index)).matches();
+    }
+
+    String getKeyword(int index) {
+      return index >= 0 && index < tokens.size() ? tokens.get(index).toLowerCase(Locale.ROOT) : "";
+    }
+  }
+}
