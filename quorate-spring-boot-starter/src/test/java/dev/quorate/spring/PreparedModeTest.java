@@ -13,7 +13,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -46,14 +45,13 @@ class PreparedModeTest {
     return DatabaseServers.listProducts().filter(product -> product != DatabaseProduct.MARIADB);
   }
 
-  /** A lock of the application is omitted: it is freed before the write is visible. */
   @ParameterizedTest
   @MethodSource("listProducts")
   void concurrentTransfersBetweenBothModesAreExact(DatabaseProduct product) throws Exception {
     try (ConfigurableApplicationContext prepared = startBank(product, "prepared");
         ConfigurableApplicationContext undo = startBank(product, "undo")) {
       List<ConfigurableApplicationContext> banks = List.of(prepared, undo);
-      for (Style style : EnumSet.complementOf(EnumSet.of(Style.JPA_APPLICATION_LOCK))) {
+      for (Style style : Style.values()) {
         int id = List.of(Style.values()).indexOf(style);
         boolean isVersioned = style.name().startsWith("JPA_VERSION");
         String table = isVersioned ? "versioned_account" : "account";

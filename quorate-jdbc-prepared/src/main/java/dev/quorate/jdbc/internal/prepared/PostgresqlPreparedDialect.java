@@ -427,7 +427,7 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
     return "CAST('" + ids.resourceHash() + "' AS bigint)";
   }
 
-  private long computeLockKey(long transactionId) {
+  long computeLockKey(long transactionId) {
     return ids.resourceHash() ^ transactionId;
   }
 }

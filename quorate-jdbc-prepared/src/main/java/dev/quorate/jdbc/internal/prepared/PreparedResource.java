@@ -16,7 +16,8 @@ public record PreparedResource(
     DataSourceOptions options,
     PreparedDatabase database,
     PreparedWorker worker,
-    PreparedMonitor monitor)
+    PreparedMonitor monitor,
+    LockWaitMonitor lockWaits)
     implements AutoCloseable {
 
   /** Checks and claims the database, and starts its phase two. */
@@ -42,7 +43,8 @@ public record PreparedResource(
           options,
           database,
           worker,
-          PreparedMonitor.startMonitor(name, worker));
+          PreparedMonitor.startMonitor(name, worker),
+ new LockWaitMonitor(database.dialect, worker));
     } catch (SQLException | RuntimeException failure) {
       worker.close();
       throw failure;

@@ -89,6 +89,11 @@ public final class PreparedWorker implements PhaseTwoHandler, AutoCloseable {
         session -> database.dialect.listPrepared(session.getConnection()));
   }
 
+  /** Runs {@code query} between two batches, in autocommit mode. */
+  <T> T runQuery(PhaseTwoConnection.Action<CoreSession, T> query) throws SQLException {
+    return mainConnection.runAction(query);
+  }
+
   /** Deletes the witnesses and barriers that batches have ended. */
   void deleteEndedRows() throws SQLException {
     while (!endedBranches.isEmpty()) {

@@ -35,6 +35,7 @@ final class Registration {
   private final Branch branch;
   private final CompletableFuture<AcquireResult> acceptance;
   private final AtomicBoolean isEnded = new AtomicBoolean();
+  private volatile LockWaitMonitor.@Nullable Watch watch;
 
   /** Starts to register a branch, and does not wait. */
   Registration(PreparedResource resource, TransactionContext context) throws SQLException {
@@ -65,8 +66,16 @@ final class Registration {
     long maxMs = Math.min(MAX_LOCK_TIMEOUT_MS, resource.options().lockWaitTimeout().toMillis());
     // Unequal timeouts end only one transaction of a deadlock.
     long lockTimeoutMs = ThreadLocalRandom.current().nextLong((maxMs + 1) / 2, maxMs + 1);
-    return new BranchStart(
+    BranchStart start = new BranchStart(
         context.getTransactionId(), Math.min(lockTimeoutMs, remainingMs), remainingMs, isolation);
+    watch = resource.lockWaits().addBranch(start);
+    return start;
+  }
+
+  /** Returns whether a statement was cancelled because of its waits for locks. */
+  boolean hasLockTimeout() {
+    LockWaitMonitor.Watch current = watch;
+    return current != null && current.isCancelled();
   }
 
   /** Precedes the prepare, so that each prepared transaction gets a phase-two command (P2). */
@@ -88,7 +97,7 @@ final class Registration {
 
   /** Returns false if the branch has ended otherwise. */
   boolean votePrepared() {
-    if (isEnded.getAndSet(true)) {
+    if (!tryEndRegistration()) {
       return false;
     }
     CallReceipts.forContext(context).recordPreparedResource(resource.handle().getName());
@@ -98,7 +107,7 @@ final class Registration {
 
   /** Returns false if the branch has ended otherwise. */
   boolean voteReadOnly() {
-    if (isEnded.getAndSet(true)) {
+    if (!tryEndRegistration()) {
       return false;
     }
     branch.vote(BranchVote.READ_ONLY);
@@ -107,15 +116,24 @@ final class Registration {
 
   /** The branch is not prepared, and never will be. */
   void voteFailed() {
-    if (!isEnded.getAndSet(true)) {
+    if (tryEndRegistration()) {
       branch.vote(BranchVote.FAILED);
     }
   }
 
   /** The branch may be prepared, now or later. The rollback ends it or leaves a barrier. */
   void reportUnknownPrepare() {
-    if (!isEnded.getAndSet(true)) {
+    if (tryEndRegistration()) {
       branch.reportUnknownCommit();
     }
+  }
+
+  /** Returns false if it has ended before. */
+  private boolean tryEndRegistration() {
+    LockWaitMonitor.Watch current = watch;
+    if (current != null) {
+      resource.lockWaits().removeBranch(current);
+    }
+    return !isEnded.getAndSet(true);
   }
 }

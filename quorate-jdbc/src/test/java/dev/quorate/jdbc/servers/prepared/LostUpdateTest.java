@@ -11,6 +11,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A branch reads a row after another has committed it locally, as under a lock of the application.
@@ -37,6 +38,13 @@ class LostUpdateTest extends PreparedEngineTest {
               SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
     }
     assertThat(readQuantities()).containsExactly("6", "20");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void updateOfStaleValueWithOtherConditionIsRefused() throws Exception {
+    assertThat(runBesideDebit(List.of(QUERY, "UPDATE stock SET quantity = 5 WHERE id IN (1)")))
+        .isInstanceOf(SQLException.class);
   }
 
   @Test

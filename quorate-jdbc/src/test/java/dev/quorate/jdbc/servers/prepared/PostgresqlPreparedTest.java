@@ -35,6 +35,7 @@ import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.rowset.serial.SerialBlob;
 import org.junit.jupiter.api.AfterAll;
@@ -270,6 +271,27 @@ class PostgresqlPreparedTest {
     assertThatThrownBy(() -> blobs.get(0).setBytes(1, new byte[] {8}))
         .hasMessageContaining("has ended");
     assertThat(queryStrings("SELECT lo_get(content) FROM picture")).containsExactly("\\x076263");
+  }
+
+  /** Each wait alone is shorter than the lock timeout, which is at least one second. */
+  @Test
+  void lockTimeoutCoversConsecutiveWaits() throws Exception {
+    int lockCount = 30;
+    try (Connection holder = DriverManager.getConnection(url)) {
+      Queries.executeSql(
+          holder, "SELECT pg_advisory_lock(id) FROM generate_series(1, " + lockCount + ") id");
+      GlobalTransaction transaction = instance.beginTransaction();
+      String sql = "SELECT pg_advisory_xact_lock(id) FROM generate_series(1, " + lockCount + ") id";
+      FutureTask<Throwable> waiter =
+          new FutureTask<>(
+              () -> catchThrowable(() -> instance.execute(transaction.getContext(), sql)));
+      new Thread(waiter).start();
+      for (int id = 1; id <= lockCount && !waiter.isDone(); id++) {
+        Queries.executeSql(holder, "SELECT pg_sleep(0.3), pg_advisory_unlock(" + id + ")");
+      }
+      assertThat(waiter.get()).hasMessageContaining("lock timeout");
+      assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    }
   }
 
   @Test

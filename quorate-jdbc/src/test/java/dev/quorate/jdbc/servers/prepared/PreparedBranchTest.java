@@ -35,6 +35,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an application sees of prepared branches. */
 class PreparedBranchTest extends PreparedEngineTest {
@@ -72,6 +73,23 @@ class PreparedBranchTest extends PreparedEngineTest {
     }
     deliveries.complete(null);
     createWait().until(this::readQuantities, List.of("9", "20")::equals);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void queryAfterReportedCommitSeesIt() throws Exception {
+    CompletableFuture<Void> deliveries = instance.holdDeliveries();
+    try (QuorateClient initiator = TestCluster.connectClient(Duration.ofSeconds(1));
+        Connection connection = instance.dataSource.getConnection()) {
+      GlobalTransaction transaction = initiator.beginAsync(TestCluster.TIMEOUT).join();
+      instance.serveCall(transaction, DEBIT_SQL);
+      createWait()
+          .ignoreException(OutcomeUnknownException.class)
+          .untilAsserted(transaction::commit);
+      assertThat(Queries.queryString(connection, "SELECT min(quantity) FROM stock")).isEqualTo("9");
+    } finally {
+      deliveries.complete(null);
+    }
   }
 
   @Test
