@@ -97,6 +97,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [The first statement verifies a predicted namespace](decisions/jdbc/predicted-namespace.md)
 - [Prepared branches](decisions/jdbc/prepared-branches.md)
 - [The cost of prepared mode](decisions/jdbc/prepared-cost.md)
+- [Stale reads in prepared mode](decisions/jdbc/prepared-lost-updates.md)
 - [The session of a prepared branch](decisions/jdbc/prepared-sessions.md)
 - [Provisional results of a branch](decisions/jdbc/provisional-results.md)
 - [Every write has a declared scope](decisions/jdbc/scopes.md)

@@ -111,7 +111,8 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       } catch (SQLException | RuntimeException failure) {
         if (registration != null && registration.hasLockTimeout()) {
           failBranch("a statement reached its lock timeout");
-          throw new SQLException("The statement's waits have exceeded the lock timeout", "55P03", failure);
+          throw new SQLException(
+              "The statement's waits have exceeded the lock timeout", "55P03", failure);
         }
         handleStatementFailure(transaction, effects, failure);
         throw failure;

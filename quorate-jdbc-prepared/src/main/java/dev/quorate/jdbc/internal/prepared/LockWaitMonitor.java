@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Cancels a statement of a branch that has waited for several locks in turn, for longer than its
- * lock timeout (P7). PostgreSQL restarts that timeout at each lock, and the queue for a row has two.
- * It runs no SQL while all branches are younger than its interval. Thread-safe.
+ * lock timeout (P7). PostgreSQL restarts that timeout at each lock, and the queue for a row has
+ * two. It runs no SQL while all branches are younger than its interval. Thread-safe.
  */
 public final class LockWaitMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(LockWaitMonitor.class);

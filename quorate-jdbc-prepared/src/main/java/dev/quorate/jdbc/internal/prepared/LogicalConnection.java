@@ -359,7 +359,8 @@ public final class LogicalConnection implements InvocationHandler {
                     target,
                     null,
                     new DriverCall(method, arguments == null ? NO_ARGUMENTS : arguments)
-                        .invokeOn(metadata), null));
+                        .invokeOn(metadata),
+                    null));
   }
 
   private boolean isWrapperFor(DriverCall call) throws SQLException {

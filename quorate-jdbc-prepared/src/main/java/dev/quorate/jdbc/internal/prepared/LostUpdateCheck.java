@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a branch from replacing a value that another transaction has changed since the branch read
  * it. A lock of the application cannot prevent that, because it ends before the other write is
- * visible. It covers the shapes of {@link RowStatement}, and refuses only after a proof. Thread-safe.
- * See journal/decisions/jdbc/prepared-lost-updates.md.
+ * visible. It covers the shapes of {@link RowStatement}, and refuses only after a proof.
+ * Thread-safe. See journal/decisions/jdbc/prepared-lost-updates.md.
  */
 final class LostUpdateCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostUpdateCheck.class);
@@ -61,7 +61,9 @@ final class LostUpdateCheck {
       return expectedKey.entrySet().stream()
           .allMatch(
               entry ->
-                  entry.getValue().equals(values.getOrDefault(entry.getKey(), key.get(entry.getKey()))));
+                  entry
+                      .getValue()
+                      .equals(values.getOrDefault(entry.getKey(), key.get(entry.getKey()))));
     }
   }
 
@@ -93,7 +95,9 @@ final class LostUpdateCheck {
       if (CURSOR_MOVES.contains(name)) {
         row = null;
         moveCount++;
-      } else if (moveCount <= MAX_ROW_COUNT && name.startsWith("get") && call.arguments().length > 0) {
+      } else if (moveCount <= MAX_ROW_COUNT
+          && name.startsWith("get")
+          && call.arguments().length > 0) {
         try {
           Object column = call.getArgument(0);
           recordValue(

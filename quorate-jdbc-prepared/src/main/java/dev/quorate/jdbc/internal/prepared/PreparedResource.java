@@ -44,7 +44,7 @@ public record PreparedResource(
           database,
           worker,
           PreparedMonitor.startMonitor(name, worker),
- new LockWaitMonitor(database.dialect, worker));
+          new LockWaitMonitor(database.dialect, worker));
     } catch (SQLException | RuntimeException failure) {
       worker.close();
       throw failure;

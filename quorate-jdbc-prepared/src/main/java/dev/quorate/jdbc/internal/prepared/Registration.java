@@ -66,8 +66,12 @@ final class Registration {
     long maxMs = Math.min(MAX_LOCK_TIMEOUT_MS, resource.options().lockWaitTimeout().toMillis());
     // Unequal timeouts end only one transaction of a deadlock.
     long lockTimeoutMs = ThreadLocalRandom.current().nextLong((maxMs + 1) / 2, maxMs + 1);
-    BranchStart start = new BranchStart(
-        context.getTransactionId(), Math.min(lockTimeoutMs, remainingMs), remainingMs, isolation);
+    BranchStart start =
+        new BranchStart(
+            context.getTransactionId(),
+            Math.min(lockTimeoutMs, remainingMs),
+            remainingMs,
+            isolation);
     watch = resource.lockWaits().addBranch(start);
     return start;
   }

@@ -25,7 +25,8 @@ final class ResultSetHandler implements InvocationHandler {
       LogicalConnection connection,
       Target target,
       @Nullable Statement statementProxy,
-      ResultSet rows, LostUpdateCheck.@Nullable Recorder recorder) {
+      ResultSet rows,
+      LostUpdateCheck.@Nullable Recorder recorder) {
     this.recorder = recorder;
     this.connection = connection;
     this.target = target;
@@ -73,7 +74,8 @@ final class ResultSetHandler implements InvocationHandler {
       LogicalConnection connection,
       Target target,
       @Nullable Statement statementProxy,
-      @Nullable Object result, LostUpdateCheck.@Nullable Recorder recorder) {
+      @Nullable Object result,
+      LostUpdateCheck.@Nullable Recorder recorder) {
     return result instanceof ResultSet rows
         ? new ResultSetHandler(connection, target, statementProxy, rows, recorder).createProxy()
         : LargeObjectHandler.wrapValue(connection, target, result);

@@ -162,7 +162,9 @@ record RowStatement(
       }
     }
 
-    /** Returns the index after the table's qualifier, or -1 if the column may be another table's. */
+    /**
+     * Returns the index after the table's qualifier, or -1 if the column may be another table's.
+     */
     private int findColumn(int index, String qualifier, boolean isAlone) {
       if (getKeyword(index + 1).equals(".")) {
         return normalizeName(tokens.get(index)).equals(qualifier) ? index + 2 : -1;

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Passes the parameters and executions of one statement of a branch to its {@link LostUpdateCheck}. */
+/**
+ * Passes the parameters and executions of one statement of a branch to its {@link LostUpdateCheck}.
+ */
 final class StatementCheck {
   private final BranchTarget branch;
   private final LogicalConnection connection;
@@ -37,7 +39,9 @@ final class StatementCheck {
     }
   }
 
-  /** Precedes the driver's part of {@code execution}, once its local transaction has the session. */
+  /**
+   * Precedes the driver's part of {@code execution}, once its local transaction has the session.
+   */
   void checkExecution(DriverCall execution, String sql, StatementEffects effects)
       throws SQLException {
     List<BoundStatement> executions = List.of();

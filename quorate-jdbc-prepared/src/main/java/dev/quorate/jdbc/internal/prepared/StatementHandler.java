@@ -30,7 +30,10 @@ final class StatementHandler implements InvocationHandler {
     this.preparedSql = preparedSql;
     preparedEffects = connection.scanSql(preparedSql);
     this.statement = statement;
-    check = target instanceof BranchTarget branch ? new StatementCheck(branch, connection, preparedSql) : null;
+    check =
+        target instanceof BranchTarget branch
+            ? new StatementCheck(branch, connection, preparedSql)
+            : null;
   }
 
   Statement createProxy(Class<?> type) {
@@ -47,7 +50,11 @@ final class StatementHandler implements InvocationHandler {
     if (check != null) {
       check.recordCall(call);
     }
-    return ResultSetHandler.wrapResult(connection, target, (Statement) self, result,
+    return ResultSetHandler.wrapResult(
+        connection,
+        target,
+        (Statement) self,
+        result,
         check != null && result instanceof ResultSet ? check.createRecorder() : null);
   }
 

@@ -98,7 +98,8 @@ class LostUpdateTest extends PreparedEngineTest {
       first.commit();
       return catchThrowable(
           () -> {
-            instance.execute(second.getContext(), statements.stream().skip(1).toArray(String[]::new));
+            instance.execute(
+                second.getContext(), statements.stream().skip(1).toArray(String[]::new));
             second.commit();
           });
     }

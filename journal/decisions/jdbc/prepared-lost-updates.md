@@ -1,0 +1,41 @@
+# Stale reads in prepared mode
+
+Status: current.
+
+## The problem
+
+A branch's write is invisible from its local commit until its phase two. That has two effects, which release 0.4 documented:
+
+1. A lock of the application ends before the write is visible. With three threads, 90 committed increments under `synchronized` gave a total of 45.
+2. If phase two takes longer than the request timeout, `commit()` returns, and a query misses the commit.
+
+## Lost updates
+
+| Option | Verdict |
+|---|---|
+| Run every branch at REPEATABLE READ | Not built. MySQL would not notice the conflict, and on PostgreSQL every contended `SET quantity = quantity - 1` would fail |
+| Make a query wait for the undecided writers of its table | Not built. Transactions that read and then write one table would run one at a time |
+| Remember pending writes in the process, and make a query of the same row wait | Not built. It needs no rollback, but covers neither a second instance nor a lock in Redis |
+| **Before an update that replaces a value which the application has read, lock the row and compare** | Chosen |
+
+The check needs the shape of two statements, so `RowStatement` parses plain columns of one table, and an update by equalities. Anything else is not checked, because refusing it would refuse the SQL for which this mode exists.
+So **the fix is partial**, and `LostUpdateTest#updateOfStaleValueWithOtherConditionIsRefused` is expected to fail.
+
+A false refusal would repeat in every retry, so the check refuses only with a proof:
+
+- It compares only columns that the application has taken from the result, and none that is an expression.
+- If the branch has written since the read, a trigger may have changed the row. A second connection then tells whether the new value is committed.
+- The first version tried `FOR UPDATE` under a savepoint, in case the table is a view that cannot be locked. That error has SQLSTATE 0A000, after which HikariCP closes the connection, so it asks the catalog instead.
+
+With the check, 45 of the 90 increments committed, and the total was 45. Under a row lock in another database, 60 did, and the total was 60. The others failed with SQLSTATE 40001, whereas all 90 commit with undo records.
+
+It costs one round trip per such update, also without a conflict, and one per entry of a batch. Two transactions that replace one value without any lock now conflict too, where the later one used to win: the check cannot tell that from the case above.
+
+## A query after a reported commit
+
+This is still open, and `PreparedBranchTest#queryAfterReportedCommitSeesIt` is expected to fail. An instance that cannot reach the coordinator sees the same prepared transaction whether it is undecided or reported as committed. So one of two things must give way:
+
+| Option | Verdict |
+|---|---|
+| Report no commit until it is visible | Built and removed. The stale query no longer occurred. But every commit with a stopped participant then failed as an unknown outcome, although the outcome was known, and two scenarios that restore a stopped service's database could not run. A caller that repeats such a request pays twice |
+| Fail queries while a branch has been prepared for almost the request timeout, unless the coordinator confirms that it is undecided | Not built. The database does not show which rows a branch has written, and MySQL not even the tables. So an outage of the coordinator would stop the queries of whole tables or databases |
