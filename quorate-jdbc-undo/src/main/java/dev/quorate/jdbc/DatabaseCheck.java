@@ -136,6 +136,7 @@ final class DatabaseCheck implements CatalogReader {
         addProblem(name, table.getMetadata().missingPrivilege());
         addProblem(name, table.getMetadata().undoLimits().deleteProblem());
         addProblem(name, schema.findMutableCheck(table));
+        table.getExternalReferences().describeRefusals().forEach(each -> addProblem(name, each));
       }
     }
     if (!policy.isExcluded() || OWN_OBJECT.matcher(name).matches()) {

@@ -26,12 +26,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs single-row inserts as the driver's own batch, and then reads all their rows by key. */
 record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect dialect) {
   private static final UUID ANY_UUID = new UUID(0, 0);
+
+  /**
+   * With one of PostgreSQL's set-returning functions, one VALUES list yields any number of rows.
+   */
+  private static final Pattern SET_RETURNING_CALL =
+      Pattern.compile(
+          "(?i)\\b(unnest|generate_(series|subscripts)|regexp_matches|\\w+_to_table|jsonb_path_query"
+              + "|jsonb?_(array_elements|each|object_keys)(_text)?|jsonb?_populate_recordset)\\s*\\(");
 
   /** Returns null, without any effect, unless the keys of all rows will be known. */
   @Nullable List<WriteResult> executeBatch(
@@ -43,6 +52,7 @@ record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect diale
             && InsertedRowFinder.findCounterColumn(table) >= 0;
     if (!(DriverBatches.savesRoundTrips(capture, entries) || mayBeRewritten)
         || statement.rows().size() != 1
+        || SET_RETURNING_CALL.matcher(statement.source().text()).find()
         || (maySkipRows() && !(dialect.returnsAllColumnsAsGeneratedKeys() && table.hasKey()))
         || !statement.returningList().isEmpty()
         || !DriverBatches.keepsKey(table, table.getKey())) {

@@ -93,6 +93,21 @@ public record Declarations(
         newAgreement);
   }
 
+  Declarations addSafeTriggers(List<String> tableNames) {
+    return new Declarations(
+        counters,
+        versions,
+        unversionedTables,
+        excludedTables,
+        Stream.concat(tablesWithSafeTriggers.stream(), tableNames.stream()).toList(),
+        safeFunctions,
+        safeChecks,
+        modificationTimes,
+        phaseTwoDataSource,
+        recordedCounters,
+        agreement);
+  }
+
   /** Returns these declarations as they apply to the queries of a read replica. */
   Declarations createReplicaView() {
     return new Declarations(

@@ -323,8 +323,52 @@ public final class Schema {
                 : claims.describeOtherClaim(connection, name.schema()),
             declarations);
     Table table =
-        new Table(metadata, parents, dialect, policy, loadDeniedUndoPrivileges(metadata, policy));
+        new Table(
+            metadata,
+            parents,
+            dialect,
+            policy,
+            loadDeniedUndoPrivileges(metadata, policy),
+            loadExternalReferences(connection, metadata));
     return Optional.of(tables.computeIfAbsent(name, absent -> table));
+  }
+
+  private ExternalReferences loadExternalReferences(Connection connection, TableMetadata table)
+      throws SQLException {
+    List<ForeignKey> keys = new ArrayList<>(0);
+    for (ForeignKey key : table.foreignKeys()) {
+      String otherSchema =
+          (key.childTable().equals(table.name()) ? key.parentTable() : key.childTable()).schema();
+      if (!otherSchema.equals(table.name().schema())
+          && (isOtherResource(connection, otherSchema)
+              || claims.describeOtherClaim(connection, otherSchema) != null)) {
+        keys.add(key);
+      }
+    }
+    return new ExternalReferences(table.name(), keys);
+  }
+
+  /**
+   * Returns this schema if it declares the triggers of all {@code tableNames} safe, and otherwise a
+   * new one that does.
+   */
+  public Schema addSafeTriggers(List<String> tableNames) {
+    return declaresTriggersSafe(tableNames)
+        ? this
+        : new Schema(dialect, declarations.addSafeTriggers(tableNames), claims);
+  }
+
+  /** Each of {@code tableNames} is qualified. */
+  public boolean declaresTriggersSafe(List<String> tableNames) {
+    for (String name : tableNames) {
+      String unqualifiedName = name.substring(name.indexOf('.') + 1);
+      if (declarations.tablesWithSafeTriggers().stream()
+          .noneMatch(
+              each -> each.equalsIgnoreCase(name) || each.equalsIgnoreCase(unqualifiedName))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether a connection that did not see {@code version} has loaded a definition. */

@@ -46,6 +46,7 @@ public final class Table {
   private final ColumnList updateTimeColumns;
   private final List<ForeignKey> childKeys;
   private final int[] indexedColumns;
+  private final ExternalReferences externalReferences;
   private final String keyPredicate;
   private final String singleRowSuffix;
   private final Map<BitSet, ColumnList> changedColumnLists = new ConcurrentHashMap<>();
@@ -55,7 +56,9 @@ public final class Table {
       Map<TableName, TableMetadata> parents,
       Dialect dialect,
       TablePolicy policy,
-      List<String> deniedUndoPrivileges) {
+      List<String> deniedUndoPrivileges,
+      ExternalReferences externalReferences) {
+    this.externalReferences = externalReferences;
     this.metadata = metadata;
     this.dialect = dialect;
     this.policy = policy;
@@ -105,6 +108,10 @@ public final class Table {
 
   public TableMetadata getMetadata() {
     return metadata;
+  }
+
+  public ExternalReferences getExternalReferences() {
+    return externalReferences;
   }
 
   public TablePolicy getPolicy() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * What the triggers of a table do.
@@ -47,6 +48,9 @@ public record TriggerEffects(
     Set<String> timeColumns,
     boolean assignAfterWrite,
     boolean needFormatVersion4) {
+  /** The built-in functions that write no row, and whose effect outlasts a rollback. */
+  private static final Pattern LASTING_FUNCTION =
+      Pattern.compile("setval|pg_(try_)?advisory_(un)?lock.*");
 
   static TriggerEffects inspectTriggers(
       Connection connection, Dialect dialect, TableMetadata table, Declarations declarations)
@@ -144,6 +148,9 @@ public record TriggerEffects(
     List<String> names = new ArrayList<>();
     for (Call call : effects.calls()) {
       String name = dialect.foldIdentifier(call.name());
+      if (LASTING_FUNCTION.matcher(name).matches()) {
+        return false;
+      }
       boolean isSyntax =
           !call.name().isQuoted() && call.schema() == null && Set.of("if", "elseif").contains(name);
       if (!isSyntax

@@ -70,7 +70,10 @@ final class OrderApplier {
       boolean restoresReportedRows,
       @Nullable Long fingerprint)
       throws SQLException {
-    UndoPlanner.UndoPlan plan = UndoPlanner.planUndo(session, schema, record, restoresReportedRows);
+    // The instance that has written may have declared more than this one.
+    Schema writerSchema = schema.addSafeTriggers(RecordedTypes.listTablesWithSafeTriggers(record));
+    UndoPlanner.UndoPlan plan =
+        UndoPlanner.planUndo(session, writerSchema, record, restoresReportedRows);
     if (!plan.report().isEmpty()) {
       checkReport(transactionId, record, plan.report(), restoresReportedRows, fingerprint);
     }
@@ -85,7 +88,10 @@ final class OrderApplier {
 
   /** See {@link UndoCombiner#tryAddRecord}. */
   boolean tryCombineUndo(UndoCombiner combiner, List<UndoRecord> records) throws SQLException {
-    return combiner.tryAddRecord(session, schema, UndoRecord.combineRecords(records));
+    UndoRecord record = UndoRecord.combineRecords(records);
+    return schema.declaresTriggersSafe(RecordedTypes.listTablesWithSafeTriggers(record))
+        && !RecordedTypes.hasSeveralTimeZones(record)
+        && combiner.tryAddRecord(session, schema, record);
   }
 
   /** Undoes one of {@link UndoCombiner#getMergedRecords}. */
@@ -198,9 +204,31 @@ final class OrderApplier {
 
   private static void writeRows(Session session, UndoPlanner.UndoPlan plan, boolean reordersRows)
       throws SQLException {
+    List<String> zones = plan.statementZones();
+    int startIndex = 0;
+    for (int index = 1; index < zones.size(); index++) {
+      if (!zones.get(index).equals(zones.get(startIndex))) {
+        writeStatements(session, plan, startIndex, index, reordersRows);
+        startIndex = index;
+      }
+    }
+    writeStatements(session, plan, startIndex, plan.statements().size(), reordersRows);
+  }
+
+  /** Applies a range of the statements of {@code plan}, which have one time zone. */
+  private static void writeStatements(
+      Session session,
+      UndoPlanner.UndoPlan plan,
+      int startIndex,
+      int endIndex,
+      boolean reordersRows)
+      throws SQLException {
     References references = plan.references();
-    try (WriteTimeZone zone = new WriteTimeZone(session, plan.timeZone())) {
-      List<List<RowOperation>> statements = zone.wrapAmbiguousOperations(plan.statements());
+    String timeZone =
+        plan.statementZones().isEmpty() ? plan.timeZone() : plan.statementZones().get(startIndex);
+    try (WriteTimeZone zone = new WriteTimeZone(session, timeZone)) {
+      List<List<RowOperation>> statements =
+          zone.wrapAmbiguousOperations(plan.statements().subList(startIndex, endIndex));
       if (reordersRows || references.hasOrphanedValues() || references.hasChildBeforeParent()) {
         new UndoWriter(session, references).applyPlan(statements);
       } else {

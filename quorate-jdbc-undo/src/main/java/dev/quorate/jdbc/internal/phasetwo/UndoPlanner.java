@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,8 @@ final class UndoPlanner {
    *
    * @param statements the operations for each statement, last statement first
    * @param storedRows the rows of each table by key, before the undo
-   * @param timeZone that of the branches, if the record has it
+   * @param timeZone that of the first branch that has recorded one
+   * @param statementZones the zone for each of {@code statements}; empty unless the branches differ
    */
   record UndoPlan(
       List<List<RowOperation>> statements,
@@ -49,7 +51,8 @@ final class UndoPlanner {
       References references,
       ConflictReport report,
       RestoredRows restoredRows,
-      @Nullable String timeZone) {
+      @Nullable String timeZone,
+      List<String> statementZones) {
     /** Returns the plan with the operations of a {@link NetPlan}, if there is one. */
     @Nullable UndoPlan findNetPlan() {
       List<RowOperation> operations = NetPlan.mergeOperations(statements, storedRows);
@@ -61,7 +64,8 @@ final class UndoPlanner {
               references,
               report,
               restoredRows,
-              timeZone);
+              timeZone,
+              List.of());
     }
   }
 
@@ -147,7 +151,8 @@ final class UndoPlanner {
             references,
             planner.report,
             planner.restoredRows,
-            RecordedTypes.findTimeZone(record));
+            RecordedTypes.findTimeZone(record),
+            listStatementZones(record));
     ConflictReport cascades = new ConflictReport();
     new CascadeCheck(session, schema, rowChanges, references, cascades)
         .reportChildren(insertedRows);
@@ -161,6 +166,23 @@ final class UndoPlanner {
     new CascadeCheck(session, schema, rowChanges, references, planner.report)
         .reportChildren(insertedRows);
     return plan;
+  }
+
+  /** See {@link UndoPlan#statementZones}. Each recorded statement has two planned ones. */
+  private static List<String> listStatementZones(UndoRecord record) {
+    if (!RecordedTypes.hasSeveralTimeZones(record)) {
+      return List.of();
+    }
+    List<String> zones = new ArrayList<>();
+    String zone = Objects.requireNonNull(RecordedTypes.findTimeZone(record));
+    for (int index = record.statements().size() - 1; index >= 0; index--) {
+      zone =
+          Objects.requireNonNullElse(
+              RecordedTypes.findTimeZone(record.statements().get(index)), zone);
+      zones.addAll(List.of(zone, zone));
+    }
+    zones.add(zone); // For the increments of versions.
+    return zones;
   }
 
   /**

@@ -71,6 +71,11 @@ abstract class JdbcProxy extends JdbcWrapper implements InvocationHandler {
   abstract @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
       throws SQLException;
 
+  /** Returns what the application gets for {@code unwrapped}, which has {@code type}. */
+  Object guardUnwrappedObject(Object unwrapped, Class<?> type) {
+    return unwrapped;
+  }
+
   /** {@code object} is one of the wrapper's JDBC objects, typed or not. */
   static @Nullable LogicalConnection findConnection(Object object) {
     Object wrapper = object instanceof JdbcWrapper ? object : Proxy.getInvocationHandler(object);
@@ -101,7 +106,7 @@ abstract class JdbcProxy extends JdbcWrapper implements InvocationHandler {
     }
     Class<?> type = arguments.getRequired(0, Class.class);
     return method.getName().equals("unwrap")
-        ? unwrapObject(proxy, type)
+        ? guardUnwrappedObject(unwrapObject(proxy, type), type)
         : (Object) canUnwrapObject(proxy, type);
   }
 

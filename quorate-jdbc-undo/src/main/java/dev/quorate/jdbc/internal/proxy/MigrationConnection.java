@@ -167,6 +167,16 @@ public final class MigrationConnection extends JdbcProxy {
   }
 
   @Override
+  Object guardUnwrappedObject(Object unwrapped, Class<?> type) {
+    return GuardedCopy.guardObject(
+        unwrapped,
+        type,
+        delegate,
+        (sql, statement) ->
+            runLogged(List.of(sql), /* isPrepared= */ true, /* isNonCreating= */ false, statement));
+  }
+
+  @Override
   @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
       throws SQLException {
     if (method.getName().equals("close")) {

@@ -83,6 +83,7 @@ final class StatementAdmission {
           throw SqlErrors.createRefusal(construct);
         }
       }
+      checkChangeCounts(connection, planned);
       connection.getTransaction().getAdmittedStatements().addStatement(sql);
       CallInspector inspector = participant.catalog().getSchema().getCallInspector();
       return new Admission(
@@ -95,6 +96,23 @@ final class StatementAdmission {
         resolveNamespace(connection, context, sql); // Another namespace may permit the statement.
       }
       throw connection.recordRefusal(preferParseError(holder, sql, refusal));
+    }
+  }
+
+  /** SQLite also counts the undo record with which the previous local transaction has committed. */
+  private static void checkChangeCounts(LogicalConnection connection, PlannedStatement planned)
+      throws SQLException {
+    if (connection.getParticipant().sessions().getDialect().getSingleWriter().isEmpty()
+        || !connection.getTransaction().isReadOnly()) {
+      return;
+    }
+    for (FunctionCalls.Call call : planned.calls().calls()) {
+      String name = call.name().text();
+      if (name.equalsIgnoreCase("changes") || name.equalsIgnoreCase("total_changes")) {
+        throw SqlErrors.createRefusal(
+            name
+                + "() in a global transaction, unless a write of the same local transaction precedes it; use the update count");
+      }
     }
   }
 

@@ -136,7 +136,16 @@ public record SqlEffects(
   }
 
   private static boolean hasOtherEffect(Tokens tokens, int index) {
+    // These words are not reserved, so they count only at the start of a statement.
+    boolean usesChannel =
+        tokens.isKeyword(index, "NOTIFY", "LISTEN", "UNLISTEN")
+            && (index == 0
+                || tokens.isSymbol(index - 1, ";")
+                || tokens.isKeyword(index - 1, "BEGIN", "THEN", "ELSE", "LOOP"))
+            && (tokens.isIdentifier(index + 1) || tokens.isSymbol(index + 1, "*"))
+            && !tokens.isKeyword(index + 1, "WHEN", "ELSE", "END");
     return tokens.isKeyword(index, EFFECT_WORDS)
+        || usesChannel
         || (tokens.isKeyword(index, "START", "LOCK", "REPAIR", "CHECK")
             && tokens.isKeyword(index + 1, "TRANSACTION", "TABLE", "TABLES"))
         || (tokens.isIdentifier(index)

@@ -134,14 +134,30 @@ public final class RecordedTypes {
 
   /** Returns the zone of the first branch that recorded one. */
   public static @Nullable String findTimeZone(UndoRecord record) {
-    return record.listChanges(ColumnTypes.class).stream()
-        .filter(
-            types ->
-                List.of(TIME_ZONE_MARKER, CHECK_TIME_ZONE_MARKER)
-                    .contains(types.layout().columns()))
-        .map(types -> String.valueOf(types.key().getValue(0)))
-        .findFirst()
-        .orElse(null);
+    return findTimeZone(record.listChanges(Change.class));
+  }
+
+  /** Returns the zone that {@code changes} record. A branch does so after its last statement. */
+  public static @Nullable String findTimeZone(List<Change> changes) {
+    for (Change change : changes) {
+      if (marksTimeZone(change)) {
+        return String.valueOf(change.getKey().getValue(0));
+      }
+    }
+    return null;
+  }
+
+  public static boolean hasSeveralTimeZones(UndoRecord record) {
+    String firstZone = findTimeZone(record);
+    return firstZone != null
+        && record.listChanges(ColumnTypes.class).stream()
+            .anyMatch(types -> marksTimeZone(types) && !firstZone.equals(types.key().getValue(0)));
+  }
+
+  private static boolean marksTimeZone(Change change) {
+    List<String> columns = change.layout().columns();
+    return change instanceof ColumnTypes
+        && (columns.equals(TIME_ZONE_MARKER) || columns.equals(CHECK_TIME_ZONE_MARKER));
   }
 
   /** Returns the marks from which {@link #listTablesWithSafeTriggers} restores the declarations. */

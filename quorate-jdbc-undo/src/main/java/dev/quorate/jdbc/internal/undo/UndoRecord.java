@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.undo;
 
+import dev.quorate.jdbc.internal.catalog.ExternalReferences;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -149,6 +150,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     Set<Table> tables = new CompactSet<>();
     for (WrittenRow row : rows) {
       tables.add(row.table());
+      checkExternalReferences(row);
       VersionChange version = Versions.createChange(row.table(), row.change().getKey());
       if (version != null) {
         versions.add(version);
@@ -164,6 +166,17 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
       statements.add(additions);
     }
     return search.isInconclusive();
+  }
+
+  private static void checkExternalReferences(WrittenRow row) throws SQLException {
+    ExternalReferences references = row.table().getExternalReferences();
+    if (!references.keys().isEmpty()) {
+      Layout layout = row.change().layout();
+      references.checkChange(
+          row.change().before() == null,
+          row.change().after() == null,
+          layout.columns().subList(layout.keyColumnCount(), layout.columns().size()));
+    }
   }
 
   /** Discards the statements after the first {@code statementCount}. */

@@ -19,6 +19,7 @@ import java.time.Duration;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The undo of rows without a key after a column was added to their table. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -65,6 +66,16 @@ final class AddedColumnTest extends EngineTest {
                     database.getName(), transaction.getId(), UndoOrder.Mode.RESTORE));
     createWait().until(() -> QuorateSchema.listUndoRecords(database.getConnection()).isEmpty());
     assertThat(database.queryRows(query)).containsExactly("3", "10");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoAfterUnguardedDdlFindsItsRowBesideOneThatDiffersInAddedColumn() throws SQLException {
+    assumeTrue(engine == Engine.MARIADB, "One server without row ids suffices");
+    GlobalTransaction transaction = insertTagsAndAddColumn("(5)");
+    database.execute("INSERT INTO tag VALUES (5, 3)");
+
+    assertThatCode(() -> wrapped.rollBack(transaction)).doesNotThrowAnyException();
   }
 
   @Test

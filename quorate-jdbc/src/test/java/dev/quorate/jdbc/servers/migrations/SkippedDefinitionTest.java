@@ -9,18 +9,24 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.product.FailureKind;
+import dev.quorate.jdbc.internal.product.InformationSchema;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import dev.quorate.jdbc.servers.EngineTest;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.servers.TestCluster;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -28,6 +34,36 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** In a transaction, MariaDB's catalog omits a table that DDL has locked. */
 @EnumSource(names = {"MARIADB", "MARIADB_WITH_CONNECTOR_J"})
 final class SkippedDefinitionTest extends EngineTest {
+  /** The stub answers as MariaDB does if {@code KILL QUERY} reaches the first execution. */
+  @Test
+  void interruptedCatalogQueryIsRepeated() throws SQLException {
+    AtomicInteger executionCount = new AtomicInteger();
+    InvocationHandler statement =
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "executeQuery" ->
+                  database
+                      .getConnection()
+                      .createStatement()
+                      .executeQuery("SELECT 'id' LIMIT " + executionCount.getAndIncrement());
+              case "getWarnings" ->
+                  executionCount.get() == 1 ? new SQLWarning("Interrupted", null, 1317) : null;
+              default -> null;
+            };
+    Connection connection =
+        createStub(
+            Connection.class,
+            (proxy, method, arguments) -> createStub(PreparedStatement.class, statement));
+
+    assertThat(InformationSchema.queryStrings(connection, "")).containsExactly("id");
+  }
+
+  private static <T> T createStub(Class<T> type, InvocationHandler handler) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            SkippedDefinitionTest.class.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
   @Test
   void tableThatDdlHasLockedIsNotTakenForDropped() throws Exception {
     createStock();

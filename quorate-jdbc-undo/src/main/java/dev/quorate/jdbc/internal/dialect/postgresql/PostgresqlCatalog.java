@@ -79,7 +79,7 @@ final class PostgresqlCatalog {
         SELECT attnum, typbasetype, typtypmod
         FROM resolved JOIN pg_type ON oid = type_id AND typtype = 'd')
       SELECT a.attname, a.attnum, ARRAY(SELECT CAST(enumlabel AS text) FROM pg_enum
-          WHERE enumtypid IN (t.oid, element.oid) ORDER BY oid) AS enum_labels,
+          WHERE enumtypid IN (t.oid, element_base.oid) ORDER BY oid) AS enum_labels,
         a.attnotnull, a.attgenerated <> '' AS is_generated,
         a.atthasdef OR a.attidentity <> '' OR declared.typdefault IS NOT NULL AS has_default,
         a.attidentity <> '' OR pg_get_expr(d.adbin, d.adrelid) ~ '^nextval\\([^()]*\\)$'
@@ -87,7 +87,7 @@ final class PostgresqlCatalog {
         t.typname, format('%I.%I', n.nspname, t.typname) AS type_sql, t.typtype, r.modifier,
         declared.typtype = 'd' AS has_domain,
         format_type(t.oid, r.modifier) AS modified_type_sql,
-        element.typname AS element_name, CASE WHEN NOT l.collisdeterministic THEN CAST(l.collnamespace AS regnamespace) || '.'
+        element_base.typname AS element_name, element_base.typtype AS element_kind, CASE WHEN NOT l.collisdeterministic THEN CAST(l.collnamespace AS regnamespace) || '.'
           || quote_ident(l.collname) END AS nondeterministic_collation
       FROM resolved r
       JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'
@@ -95,6 +95,12 @@ final class PostgresqlCatalog {
       JOIN pg_attribute a ON a.attrelid = CAST(? AS oid) AND a.attnum = r.attnum
       JOIN pg_type declared ON declared.oid = a.atttypid
       LEFT JOIN pg_type element ON element.typarray = t.oid
+      LEFT JOIN LATERAL (
+        WITH RECURSIVE nested AS (SELECT element.oid AS id
+          UNION ALL SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE typelem END
+          FROM nested JOIN pg_type ON oid = id AND (typtype = 'd' OR (typcategory = 'A' AND typlen < 0)))
+        SELECT oid, typname, typtype FROM nested JOIN pg_type ON oid = id
+        WHERE typtype <> 'd' AND NOT (typcategory = 'A' AND typlen < 0)) AS element_base ON true
       LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
       LEFT JOIN pg_collation l ON l.oid = a.attcollation
       ORDER BY a.attnum
@@ -419,6 +425,7 @@ final class PostgresqlCatalog {
             row.getString("typname"),
             row.getString("type_sql"),
             row.getString("typtype").charAt(0),
+            Objects.requireNonNullElse(row.getString("element_kind"), "b").charAt(0),
             row.getInt("modifier"),
             row.getString("element_name"),
             row.getString("nondeterministic_collation"));

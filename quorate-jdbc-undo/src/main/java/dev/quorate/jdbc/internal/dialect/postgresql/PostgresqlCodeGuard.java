@@ -134,7 +134,7 @@ final class PostgresqlCodeGuard implements CodeGuard {
   private static final Pattern STATEMENT_START =
       Pattern.compile(
           "(?is)(?:\\s++|--[^\\r\\n]*+|/\\*(?>(?:[^*/]++|\\*(?!/)|/(?!\\*))*)\\*/)*+"
-              + "(?:(WITH\\s++(?:RECURSIVE\\s)?+)(?![-/])|(?=(?:SELECT|INSERT|UPDATE|DELETE|VALUES)\\b))");
+              + "(?:(WITH\\s++(?:RECURSIVE\\s)?+)(?![-/]|RECURSIVE\\b)|(?=(?:SELECT|INSERT|UPDATE|DELETE|VALUES)\\b))");
 
   private static final int VERB_LENGTH = "SELECT ".length();
 

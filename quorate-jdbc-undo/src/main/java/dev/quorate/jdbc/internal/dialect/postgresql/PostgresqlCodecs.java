@@ -32,6 +32,13 @@ final class PostgresqlCodecs {
           new SqlTemplate("CASE WHEN num_nulls({}) = 0 THEN hash_array_extended(ARRAY[{}], 0) END"),
           Long.SIZE);
 
+  /** Such types of extensions, which have no hash function. All their values share one lock. */
+  private static final Set<String> UNHASHABLE_TYPES = Set.of("cube", "seg");
+
+  private static final ValueCodec CONSTANT_CODEC =
+      IntegerCodec.createSigned(
+          new SqlTemplate("CASE WHEN num_nulls({}) = 0 THEN CAST(0 AS bigint) END"), Long.SIZE);
+
   private final SqlTemplate formatValue;
 
   /** Creates codecs that call {@code formatFunction}, a quoted and qualified name. */
@@ -99,16 +106,20 @@ final class PostgresqlCodecs {
   }
 
   private ValueCodec createOtherCodec(PostgresqlType type) {
-    boolean needsHash =
-        !type.hasDeterministicCollation()
-            || type.isContainer()
-            || NON_CANONICAL_TYPES.contains(
-                Objects.requireNonNullElse(type.elementName(), type.name()));
+    String baseName = Objects.requireNonNullElse(type.elementName(), type.name());
+    ValueCodec hashCodec = null;
+    if (UNHASHABLE_TYPES.contains(baseName)) {
+      hashCodec = CONSTANT_CODEC;
+    } else if (!type.hasDeterministicCollation()
+        || type.isContainer()
+        || NON_CANONICAL_TYPES.contains(baseName)) {
+      hashCodec = createHashCodec(type.nondeterministicCollation());
+    }
     return new PostgresqlTextCodec(
         STABLE_TEXT_TYPES.contains(type.name()) ? CAST_TO_TEXT : formatValue,
         formatPlaceholder(type),
         ParameterConverter.NONE,
-        needsHash ? createHashCodec(type.nondeterministicCollation()) : null,
+        hashCodec,
         type.nondeterministicCollation());
   }
 

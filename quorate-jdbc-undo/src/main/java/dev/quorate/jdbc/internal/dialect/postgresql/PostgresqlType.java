@@ -9,14 +9,16 @@ import org.jspecify.annotations.Nullable;
  * @param name the unqualified catalog name, such as {@code int4}
  * @param sql the quoted and qualified name, which implies no length
  * @param kind {@code pg_type.typtype}
+ * @param elementKind the {@code typtype} of {@code elementName}, or {@code b}
  * @param modifier {@code atttypmod}; negative if the type has no length or precision
- * @param elementName the name of an array's element type
+ * @param elementName the name of an array's element type, with domains resolved
  * @param nondeterministicCollation the quoted and qualified name of such a collation
  */
 record PostgresqlType(
     String name,
     String sql,
     char kind,
+    char elementKind,
     int modifier,
     @Nullable String elementName,
     @Nullable String nondeterministicCollation) {
@@ -31,9 +33,9 @@ record PostgresqlType(
     return kind == 'e';
   }
 
-  /** Returns whether this is a composite, range or multirange type. */
+  /** Returns whether this is a composite, range or multirange type, or an array of one. */
   boolean isContainer() {
-    return kind == 'c' || kind == 'r' || kind == 'm';
+    return "crm".indexOf(kind) >= 0 || "crm".indexOf(elementKind) >= 0;
   }
 
   int getMaxLength() {
