@@ -46,7 +46,7 @@ record BoundStatement(
       }
       key.put(RowStatement.normalizeName(condition.getKey()), value.toString());
     }
-    return key;
+    return Map.copyOf(key);
   }
 
   /** Returns {@code columns} of the row that the conditions select, or null unless there is one. */
