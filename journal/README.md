@@ -112,9 +112,12 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 ### Migrations
 
 - [PostgreSQL checks stored code when it plans a statement](decisions/migrations/code-guard.md)
+- [An undo record identifies its columns](decisions/migrations/column-identities.md)
 - [Noticing DDL and hidden effects](decisions/migrations/definition-changes.md) (partly superseded)
 - [Definitions are refreshed on another thread](decisions/migrations/definition-refresh.md)
+- [DDL waits unless it is recognized as harmless](decisions/migrations/harmless-ddl.md)
 - [Functions that PostgreSQL calls implicitly](decisions/migrations/implicit-calls.md)
+- [A branch that only locks rows commits an undo record](decisions/migrations/lock-records.md)
 - [Read plans follow the fingerprint of stored code](decisions/migrations/new-overloads.md)
 - [Online migrations](decisions/migrations/online-migrations.md)
 - [Guarding migrations that bypass the wrapper](decisions/migrations/outside-migrations.md)

@@ -359,7 +359,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     List<TableName> tables = new ArrayList<>(lockedTables);
     tables.removeAll(undoRecord.listTables());
     tables.removeIf(contextReads.getEarlierBranches()::hasTable);
-    return tables;
+    return List.copyOf(tables);
   }
 
   /**

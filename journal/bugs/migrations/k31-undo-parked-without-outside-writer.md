@@ -1,0 +1,13 @@
+# An undo was parked because instances differed
+
+**Found by.** A model that tested release 0.4. Two branches had different time zones, or only the writer had declared a trigger safe.
+
+**Cause.** Phase two used the first branch's zone for all, and its own declarations.
+
+**Fix.** Each branch's statements are undone in its zone, and the record's marks extend the declarations.
+
+A third case remains. After unguarded DDL has added a column to a table without a key, an undo cannot tell its row from one that differs only there. Choosing the row with the column's default was rejected: the default may have changed since, and the wrong row would be deleted silently.
+
+**Test.** `DifferingInstancesTest`. `AddedColumnTest#undoAfterUnguardedDdlFindsItsRowBesideOneThatDiffersInAddedColumn` is expected to fail.
+
+**Cost.** An undo that needs the writer's declaration loads its tables' definitions anew.

@@ -1,0 +1,13 @@
+# `quorate migrate` released its fence while the server still ran the backfill
+
+**Found by.** A model that tested release 0.4. A script turned a timeout into exit code 1. The backfill later copied a value that was undone.
+
+**Cause.** Only the exit code decided whether a statement could still run.
+
+**Fix.** `RunningStatements` waits for the work that began during the program and still runs at its end. It cannot tell the program's sessions from others, so after a success it ignores plain queries: a long report must not cause an outage. Locking every table instead was rejected, because that stalls local writes.
+
+A backfill without `quorate migrate` still keeps an undone value. No wrapper code runs for it, and its write can go to any table, so no undo can notice it. Installing the write guard by default would reject the maintenance accounts of existing users, and exists only on PostgreSQL.
+
+**Test.** `OutsideMigrationTest#fenceRemainsWhileTheServerRunsAStatementOfTheProgram`.
+
+**Cost.** An unrelated write that begins during the program and outlasts `--timeout` leaves the fence in place.

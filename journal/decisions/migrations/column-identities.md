@@ -1,0 +1,19 @@
+# An undo record identifies its columns
+
+Status: current.
+
+**Problem.** After an unguarded rename, a new column with the former name received the restored value ([capture-08](../../bugs/migrations/capture-08-undo-after-rename.md)).
+
+| Option | Verdict |
+|---|---|
+| A hash of the whole definition | Rejected: every added column would park the pending undos |
+| PostgreSQL's `attnum` alone | Rejected: the restore of a dump renumbers the columns after a dropped one |
+| **The number and the position of each recorded column, and a hash of its enum labels** | Chosen. New columns and labels at the end leave them unchanged |
+| The age of the enum's catalog rows, compared at the undo | Rejected: a conflict report rewrites the record, and with it the age to compare with |
+
+MariaDB, MySQL and SQLite have only the position. There, adding `legacy_price` before `price` gives the same catalog as renaming `price` and adding it again. So both are conflicts, and a column with `AFTER` or `FIRST`
+now waits in the wrapper. A replacement at the same position cannot be noticed without a record of the DDL.
+
+A writer must have the current labels, or its record would be a false conflict. So the check of a table with an enum column also reads `pg_enum`, inside the existing statement.
+
+The identities are the type of a last column `~ids` in the `ColumnTypes` change, which earlier releases ignore. The records of reservations have none.

@@ -1,0 +1,20 @@
+# A branch that only locks rows commits an undo record
+
+Status: current.
+
+**Problem.** A migration waits for undo records. A transaction that had locked a row with `FOR UPDATE` had none, so the migration changed the row, and the transaction overwrote it
+([capture-01](../../bugs/migrations/capture-01-write-lost-under-lock.md)).
+
+All options were judged on paper.
+
+| Option | Verdict |
+|---|---|
+| The migration asks the coordinator for lock holders | Rejected. The command and Flyway's own account have no connection to the cluster, and the answer would be outdated at once |
+| The migration raises a counter, which the later write compares | Rejected. The lock and the write can be in different calls and instances, or even in different databases |
+| The instance holds an advisory lock for each such transaction | Rejected. It ends with the instance, while the transaction continues |
+| **The branch's record names the locked table** | Chosen. It is durable, and every existing wait and the fence cover it without a change |
+
+The mark is a `ColumnTypes` change of a column `~lock`, which earlier releases ignore. It is written for a locking read, for `lockRows`, and for an update that matched rows without changing them.
+A table that the branch or an earlier one of its call has written needs none, so a checkout that locks and then updates a row in one local transaction costs nothing more.
+
+A branch that only locks now votes `PREPARED`, and costs an insert, a durable commit and a deletion in phase two. A local transaction that rolls back, or whose connection is read-only, writes no record.
