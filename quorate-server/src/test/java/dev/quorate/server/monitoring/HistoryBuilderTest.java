@@ -64,7 +64,9 @@ class HistoryBuilderTest {
     GroupStatus added = new GroupStatus(1, 1, 3, List.of(), List.of(), List.of(), 0, 0, List.of());
     List<GroupStatus> groups = List.of(createConflictStatus(1).groups().getFirst(), added);
 
-    ClusterHistory history = builder.addStatus(new ClusterStatus("test", List.of(), groups), 5_000);
+    ClusterHistory history =
+        builder.addStatus(
+            new ClusterStatus("test", createStatus(Map.of(), null).nodes(), groups), 5_000);
 
     assertThat(history.leaderTerms()).containsExactly(1L, 3L);
   }
