@@ -22,9 +22,11 @@ public record ExternalReferences(TableName table, List<ForeignKey> keys) {
     for (ForeignKey key : keys) {
       boolean isParent = key.parentTable().equals(table);
       List<String> columns = isParent ? key.parentColumns() : key.childColumns();
-      if (isInsert || isDelete
-          ? isInsert == isParent
-          : !Collections.disjoint(updatedColumns, columns)) {
+      boolean isRefused =
+          (isInsert || isDelete)
+              ? isInsert == isParent
+              : !Collections.disjoint(updatedColumns, columns);
+      if (isRefused) {
         throw SqlErrors.createRefusal(describeRefusal(key));
       }
     }
