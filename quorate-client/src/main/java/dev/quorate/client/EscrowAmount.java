@@ -11,10 +11,16 @@ package dev.quorate.client;
  * @param key a hash of the row and the column
  * @param debit how far above its lower bound the addition needs the counter, in any fixed unit
  * @param credit the same for the upper bound
+ * @param range where the addition's guard needs the counter to stay. Any other than {@link
+ *     EscrowRange#ALL} needs format version 5, and applies to each addition whose margin has it
  */
-public record EscrowAmount(long id, long key, long debit, long credit) {
+public record EscrowAmount(long id, long key, long debit, long credit, EscrowRange range) {
   /** An amount or a margin that no counter can satisfy. */
   public static final long UNBOUNDED = Long.MAX_VALUE;
+
+  public EscrowAmount(long id, long key, long debit, long credit) {
+    this(id, key, debit, credit, EscrowRange.ALL);
+  }
 
   public EscrowAmount {
     if (debit < 0 || credit < 0) {

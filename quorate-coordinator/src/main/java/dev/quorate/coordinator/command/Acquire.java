@@ -34,6 +34,7 @@ public record Acquire(
   private static final int MAY_WAIT = 1;
   private static final int DECLARES_MARKS = 1 << 4;
   private static final int HAS_AMOUNTS = 1 << 8;
+  private static final int HAS_RANGES = 1 << 12;
 
   /** Creates a request without amounts. */
   public Acquire(
@@ -71,7 +72,7 @@ public record Acquire(
         header.hasFlag(DECLARES_MARKS) ? input.readArray((int) input.read()) : UNDECLARED_MARKS,
         header.hasFlag(MAY_WAIT),
         (header.flags() >> 1) & MAX_PRIORITY,
-        header.hasFlag(HAS_AMOUNTS) ? Amount.readList(input) : List.of());
+        header.hasFlag(HAS_AMOUNTS) ? Amount.readList(input, header.hasFlag(HAS_RANGES)) : List.of());
   }
 
   public Acquire withPriority(int newPriority) {
@@ -113,13 +114,16 @@ public record Acquire(
     boolean declaresMarks = !Arrays.equals(marks, UNDECLARED_MARKS);
     int flags = (declaresMarks ? DECLARES_MARKS : 0) | (priority << 1) | (mayWait ? MAY_WAIT : 0);
     flags |= amounts.isEmpty() ? 0 : HAS_AMOUNTS;
+    for (Amount amount : amounts) {
+      flags |= amount.hasRange() ? HAS_RANGES : 0;
+    }
     Header.writeWithArrays(output, flags, writeKeys, reservationKeys);
     if (declaresMarks) {
       output.write(marks.length);
       output.writeAll(marks);
     }
     if (!amounts.isEmpty()) {
-      Amount.writeList(output, amounts);
+      Amount.writeList(output, amounts, (flags & HAS_RANGES) != 0);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.resource;
 
 import dev.quorate.coordinator.command.Amount;
+import dev.quorate.protocol.EscrowUnits;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -47,8 +49,10 @@ public final class EscrowTable {
     final Long2ObjectLinkedOpenHashMap<HeldAmount> amounts = new Long2ObjectLinkedOpenHashMap<>(1);
     final Sum debits = new Sum();
     final Sum credits = new Sum();
+    int rangeCount;
 
     void updateSums(Amount amount, int sign) {
+      rangeCount += amount.hasRange() ? sign : 0;
       debits.addValue(amount.debit(), sign);
       credits.addValue(amount.credit(), sign);
     }
@@ -126,6 +130,43 @@ public final class EscrowTable {
     LongList margins =
         LongArrayList.toList(amounts.stream().mapToLong(each -> marginsByKey.get(each.key())));
     return margins.longStream().allMatch(margin -> margin == 0) ? LongList.of() : margins;
+  }
+
+  /** A margin with the intersection of its amounts' ranges, as from format version 5 on. */
+  public record Margin(long sum, long minValue, long maxValue) {}
+
+  /**
+   * Completes {@code sum}, which {@link #computeMargins} has returned for the counter {@code key}
+   * with the same other arguments. Only ranges and large amounts need a pass over the holders.
+   */
+  public Margin completeMargin(
+      long sum, long transactionId, long key, List<Amount> requested, boolean omitsLaterAmounts) {
+    Counter counter = counters.get(key);
+    boolean isLarge = sum > EscrowUnits.MAX_EXACT_COUNT;
+    if (sum == 0 || (!isLarge && counter.rangeCount == 0)) {
+      return new Margin(sum, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+    List<Amount> own = requested.stream().filter(amount -> amount.key() == key).toList();
+    List<Amount> amounts = new ArrayList<>();
+    (omitsLaterAmounts && holdsAll(transactionId, own)
+            ? listEarlierAmounts(transactionId, key)
+            : counter.amounts.values())
+        .forEach(held -> amounts.add(held.amount()));
+    own.stream().filter(amount -> !isHeld(transactionId, amount)).forEach(amounts::add);
+    BigInteger unitCount = BigInteger.ZERO;
+    long minValue = Long.MIN_VALUE;
+    long maxValue = Long.MAX_VALUE;
+    for (Amount amount : amounts) {
+      minValue = Math.max(minValue, amount.minValue());
+      maxValue = Math.min(maxValue, amount.maxValue());
+      if (isLarge) {
+        unitCount =
+            unitCount
+                .add(EscrowUnits.decodeCount(amount.debit()))
+                .add(EscrowUnits.decodeCount(amount.credit()));
+      }
+    }
+    return new Margin(isLarge ? EscrowUnits.encodeCount(unitCount) : sum, minValue, maxValue);
   }
 
   /**

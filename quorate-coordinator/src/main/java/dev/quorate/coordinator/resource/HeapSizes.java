@@ -29,7 +29,7 @@ final class HeapSizes {
   /** A counter in the {@link EscrowTable}, and each of its amounts. */
   static final long ESCROW_COUNTER = 288;
 
-  static final long HELD_AMOUNT = 152;
+  static final long HELD_AMOUNT = 168;
 
   private HeapSizes() {}
 }

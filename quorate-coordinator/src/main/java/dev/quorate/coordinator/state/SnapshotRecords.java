@@ -89,8 +89,12 @@ final class SnapshotRecords {
             .addAllEndedBranchIds(LongArrayList.wrap(participation.endedBranchIds()));
     for (HeldAmount held : participation.amounts()) {
       Amount amount = held.amount();
+      StoredAmount.Builder record = StoredAmount.newBuilder();
+      if (amount.hasRange()) {
+        record.setMinValue(amount.minValue()).setMaxValue(amount.maxValue());
+      }
       stored.addAmounts(
-          StoredAmount.newBuilder()
+          record
               .setId(amount.id())
               .setKey(amount.key())
               .setDebit(amount.debit())
@@ -229,7 +233,7 @@ final class SnapshotRecords {
                     new HeldAmount(
                         stored.getTransactionId(),
                         each.getSequence(),
-                        new Amount(each.getId(), each.getKey(), each.getDebit(), each.getCredit())))
+                        new Amount(each.getId(), each.getKey(), each.getDebit(), each.getCredit(), each.hasMinValue() ? each.getMinValue() : Long.MIN_VALUE, each.hasMaxValue() ? each.getMaxValue() : Long.MAX_VALUE)))
             .toArray(HeldAmount[]::new);
   }
 

@@ -191,7 +191,7 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
         new AcquireResult(
             isGranted,
             LockConversions.convertReadResults(reply, request.getReadsCount()),
-            reply.getEscrowMarginsList()));
+            reply.getEscrowMarginsList(), LockConversions.convertRanges(reply)));
   }
 
   @Override

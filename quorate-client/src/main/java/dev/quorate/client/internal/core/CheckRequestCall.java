@@ -58,6 +58,6 @@ final class CheckRequestCall extends FutureCall<AcquireResult> {
     return new AcquireResult(
         reply.getStatus() == Status.OK,
         LockConversions.convertReadResults(reply, message.getReadsCount()),
-        reply.getEscrowMarginsList());
+        reply.getEscrowMarginsList(), LockConversions.convertRanges(reply));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.EscrowAmount;
+import dev.quorate.client.EscrowRange;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
@@ -13,6 +14,7 @@ import dev.quorate.protocol.wire.Reply;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Maps the parts that acquires and checks share between the public API and wire messages. */
 final class LockConversions {
@@ -47,8 +49,23 @@ final class LockConversions {
     return message.build();
   }
 
+  static List<EscrowRange> convertRanges(Reply reply) {
+    return reply.getEscrowMinValuesCount() == 0
+        ? List.of()
+        : IntStream.range(0, reply.getEscrowMinValuesCount())
+            .mapToObj(
+                index ->
+                    new EscrowRange(
+                        reply.getEscrowMinValues(index), reply.getEscrowMaxValues(index)))
+            .toList();
+  }
+
   static dev.quorate.protocol.wire.EscrowAmount convertAmount(EscrowAmount amount) {
-    return dev.quorate.protocol.wire.EscrowAmount.newBuilder()
+    var message = dev.quorate.protocol.wire.EscrowAmount.newBuilder();
+    if (!amount.range().equals(EscrowRange.ALL)) {
+      message.setMinValue(amount.range().minValue()).setMaxValue(amount.range().maxValue());
+    }
+    return message
         .setId(amount.id())
         .setKey(amount.key())
         .setDebit(amount.debit())

@@ -3,10 +3,12 @@ package dev.quorate.coordinator.leader.lock;
 import static java.util.Comparator.comparingLong;
 
 import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.command.Amount;
 import dev.quorate.coordinator.diagnosis.Blocker;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.EscrowTable;
 import dev.quorate.coordinator.resource.KeyMode;
 import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.coordinator.resource.Participation;
@@ -18,6 +20,7 @@ import dev.quorate.protocol.wire.TransactionList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.TreeMap;
 
 /** Serves the unlogged checks of keys and reads. Each reply follows a quorum round. */
@@ -148,7 +151,7 @@ public final class CheckService {
     return Blocker.describeBlocker(lockedKey, blockerIds);
   }
 
-  private static void sendReply(Check check) {
+  private void sendReply(Check check) {
     CheckLocksRequest message = check.message();
     Reply.Builder reply = check.validation().buildReply();
     for (int index = 0; index < message.getKeysCount(); index++) {
@@ -161,14 +164,17 @@ public final class CheckService {
       addMarkHolders(check, reply);
     }
     if (message.getAmountsCount() > 0) {
-      reply.addAllEscrowMargins(
-          check
-              .locks()
-              .getEscrow()
-              .computeMargins(
-                  message.getTransactionId(),
-                  EscrowAmounts.convertAmounts(message.getAmountsList()),
-                  /* omitsLaterAmounts= */ false));
+      EscrowTable escrow = check.locks().getEscrow();
+      long transactionId = message.getTransactionId();
+      List<Amount> amounts = EscrowAmounts.convertAmounts(context, message.getAmountsList());
+      EscrowAmounts.addMargins(
+          context,
+          reply,
+          escrow,
+          transactionId,
+          amounts,
+          /* omitsLaterAmounts= */ false,
+          escrow.computeMargins(transactionId, amounts, /* omitsLaterAmounts= */ false));
     }
     boolean isLocked =
         reply.getLockedKeyIndexesCount() > 0

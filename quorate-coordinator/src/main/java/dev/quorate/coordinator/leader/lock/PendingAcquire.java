@@ -208,7 +208,15 @@ public final class PendingAcquire {
         request.reply(status);
       } else {
         Reply.Builder reply = validation == null ? Reply.newBuilder() : validation.buildReply();
-        request.reply(reply.addAllEscrowMargins(margins).setStatus(status));
+        EscrowAmounts.addMargins(
+            context,
+            reply,
+            resource.state.getLocks().getEscrow(),
+            message.getTransactionId(),
+            amounts,
+            message.getAwaitsEarlierAmounts(),
+            margins);
+        request.reply(reply.setStatus(status));
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.client.EscrowAmount;
+import dev.quorate.client.EscrowRange;
 import dev.quorate.jdbc.internal.catalog.EscrowEntry;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
@@ -18,11 +19,11 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class BranchEscrow {
   /** What interchangeable entries have in common. */
-  record Demand(LockKey rowKey, long counterKey, long debit, long credit) {
+  record Demand(LockKey rowKey, long counterKey, long debit, long credit, EscrowRange range) {
     EscrowEntry createEntry() {
       return new EscrowEntry(
           rowKey,
-          new EscrowAmount(ThreadLocalRandom.current().nextLong(), counterKey, debit, credit));
+          new EscrowAmount(ThreadLocalRandom.current().nextLong(), counterKey, debit, credit, range));
     }
   }
 
@@ -34,11 +35,18 @@ public final class BranchEscrow {
   private record Use(Pool pool, int statementIndex, List<Change> statement) {}
 
   private final UndoRecord undoRecord;
+  private final boolean supportsRanges;
   private final Map<Demand, Pool> pools = new HashMap<>();
   private final List<Use> uses = new ArrayList<>(0);
 
-  public BranchEscrow(UndoRecord undoRecord) {
+  public BranchEscrow(UndoRecord undoRecord, boolean supportsRanges) {
     this.undoRecord = undoRecord;
+    this.supportsRanges = supportsRanges;
+  }
+
+  /** Returns whether amounts may have a range and be large, which needs format version 5. */
+  boolean supportsRanges() {
+    return supportsRanges;
   }
 
   /** Returns the entry for the addition that follows {@code skippedCount} further equal ones. */

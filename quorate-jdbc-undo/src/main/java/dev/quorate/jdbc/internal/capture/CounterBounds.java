@@ -1,6 +1,10 @@
 package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.client.EscrowAmount;
+import dev.quorate.client.EscrowRange;
+import dev.quorate.jdbc.internal.capture.BranchEscrow.Demand;
+import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
+import dev.quorate.jdbc.internal.catalog.EscrowEntry;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -9,7 +13,10 @@ import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.undo.Counters;
+import dev.quorate.protocol.EscrowUnits;
+import dev.quorate.protocol.LockKey;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.sql.SQLException;
 import java.sql.SQLIntegrityConstraintViolationException;
@@ -123,6 +130,43 @@ final class CounterBounds {
         : EscrowAmount.UNBOUNDED;
   }
 
+  /**
+   * Returns the demand of {@code amount} from format version 5 on. A constant guard becomes a
+   * range, so that its distance from the bound does not count toward the opposite bound.
+   */
+  Demand createDemand(LockKey rowKey, long counterKey, Amount amount) {
+    BigDecimal value = amount.value();
+    CounterGuards.Limit guard = amount.guard();
+    boolean isCredit = value.signum() > 0;
+    long distance = isCredit ? amount.creditDemand() : amount.debitDemand();
+    BigDecimal size =
+        value.signum() < 0 ? value.negate().add(lowerBound.max(floor).subtract(floor)) : value;
+    EscrowRange range = EscrowRange.ALL;
+    if (isCredit && !upperBounds.stream().allMatch(UpperBound::isShared)) {
+      distance = EscrowAmount.UNBOUNDED;
+    } else if (guard == null) {
+      distance = encodeUnits(size);
+    } else if (guard.isKnown() && guard.columnIndex() < 0) {
+      BigDecimal limit = guard.offset().add(value);
+      boolean isImplied =
+          isCredit
+              ? ceiling != null && limit.compareTo(ceiling) >= 0
+              : guard.offset().subtract(floor).compareTo(size) <= 0;
+      BigInteger units = roundToUnits(limit, isCredit ? RoundingMode.FLOOR : RoundingMode.CEILING);
+      if (isImplied) {
+        distance = encodeUnits(size);
+      } else if (units.bitLength() < Long.SIZE - 1) {
+        // An amount of 0 still needs the direction of its guard.
+        distance = Math.max(1, encodeUnits(size));
+        range =
+            isCredit
+                ? new EscrowRange(Long.MIN_VALUE, units.longValueExact())
+                : new EscrowRange(units.longValueExact(), Long.MAX_VALUE);
+      }
+    }
+    return new Demand(rowKey, counterKey, isCredit ? 0 : distance, isCredit ? distance : 0, range);
+  }
+
   /** Appends the conditions under which adding {@code amount} respects the declared bounds. */
   void appendBoundGuards(SqlBuilder sql, BigDecimal amount) {
     if (amount.signum() < 0) {
@@ -134,13 +178,16 @@ final class CounterBounds {
   }
 
   /** Appends the condition of {@link #fitsMargin}. */
-  void appendMarginGuards(SqlBuilder sql, EscrowAmount own, long margin) {
+  void appendMarginGuards(SqlBuilder sql, EscrowEntry entry) {
+    long margin = entry.getMargin();
     if (margin == EscrowAmount.UNBOUNDED) {
       sql.appendText(" AND 1 = 0");
       return;
     }
-    appendFallGuard(sql, margin - own.credit());
-    appendRiseGuards(sql, margin - own.debit());
+    BigDecimal fall = subtractUnits(margin, entry.getAmount().credit());
+    appendComparison(sql, ">=", getFloor(entry.getRange()).add(fall));
+    appendRiseGuards(
+        sql, findCeiling(entry.getRange()), subtractUnits(margin, entry.getAmount().debit()));
   }
 
   /** Appends the condition that the value may fall by {@code unitCount} escrow units. */
@@ -149,9 +196,12 @@ final class CounterBounds {
   }
 
   void appendRiseGuards(SqlBuilder sql, long unitCount) {
-    BigDecimal rise = convertFromUnits(unitCount);
-    if (ceiling != null) {
-      appendComparison(sql, "<=", ceiling.subtract(rise));
+    appendRiseGuards(sql, ceiling, convertFromUnits(unitCount));
+  }
+
+  private void appendRiseGuards(SqlBuilder sql, @Nullable BigDecimal maxValue, BigDecimal rise) {
+    if (maxValue != null) {
+      appendComparison(sql, "<=", maxValue.subtract(rise));
     }
     upperBounds.stream()
         .filter(bound -> bound.constant() == null && bound.isShared())
@@ -159,24 +209,25 @@ final class CounterBounds {
   }
 
   /**
-   * Returns whether the value in {@code image}, which precedes the addition {@code own}, stays in
+   * Returns whether the value in {@code image}, which precedes the addition of {@code entry}, stays in
    * range whichever of the amounts in {@code margin} are applied or undone (C2).
    */
-  boolean fitsMargin(Tuple image, EscrowAmount own, long margin) {
+  boolean fitsMargin(Tuple image, EscrowEntry entry, long margin) {
     BigDecimal value = Counters.toDecimal(image.getValue(columnIndex));
-    return fitsUpperMargin(image, own, margin)
+    return fitsUpperMargin(image, entry, margin)
         && (value == null
-            || value.subtract(convertFromUnits(margin - own.credit())).compareTo(floor) >= 0);
+            || value.subtract(subtractUnits(margin, entry.getAmount().credit())).compareTo(getFloor(entry.getRange())) >= 0);
   }
 
   /** The half of {@link #fitsMargin} that an increment needs if it cannot be undone. */
-  boolean fitsUpperMargin(Tuple image, EscrowAmount own, long margin) {
+  boolean fitsUpperMargin(Tuple image, EscrowEntry entry, long margin) {
     BigDecimal value = Counters.toDecimal(image.getValue(columnIndex));
     if (value == null || margin == EscrowAmount.UNBOUNDED) {
       return image.getValue(columnIndex) == null && margin != EscrowAmount.UNBOUNDED;
     }
-    BigDecimal maxValue = value.add(convertFromUnits(margin - own.debit()));
-    return (ceiling == null || maxValue.compareTo(ceiling) <= 0)
+    BigDecimal maxValue = value.add(subtractUnits(margin, entry.getAmount().debit()));
+    BigDecimal limit = findCeiling(entry.getRange());
+    return (limit == null || maxValue.compareTo(limit) <= 0)
         && upperBounds.stream()
             .filter(UpperBound::isShared)
             .noneMatch(bound -> exceedsBound(maxValue, bound, image));
@@ -324,8 +375,38 @@ final class CounterBounds {
         .longValueExact();
   }
 
+  private BigDecimal getFloor(EscrowRange range) {
+    return range.minValue() == Long.MIN_VALUE
+        ? floor
+        : floor.max(scaleUnits(BigInteger.valueOf(range.minValue())));
+  }
+
+  private @Nullable BigDecimal findCeiling(EscrowRange range) {
+    if (range.maxValue() == Long.MAX_VALUE) {
+      return ceiling;
+    }
+    BigDecimal maxValue = scaleUnits(BigInteger.valueOf(range.maxValue()));
+    return ceiling == null ? maxValue : ceiling.min(maxValue);
+  }
+
+  private static BigInteger roundToUnits(BigDecimal value, RoundingMode mode) {
+    return value.movePointRight(ESCROW_SCALE).setScale(0, mode).toBigInteger();
+  }
+
+  private static long encodeUnits(BigDecimal demand) {
+    return EscrowUnits.encodeCount(roundToUnits(demand, RoundingMode.CEILING));
+  }
+
+  private static BigDecimal subtractUnits(long margin, long ownCount) {
+    return scaleUnits(EscrowUnits.decodeCount(margin).subtract(EscrowUnits.decodeCount(ownCount)));
+  }
+
   private static BigDecimal convertFromUnits(long unitCount) {
-    BigDecimal value = BigDecimal.valueOf(unitCount, ESCROW_SCALE).stripTrailingZeros();
+    return scaleUnits(EscrowUnits.decodeCount(unitCount));
+  }
+
+  private static BigDecimal scaleUnits(BigInteger unitCount) {
+    BigDecimal value = new BigDecimal(unitCount, ESCROW_SCALE).stripTrailingZeros();
     return value.scale() < 0 ? value.setScale(0) : value;
   }
 }

@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.client.EscrowAmount;
+import dev.quorate.client.EscrowRange;
 import dev.quorate.client.Mark;
 import dev.quorate.jdbc.internal.capture.BranchEscrow.Demand;
 import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
@@ -17,18 +18,18 @@ import java.util.List;
 final class Reservation {
   private record Part(Amount amount, CounterBounds bounds, Demand demand, EscrowEntry entry) {
     boolean fitsMargin(Tuple image, long margin) {
-      return margin == 0 || bounds.fitsMargin(image, entry.getAmount(), margin);
+      return margin == 0 || bounds.fitsMargin(image, entry, margin);
     }
 
     /** Requires that {@code image} does not fit the margin. */
     boolean approachesBound(Tuple image) {
       if (entry.getMargin() == EscrowAmount.UNBOUNDED) {
         // The only bound is a guard that cannot be evaluated, which its own statement approaches.
-        long ownDemand = amount.value().signum() < 0 ? amount.debitDemand() : amount.creditDemand();
+        long ownDemand = amount.value().signum() < 0 ? demand.debit() : demand.credit();
         return ownDemand == EscrowAmount.UNBOUNDED;
       }
       boolean isNearLowerBound =
-          bounds.fitsUpperMargin(image, entry.getAmount(), entry.getMargin());
+          bounds.fitsUpperMargin(image, entry, entry.getMargin());
       return amount.value().signum() == (isNearLowerBound ? -1 : 1);
     }
   }
@@ -72,12 +73,17 @@ final class Reservation {
     for (Amount amount : amounts) {
       CounterBounds bounds = amount.counter().bounds();
       if (bounds != null && (amount.debitDemand() != 0 || amount.creditDemand() != 0)) {
+        long counterKey = rowHash + bounds.getNameHash();
+        // A local increment holds no amount, so only its own test uses its range.
         Demand demand =
-            new Demand(
-                lockKey,
-                rowHash + bounds.getNameHash(),
-                amount.debitDemand(),
-                amount.creditDemand());
+            branch == null || branch.getEscrow().supportsRanges()
+                ? bounds.createDemand(lockKey, counterKey, amount)
+                : new Demand(
+                    lockKey,
+                    counterKey,
+                    amount.debitDemand(),
+                    amount.creditDemand(),
+                    EscrowRange.ALL);
         EscrowEntry entry =
             branch == null
                 ? demand.createEntry()
@@ -109,6 +115,11 @@ final class Reservation {
         .orElse(0);
   }
 
+  /** Returns whether a guard narrows the bounds to which a margin applies. */
+  boolean hasRange() {
+    return parts.stream().anyMatch(part -> !part.entry.getRange().equals(EscrowRange.ALL));
+  }
+
   boolean hasMarginGuards() {
     return parts.stream().anyMatch(part -> part.entry.getMargin() != 0);
   }
@@ -116,7 +127,7 @@ final class Reservation {
   void appendMarginGuards(SqlBuilder sql) {
     for (Part part : parts) {
       if (part.entry.getMargin() != 0) {
-        part.bounds.appendMarginGuards(sql, part.entry.getAmount(), part.entry.getMargin());
+        part.bounds.appendMarginGuards(sql, part.entry);
       }
     }
   }
@@ -139,7 +150,7 @@ final class Reservation {
     for (Part part : parts) {
       if (branch == null) {
         part.entry.setPendingCheck(
-            margin -> part.bounds.fitsUpperMargin(image, part.entry.getAmount(), margin));
+            margin -> part.bounds.fitsUpperMargin(image, part.entry, margin));
       } else if (!part.entry.hasMargin()) {
         part.entry.setPendingCheck(margin -> part.fitsMargin(image, margin));
       }

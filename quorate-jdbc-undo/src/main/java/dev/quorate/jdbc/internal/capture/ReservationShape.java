@@ -44,8 +44,20 @@ final class ReservationShape {
   /** A column that the statement adds to. {@code bounds} is null unless it is reservable. */
   record Counter(int columnIndex, Delta delta, Layout layout, @Nullable CounterBounds bounds) {}
 
-  /** What one execution adds to a counter, with the demands of its {@code EscrowAmount}. */
-  record Amount(Counter counter, BigDecimal value, long debitDemand, long creditDemand) {
+  /**
+   * What one execution adds to a counter. The demands are its distances from the bounds, which
+   * include that of {@code guard}.
+   */
+  record Amount(
+      Counter counter,
+      BigDecimal value,
+      long debitDemand,
+      long creditDemand,
+      CounterGuards.@Nullable Limit guard) {
+    Amount(Counter counter, BigDecimal value, long debitDemand, long creditDemand) {
+      this(counter, value, debitDemand, creditDemand, null);
+    }
+
     boolean isCredit() {
       return counter.bounds != null && value.signum() > 0;
     }
@@ -276,9 +288,9 @@ final class ReservationShape {
           CounterGuards.Limit limit = guard == null ? null : guard.evaluateLimit(parameters);
           amounts.add(
               value.signum() > 0
-                  ? new Amount(counter, value, 0, counter.bounds.computeCreditDemand(value, limit))
+                  ? new Amount(counter, value, 0, counter.bounds.computeCreditDemand(value, limit), limit)
                   : new Amount(
-                      counter, value, counter.bounds.computeDebitDemand(value.negate(), limit), 0));
+                      counter, value, counter.bounds.computeDebitDemand(value.negate(), limit), 0, limit));
         }
       }
     }

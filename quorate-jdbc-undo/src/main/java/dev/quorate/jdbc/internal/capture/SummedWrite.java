@@ -31,7 +31,9 @@ public final class SummedWrite {
       throws SQLException {
     List<@Nullable Object> values = leader.listUnguardedValues();
     for (Debit follower : followers) {
-      if (values == null || !values.equals(follower.listUnguardedValues())) {
+      if (values == null
+          || !values.equals(follower.listUnguardedValues())
+          || follower.getReservation().hasRange()) {
         return null;
       }
     }

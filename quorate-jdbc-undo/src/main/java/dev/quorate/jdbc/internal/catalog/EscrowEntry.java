@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.catalog;
 
 import dev.quorate.client.EscrowAmount;
+import dev.quorate.client.EscrowRange;
 import dev.quorate.protocol.LockKey;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ public final class EscrowEntry {
   private final LockKey rowKey;
   private final EscrowAmount amount;
   private long margin = UNKNOWN_MARGIN;
+  private EscrowRange range = EscrowRange.ALL;
 
   /** Tests the margin of an addition that has run without it. */
   private @Nullable LongPredicate pendingCheck;
@@ -39,14 +41,20 @@ public final class EscrowEntry {
     return Math.max(0, margin);
   }
 
+  /** Returns the bounds that the guards of the amounts in the margin set, including its own. */
+  public EscrowRange getRange() {
+    return range;
+  }
+
   /** Follows an addition that precedes its margin. The row's database lock must stay held. */
   public void setPendingCheck(LongPredicate fitsMargin) {
     pendingCheck = fitsMargin;
   }
 
   /** Returns false if the addition has run and does not fit, so that it must be rolled back. */
-  public boolean recordMargin(long newMargin) {
+  public boolean recordMargin(long newMargin, EscrowRange newRange) {
     margin = newMargin;
+    range = newMargin == 0 ? EscrowRange.ALL : newRange.intersectRange(amount.range());
     LongPredicate check = pendingCheck;
     pendingCheck = null;
     return check == null || newMargin == 0 || check.test(newMargin);

@@ -66,7 +66,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final UndoRecord undoRecord = UndoRecord.createEmpty();
   private final WideRows wideRows = new WideRows();
   private final LockSet held = new LockSet();
-  private final BranchEscrow escrow = new BranchEscrow(undoRecord);
+  private final BranchEscrow escrow;
   private final Set<TableName> assignedKeyTables = new CompactSet<>();
   private final Set<TableName> lockedTables = new CompactSet<>();
   private final Map<LockKey, Long> grantNanosByKey = new HashMap<>(2);
@@ -90,6 +90,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     this.context = context;
     resource = participant.resource();
     branch = resource.openBranch(context);
+    escrow = new BranchEscrow(undoRecord, resource.getFormatVersion() >= FormatVersions.V5);
     contextReads = ContextReads.forContext(participant, context);
     undoTable = participant.undoTable();
     schemaOwners = participant.schemaOwners();
@@ -222,7 +223,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
           : refusal;
     }
     if (result.isGranted()) {
-      entry.recordMargin(result.getMargin(0));
+      entry.recordMargin(result.getMargin(0), result.getRange(0));
     }
   }
 

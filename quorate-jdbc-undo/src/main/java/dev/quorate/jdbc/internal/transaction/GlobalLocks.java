@@ -43,7 +43,8 @@ sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
     boolean doAllFit = true;
     int index = 0;
     for (EscrowEntry entry : locks.getEscrowEntries()) {
-      doAllFit &= entry.recordMargin(result.getMargin(index++));
+      doAllFit &= entry.recordMargin(result.getMargin(index), result.getRange(index));
+      index++;
     }
     return doAllFit ? result : new AcquireResult(false, result.readStatuses());
   }

@@ -142,6 +142,61 @@ final class AdditionFormTest extends UndecidedWriteTest {
   }
 
   @Test
+  void additionsFarFromAGuardAndFromTheBoundsDoNotWait() throws SQLException {
+    database.execute(
+        "CREATE TABLE item (id INT PRIMARY KEY, quantité BIGINT)",
+        "INSERT INTO item VALUES (1, 500), (2, 1000000000000000000)");
+    String update = "UPDATE item SET quantité = quantité ";
+
+    for (List<String> pair :
+        List.of(
+            List.of("+ 1 WHERE id = 1 AND quantité < 1000", "- 1 WHERE id = 1 AND quantité > 400"),
+            List.of("+ 1000000000000000 WHERE id = 2", "- 1 WHERE id = 2"))) {
+      wrapped.assertDoesNotWait(update + pair.get(0), update + pair.get(1));
+      wrapped.assertDoesNotWait(update + pair.get(1), update + pair.get(0));
+    }
+  }
+
+  /** The debit is granted later and applied first, so only its own margin protects the guard. */
+  @Test
+  void debitDoesNotMakeTheGuardOfAnEarlierCreditTrue() throws SQLException {
+    GlobalTransaction creditor = wrapped.beginTransaction();
+    CompletableFuture<Boolean> isGranted = new CompletableFuture<>();
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              Object result = invocation.call();
+              if (method.getName().equals("acquire") && isGranted.complete(true)) {
+                resumption.join();
+              }
+              return result;
+            });
+    CompletableFuture<Void> credit =
+        wrapped.runAsync(
+            creditor,
+            connection ->
+                assertThat(
+                        executeUpdate(
+                            connection,
+                            "UPDATE account SET balance = balance + 1 WHERE id = 1 AND balance < 20"))
+                    .isZero());
+    CompletableFuture<Void> debit;
+    try {
+      createWait().until(isGranted::isDone);
+      debit = startWaiter(Scope.GLOBAL, connection -> executeSql(connection, DEBIT));
+    } finally {
+      resumption.complete(true);
+    }
+
+    credit.join();
+    creditor.commit();
+    debit.join();
+    assertThat(database.queryRows("SELECT balance FROM account")).containsExactly("10");
+  }
+
+  @Test
   void guardOfAZeroAmountGetsWhatAnUndoReturns() throws SQLException {
     runAfterUndo(
         DEBIT,
