@@ -62,9 +62,9 @@ public final class Debit {
     return plan.getTable().getName();
   }
 
-  /** Returns what equal debits have in common, or null if a parameter cannot be compared. */
+  /** Returns what equal debits have in common, or null if their results could differ. */
   public FailedDebit.@Nullable Condition findCondition() throws SQLException {
-    return plan.findCondition(parameters, /* isError= */ false);
+    return plan.hasRandomPredicate() ? null : plan.findCondition(parameters, /* isError= */ false);
   }
 
   /** Returns whether the local commit is likely to follow the statement. */

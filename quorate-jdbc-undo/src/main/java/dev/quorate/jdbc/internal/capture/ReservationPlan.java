@@ -74,7 +74,7 @@ final class ReservationPlan implements Plan.Write {
             && !Versions.isSecondaryTable(table);
     isSummable =
         !table.hasTriggers()
-            && !selector.getTraits().getVolatility().isAtLeast(Volatility.RANDOM)
+            && !hasRandomPredicate()
             && shape.hasOnlyAmountParameters();
     exclusivePlan = createExclusivePlan(statement, selector);
   }
@@ -267,6 +267,10 @@ final class ReservationPlan implements Plan.Write {
         && capture.getSession().getDialect().returnsAllColumnsAsGeneratedKeys()
         && (keyRequest.columnNames().isEmpty()
             || !table.getKey().getNames().containsAll(keyRequest.columnNames()));
+  }
+
+  boolean hasRandomPredicate() {
+    return selector.getTraits().getVolatility().isAtLeast(Volatility.RANDOM);
   }
 
   /** Returns null unless another branch's transaction could run this execution. */

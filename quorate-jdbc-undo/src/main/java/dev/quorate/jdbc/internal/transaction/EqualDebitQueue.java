@@ -24,7 +24,7 @@ final class EqualDebitQueue {
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
-   * A result that no undo could change at {@code timeNanos}.
+   * The result of a statement that ran after {@code timeNanos}, which no undo could change.
    *
    * @param violation null for an update count of 0
    */

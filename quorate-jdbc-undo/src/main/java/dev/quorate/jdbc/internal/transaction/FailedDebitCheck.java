@@ -119,12 +119,12 @@ final class FailedDebitCheck {
    * Lets equal debits skip their check. It follows the validation of the attempt's read, because an
    * undecided holder of the row's write lock can cause a failure too.
    *
-   * @return the instant at which equal debits would have failed too, or null
+   * @return whether equal debits would have failed too
    */
-  @Nullable Long shareFailures() {
+  boolean shareFailures() {
     FinalFailures finalFailures = participant.hotRows().getFinalFailures();
     sharedFailures.forEach(debit -> finalFailures.recordFailure(debit, failureNanos));
-    return sharedFailures.isEmpty() ? null : failureNanos;
+    return !sharedFailures.isEmpty();
   }
 
   /**

@@ -637,9 +637,10 @@ final class StepRunner {
         && read != null
         && read.isValid()
         && (violation == null || violation instanceof SQLIntegrityConstraintViolationException)) {
-      Long failureNanos = debitCheck.shareFailures();
-      if (equalDebits != null && failureNanos != null) {
-        equalDebits.recordFailure(new EqualDebitQueue.Failure(failureNanos, violation));
+      // The predicate may use the clock, so only the debits from before its snapshot are answered.
+      if (debitCheck.shareFailures() && equalDebits != null) {
+        equalDebits.recordFailure(
+            new EqualDebitQueue.Failure(read.getSnapshot().timeNanos(), violation));
       }
     }
   }
