@@ -12,6 +12,6 @@
 | A second counter key for guards | Sums cannot give the strictest guard, and every debit would need a second amount |
 | A unit for each column | Amounts with two units would meet during the switch, or after a change of the column's type |
 
-**Test.** `AdditionFormTest.additionsFarFromAGuardAndFromTheBoundsDoNotWait`, and `debitDoesNotMakeTheGuardOfAnEarlierCreditTrue` for the protection that the range replaces. The simulator and `EscrowModelTest` generate no ranges.
+**Test.** `AdditionFormTest.additionsFarFromAGuardAndFromTheBoundsDoNotWait`, and `debitDoesNotMakeTheGuardOfAnEarlierCreditTrue` for the protection that the range replaces. `EscrowTest` covers the log, snapshots and format version 4. The simulator and `EscrowModelTest` generate no ranges.
 
 **Cost.** 16 bytes for each held amount, and in the log for an acquire with a range. While a counter has amounts of both directions and one has a range or is large, each margin takes a pass over its holders, and a combined commit sends one update for each follower.

@@ -11,7 +11,10 @@ import java.util.List;
  * @param ranges one for each margin, or none if all are {@link EscrowRange#ALL}
  */
 public record AcquireResult(
-    boolean isGranted, List<ReadStatus> readStatuses, List<Long> margins, List<EscrowRange> ranges) {
+    boolean isGranted,
+    List<ReadStatus> readStatuses,
+    List<Long> margins,
+    List<EscrowRange> ranges) {
   public AcquireResult(boolean isGranted, List<ReadStatus> readStatuses) {
     this(isGranted, readStatuses, List.of(), List.of());
   }

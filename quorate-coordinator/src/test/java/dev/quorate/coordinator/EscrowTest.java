@@ -3,14 +3,17 @@ package dev.quorate.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.protocol.EscrowUnits;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.EscrowAmount;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +63,46 @@ final class EscrowTest {
 
     ids.forEach(this::commitTransaction);
     assertThat(addAmount(debit, 1, -1)).containsExactly(3L);
+  }
+
+  @Test
+  void marginHasTheStrictestRangeOfItsAmountsAlsoAfterASnapshot() throws IOException {
+    long strictCredit = cluster.begin();
+    addCappedCredit(strictCredit, -500);
+    addCappedCredit(cluster.begin(), 900);
+    cluster.replaceLeader(1);
+    stock = cluster.connectInstance(1);
+    long debit = cluster.begin();
+
+    Reply reply = stock.acquire(createAcquire(debit, 1, -1)).getReply();
+    assertThat(reply.getEscrowMarginsList()).containsExactly(3L);
+    assertThat(reply.getEscrowMinValuesList()).containsExactly(Long.MIN_VALUE);
+    assertThat(reply.getEscrowMaxValuesList()).containsExactly(-500L);
+
+    commitTransaction(strictCredit);
+    assertThat(stock.acquire(createAcquire(debit, 1, -1)).getReply().getEscrowMaxValuesList())
+        .containsExactly(900L);
+  }
+
+  @Test
+  void rangeMakesItsAmountUnboundedBeforeFormatVersion5() {
+    cluster = TestCluster.startAtFormatVersion(FormatVersions.V4);
+    stock = cluster.connectInstance(1);
+    addCappedCredit(cluster.begin(), 900);
+
+    assertThat(addAmount(cluster.begin(), 1, -1)).containsExactly(Long.MAX_VALUE);
+  }
+
+  @Test
+  void marginOfLargeAmountsIsRoundedUp() {
+    BigInteger unitCount = BigInteger.TEN.pow(25);
+    addAmount(cluster.begin(), 1, EscrowUnits.encodeCount(unitCount));
+    addAmount(cluster.begin(), 1, EscrowUnits.encodeCount(unitCount));
+
+    long margin = addAmount(cluster.begin(), 1, -1).getFirst();
+
+    assertThat(EscrowUnits.decodeCount(margin).subtract(unitCount.shiftLeft(1)))
+        .isBetween(BigInteger.ONE, BigInteger.ONE.shiftLeft(42));
   }
 
   @Test
@@ -160,6 +203,12 @@ final class EscrowTest {
         createAcquire(transactionId, row, amount)
             .setAwaitsEarlierAmounts(true)
             .setApproachesBound(amount < 0));
+  }
+
+  private void addCappedCredit(long transactionId, long maxValue) {
+    AcquireRequest.Builder request = createAcquire(transactionId, 1, 1);
+    request.getAmountsBuilder(0).setMaxValue(maxValue);
+    assertThat(stock.acquire(request).getStatus()).isEqualTo(Status.OK);
   }
 
   /** Returns the margins. */

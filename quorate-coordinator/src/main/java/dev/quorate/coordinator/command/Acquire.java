@@ -72,7 +72,9 @@ public record Acquire(
         header.hasFlag(DECLARES_MARKS) ? input.readArray((int) input.read()) : UNDECLARED_MARKS,
         header.hasFlag(MAY_WAIT),
         (header.flags() >> 1) & MAX_PRIORITY,
-        header.hasFlag(HAS_AMOUNTS) ? Amount.readList(input, header.hasFlag(HAS_RANGES)) : List.of());
+        header.hasFlag(HAS_AMOUNTS)
+            ? Amount.readList(input, header.hasFlag(HAS_RANGES))
+            : List.of());
   }
 
   public Acquire withPriority(int newPriority) {

@@ -233,7 +233,13 @@ final class SnapshotRecords {
                     new HeldAmount(
                         stored.getTransactionId(),
                         each.getSequence(),
-                        new Amount(each.getId(), each.getKey(), each.getDebit(), each.getCredit(), each.hasMinValue() ? each.getMinValue() : Long.MIN_VALUE, each.hasMaxValue() ? each.getMaxValue() : Long.MAX_VALUE)))
+                        new Amount(
+                            each.getId(),
+                            each.getKey(),
+                            each.getDebit(),
+                            each.getCredit(),
+                            each.hasMinValue() ? each.getMinValue() : Long.MIN_VALUE,
+                            each.hasMaxValue() ? each.getMaxValue() : Long.MAX_VALUE)))
             .toArray(HeldAmount[]::new);
   }
 

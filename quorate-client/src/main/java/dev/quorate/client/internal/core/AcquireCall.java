@@ -191,7 +191,8 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
         new AcquireResult(
             isGranted,
             LockConversions.convertReadResults(reply, request.getReadsCount()),
-            reply.getEscrowMarginsList(), LockConversions.convertRanges(reply)));
+            reply.getEscrowMarginsList(),
+            LockConversions.convertRanges(reply)));
   }
 
   @Override

@@ -58,6 +58,7 @@ final class CheckRequestCall extends FutureCall<AcquireResult> {
     return new AcquireResult(
         reply.getStatus() == Status.OK,
         LockConversions.convertReadResults(reply, message.getReadsCount()),
-        reply.getEscrowMarginsList(), LockConversions.convertRanges(reply));
+        reply.getEscrowMarginsList(),
+        LockConversions.convertRanges(reply));
   }
 }

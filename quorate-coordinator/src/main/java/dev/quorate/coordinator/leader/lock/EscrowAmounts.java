@@ -73,7 +73,8 @@ final class EscrowAmounts {
     }
     if (hasRange) {
       margins.forEach(
-          margin -> reply.addEscrowMinValues(margin.minValue()).addEscrowMaxValues(margin.maxValue()));
+          margin ->
+              reply.addEscrowMinValues(margin.minValue()).addEscrowMaxValues(margin.maxValue()));
     }
   }
 

@@ -23,7 +23,8 @@ public final class BranchEscrow {
     EscrowEntry createEntry() {
       return new EscrowEntry(
           rowKey,
-          new EscrowAmount(ThreadLocalRandom.current().nextLong(), counterKey, debit, credit, range));
+          new EscrowAmount(
+              ThreadLocalRandom.current().nextLong(), counterKey, debit, credit, range));
     }
   }
 

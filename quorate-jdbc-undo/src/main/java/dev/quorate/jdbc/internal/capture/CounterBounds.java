@@ -209,14 +209,17 @@ final class CounterBounds {
   }
 
   /**
-   * Returns whether the value in {@code image}, which precedes the addition of {@code entry}, stays in
-   * range whichever of the amounts in {@code margin} are applied or undone (C2).
+   * Returns whether the value in {@code image}, which precedes the addition of {@code entry}, stays
+   * in range whichever of the amounts in {@code margin} are applied or undone (C2).
    */
   boolean fitsMargin(Tuple image, EscrowEntry entry, long margin) {
     BigDecimal value = Counters.toDecimal(image.getValue(columnIndex));
     return fitsUpperMargin(image, entry, margin)
         && (value == null
-            || value.subtract(subtractUnits(margin, entry.getAmount().credit())).compareTo(getFloor(entry.getRange())) >= 0);
+            || value
+                    .subtract(subtractUnits(margin, entry.getAmount().credit()))
+                    .compareTo(getFloor(entry.getRange()))
+                >= 0);
   }
 
   /** The half of {@link #fitsMargin} that an increment needs if it cannot be undone. */

@@ -28,8 +28,7 @@ final class Reservation {
         long ownDemand = amount.value().signum() < 0 ? demand.debit() : demand.credit();
         return ownDemand == EscrowAmount.UNBOUNDED;
       }
-      boolean isNearLowerBound =
-          bounds.fitsUpperMargin(image, entry, entry.getMargin());
+      boolean isNearLowerBound = bounds.fitsUpperMargin(image, entry, entry.getMargin());
       return amount.value().signum() == (isNearLowerBound ? -1 : 1);
     }
   }

@@ -72,10 +72,7 @@ final class ReservationPlan implements Plan.Write {
             && !needsExactCounters
             && shape.hasStablePredicate()
             && !Versions.isSecondaryTable(table);
-    isSummable =
-        !table.hasTriggers()
-            && !hasRandomPredicate()
-            && shape.hasOnlyAmountParameters();
+    isSummable = !table.hasTriggers() && !hasRandomPredicate() && shape.hasOnlyAmountParameters();
     exclusivePlan = createExclusivePlan(statement, selector);
   }
 

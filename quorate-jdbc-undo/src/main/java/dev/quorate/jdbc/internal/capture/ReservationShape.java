@@ -288,9 +288,14 @@ final class ReservationShape {
           CounterGuards.Limit limit = guard == null ? null : guard.evaluateLimit(parameters);
           amounts.add(
               value.signum() > 0
-                  ? new Amount(counter, value, 0, counter.bounds.computeCreditDemand(value, limit), limit)
+                  ? new Amount(
+                      counter, value, 0, counter.bounds.computeCreditDemand(value, limit), limit)
                   : new Amount(
-                      counter, value, counter.bounds.computeDebitDemand(value.negate(), limit), 0, limit));
+                      counter,
+                      value,
+                      counter.bounds.computeDebitDemand(value.negate(), limit),
+                      0,
+                      limit));
         }
       }
     }
