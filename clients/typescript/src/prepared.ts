@@ -3,8 +3,11 @@ import { type Gateway, limitTimeoutMs } from "./gateway.js";
 import type { ScriptEffects } from "./statements.js";
 import type { OpenBranch, TransactionContext } from "./transaction.js";
 
-/** A lock timeout, a serialization failure and a deadlock. */
-const CONFLICT_CODES = ["55P03", "40001", "40P01"];
+/**
+ * A lock timeout, a cancellation, a serialization failure and a deadlock. The gateway cancels a
+ * statement whose consecutive waits exceed the lock timeout.
+ */
+const CONFLICT_CODES = ["55P03", "57014", "40001", "40P01"];
 const ABORTED_TRANSACTION_CODE = "25P02";
 
 /** Both times are equal only during the script that has begun the transaction. */

@@ -147,6 +147,7 @@ const STATEMENT_SCENARIOS: [string[], RegExp?][] = [
   [["SELECT 1; /* text */ START TRANSACTION", INSERT_SQL, "ROLLBACK"], /refused/],
   [["SELECT 'a\\'; BEGIN; SELECT '\\'", INSERT_SQL, "ROLLBACK"], /refused/],
   [["SAVEPOINT a", INSERT_SQL, "ROLLBACK TO a"], /refused/],
+  [["BEGIN", "SELECT pg_cancel_backend(pg_backend_pid()), pg_sleep(60)", "ROLLBACK"], /57014/],
   [["SELECT insert_remotely()"], /could not be prepared/],
   [["SELECT pg_notify('parcels', '')"], /could not be prepared/],
   [["SELECT pg_advisory_lock(7)", OVERDRAFT_SQL, "SELECT pg_advisory_unlock(7)"], /a query failed/],
@@ -213,6 +214,35 @@ addScenario(
     }),
   /waited for 2000 ms/,
 );
+
+for (const seed of [1, 2, 3]) {
+  addScenario(`independent clients interleave with seed ${seed}`, (pool) => {
+    let state = seed;
+    const chooseElement = <T>(elements: T[]): T => {
+      state = (state * 48_271) % 2_147_483_647;
+      return elements[state % elements.length] as T;
+    };
+    const programs = Array.from({ length: 30 }, (_, clientIndex) =>
+      [0, 1, 2].flatMap((stepIndex) => {
+        const formatInsert = (suffix: string) =>
+          `INSERT INTO entry VALUES ('${clientIndex} ${stepIndex} ${suffix}')`;
+        const [kept, discarded] = [formatInsert("kept"), formatInsert("discarded")];
+        return chooseElement([
+          [kept],
+          ["SELECT 1"],
+          ["BEGIN", "COMMIT"],
+          ["BEGIN", "SELECT 1", "SELECT 2", chooseElement(["COMMIT", "ROLLBACK"])],
+          ["BEGIN", "SELECT 1", "SELECT 1 / 0", "SELECT 2", chooseElement(["COMMIT", "ROLLBACK"])],
+          ["BEGIN", "SELECT 1", LOCK_SQL, "ROLLBACK"],
+          ["BEGIN", "SELECT 1", kept, "SELECT 2", "COMMIT"],
+          ["BEGIN", kept, "SAVEPOINT a", discarded, OVERDRAFT_SQL, "ROLLBACK TO a", "COMMIT"],
+          ["BEGIN", "SET LOCAL search_path TO tenant", kept, "COMMIT"],
+        ]);
+      }),
+    );
+    return Promise.all(programs.map((statements) => runStatements(pool, ...statements)));
+  });
+}
 
 addScenario("concurrent clients keep their own session settings", (pool) =>
   Promise.all(

@@ -24,5 +24,6 @@ The savepoint is set with a local transaction's first query, and released by the
 
 `conformance.test.ts` runs each scenario on the bare pool, in `runLocal` and in a global transaction, also with Drizzle, Knex and Kysely. Knex needed the callback form of `query`.
 Its first version had a foreign server that could not connect, and only the expected reason of the rollback showed that.
+Of its first 47 tests, 44 fail on release 0.4, some of them only because a converted `BEGIN` returned the command `SAVEPOINT`.
 
 A committed local transaction has at most the two round trips for its savepoint that it had before.
