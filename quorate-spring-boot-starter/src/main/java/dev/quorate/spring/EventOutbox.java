@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface EventOutbox {
   /**
-   * Stores an event with the calling thread's transaction, global or local. It is published at
+   * Stores an event with the calling thread's global or innermost local transaction. It is published at
    * least once if and only if that commits. A failure rolls a global transaction back.
    *
    * @param topic 1 to 255 visible ASCII characters
    * @param key the events with one key are published in order; null for no order
-   * @param payload up to 1 MiB
+   * @param payload up to 1 MiB, or less if the publisher has a lower limit
    */
   void publishOnCommit(String topic, @Nullable String key, byte[] payload);
 }

@@ -33,6 +33,7 @@ public final class Outbox implements AutoCloseable {
   private final OutboxDatabase database;
   private final OutboxTables tables;
   private final Map<String, Relay> relays = new ConcurrentHashMap<>();
+  private volatile @Nullable EventPublisher publisher;
   private boolean isClosed;
 
   private Outbox(DataSource source, boolean createsTables) throws SQLException {
@@ -76,6 +77,10 @@ public final class Outbox implements AutoCloseable {
       checkName("destination", destination);
       checkName("topic", topic);
       checkContent(key, payload);
+      EventPublisher broker = publisher;
+      if (broker != null && destination.equals(BROKER_DESTINATION)) {
+        broker.checkEvent(topic, key, payload);
+      }
       database.addEvent(connection, OutboxTables.createRow(id, destination, topic, key, payload));
     } catch (SQLException | RuntimeException failure) {
       TransactionContext context = TransactionContext.getCurrent();
@@ -100,9 +105,11 @@ public final class Outbox implements AutoCloseable {
 
   /**
    * Starts to send the events of {@link #publishOnCommit}, including those of earlier processes.
+   * From now on, this outbox refuses an event that fails {@link EventPublisher#checkEvent}.
    */
   public void startPublisher(EventPublisher publisher) {
     addBatchListener(BROKER_DESTINATION, new PublisherListener(publisher));
+    this.publisher = publisher;
   }
 
   /** Starts to deliver the events of {@code destination}, including those of earlier processes. */

@@ -9,12 +9,18 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends events to Kafka, with their topic, key and payload, and their id in the header {@link
@@ -23,27 +29,90 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 public final class KafkaPublisher implements EventPublisher, AutoCloseable {
   public static final String EVENT_ID_HEADER = "quorate-event-id";
 
-  private final Producer<byte[], byte[]> producer;
+  /** The default of a broker's {@code message.max.bytes}. */
+  private static final int DEFAULT_MAX_BATCH_BYTES = 1_048_588;
+
+  /** An upper bound for the header of a batch, and the lengths and the headers of its record. */
+  private static final int RECORD_OVERHEAD_BYTES = 256;
+
+  private static final Pattern VALID_TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
+  private static final Set<String> RESERVED_TOPICS =
+      Set.of(
+          ".",
+          "..",
+          "__cluster_metadata",
+          "__consumer_offsets",
+          "__share_group_state",
+          "__transaction_state");
+
+  private final Map<String, Object> values;
+  private final long maxBatchBytes;
+
+  /** Null until a host of {@code bootstrap.servers} has had an address. */
+  private volatile @Nullable Producer<byte[], byte[]> producer;
+
+  private volatile boolean isClosed;
 
   /**
-   * {@code settings} are those of a Kafka producer, without serializers. It does not connect yet.
+   * {@code settings} are those of a Kafka producer, without serializers. The broker need not be
+   * reachable, and its host name need not have an address yet.
    *
    * @throws IllegalArgumentException if a setting could lose events or change their order
    */
   public KafkaPublisher(Map<String, ?> settings) {
-    Map<String, Object> values = new HashMap<>(settings);
+    values = new HashMap<>(settings);
     requireSetting(values, ProducerConfig.ACKS_CONFIG, "all", "-1");
     requireSetting(values, "partitioner.ignore.keys", "false");
     if (values.containsKey(ProducerConfig.TRANSACTIONAL_ID_CONFIG)) {
       throw new IllegalArgumentException(
           "Remove transactional.id: every event has committed already");
     }
+    // After this timeout a producer is unusable, whereas each send repeats a failed creation.
+    values.remove("bootstrap.resolve.timeout.ms");
     // The relay forms the batches, and a delay would limit the rate of a busy key.
     values.putIfAbsent(ProducerConfig.LINGER_MS_CONFIG, 0);
     // An event for a missing topic blocks its batch this long.
     values.putIfAbsent(ProducerConfig.MAX_BLOCK_MS_CONFIG, 5_000);
+    boolean hasSizeLimit = values.containsKey(ProducerConfig.MAX_REQUEST_SIZE_CONFIG);
+    // An instance with another limit may have stored a larger event, which the broker may accept.
     values.putIfAbsent(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 2 * Outbox.MAX_PAYLOAD_BYTES);
-    producer = new KafkaProducer<>(values, new ByteArraySerializer(), new ByteArraySerializer());
+    values.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+    values.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+    ProducerConfig config = new ProducerConfig(values);
+    Partitioners.checkPartitioner(config);
+    maxBatchBytes =
+        Math.min(
+            config.getLong(ProducerConfig.BUFFER_MEMORY_CONFIG),
+            hasSizeLimit
+                ? config.getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG)
+                : DEFAULT_MAX_BATCH_BYTES);
+    try {
+      producer = new KafkaProducer<>(values);
+    } catch (KafkaException failure) {
+      if (!isUnresolvedHost(failure)) {
+        throw failure;
+      }
+      LoggerFactory.getLogger(KafkaPublisher.class)
+          .warn(
+              "No host of bootstrap.servers={} has an address; events stay stored until one has",
+              values.get(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG));
+    }
+  }
+
+  /** Refuses an invalid topic, and a record above {@code max.request.size} or a broker's default. */
+  @Override
+  public void checkEvent(String topic, @Nullable String key, byte[] payload) {
+    if (!VALID_TOPIC.matcher(topic).matches() || RESERVED_TOPICS.contains(topic)) {
+      throw new IllegalArgumentException(
+          "Kafka accepts no topic '%s'; a topic has 1 to 249 letters, digits, dots, underscores or hyphens, and is not internal"
+              .formatted(topic));
+    }
+    int sizeBytes = payload.length + (key == null ? 0 : key.getBytes(UTF_8).length);
+    if (sizeBytes > maxBatchBytes - RECORD_OVERHEAD_BYTES) {
+      throw new IllegalArgumentException(
+          "The key and the payload have %d bytes; the limit for Kafka is %d. If the topic accepts more, set max.request.size to its max.message.bytes"
+              .formatted(sizeBytes, maxBatchBytes - RECORD_OVERHEAD_BYTES));
+    }
   }
 
   @Override
@@ -56,13 +125,33 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
     if (event.traceParent() != null) {
       record.headers().add("traceparent", event.traceParent().getBytes(UTF_8));
     }
-    return producer.send(record);
+    Producer<byte[], byte[]> existing = producer;
+    return (existing == null ? obtainProducer() : existing).send(record);
   }
 
   /** Close the outbox first. Events that are in flight stay stored, and are sent again. */
   @Override
-  public void close() {
-    producer.close(Duration.ZERO);
+  public synchronized void close() {
+    isClosed = true;
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  private synchronized Producer<byte[], byte[]> obtainProducer() {
+    if (isClosed) {
+      throw new IllegalStateException("The KafkaPublisher is closed");
+    } else if (producer == null) {
+      producer = new KafkaProducer<>(values);
+    }
+    return producer;
+  }
+
+  /** Only the message distinguishes it from an invalid setting. */
+  private static boolean isUnresolvedHost(KafkaException failure) {
+    String message =
+        failure.getCause() instanceof ConfigException cause ? "" + cause.getMessage() : "";
+    return message.contains("No resolvable bootstrap urls") || message.contains("Unknown host in");
   }
 
   private static void requireSetting(Map<String, Object> values, String name, String... allowed) {

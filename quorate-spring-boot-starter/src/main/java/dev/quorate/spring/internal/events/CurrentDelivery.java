@@ -4,10 +4,14 @@ import java.lang.reflect.Method;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.support.AopUtils;
+import org.springframework.context.ApplicationListener;
+import org.springframework.context.event.ApplicationEventMulticaster;
 
 /** The stored event that the calling thread passes to a listener method. */
 public final class CurrentDelivery implements AutoCloseable {
   private static final ThreadLocal<CurrentDelivery> CURRENT = new ThreadLocal<>();
+  private static final StackWalker STACK_WALKER =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   private final UUID eventId;
   private final Class<?> beanType;
@@ -21,9 +25,27 @@ public final class CurrentDelivery implements AutoCloseable {
     CURRENT.set(this);
   }
 
+  /** Returns null in the listener of another event, which the delivery has published. */
   public static @Nullable UUID findEventId() {
     CurrentDelivery delivery = CURRENT.get();
-    return delivery == null ? null : delivery.eventId;
+    return delivery == null || isInNestedListener() ? null : delivery.eventId;
+  }
+
+  /** Spring calls plain and programmatic listeners without any code of the starter. */
+  private static boolean isInNestedListener() {
+    return STACK_WALKER.walk(
+        frames ->
+            frames
+                .takeWhile(frame -> !isFrameOf(frame, DurableListener.class, "deliverEvent"))
+                .anyMatch(
+                    frame ->
+                        isFrameOf(frame, ApplicationEventMulticaster.class, "multicastEvent")
+                            || isFrameOf(frame, ApplicationListener.class, "processEvent")));
+  }
+
+  private static boolean isFrameOf(StackWalker.StackFrame frame, Class<?> type, String methodName) {
+    return type.isAssignableFrom(frame.getDeclaringClass())
+        && frame.getMethodName().equals(methodName);
   }
 
   /**

@@ -1,34 +1,33 @@
 package dev.quorate.spring.internal.events;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.outbox.EventPublisher;
 import dev.quorate.jdbc.outbox.Outbox;
-import dev.quorate.jdbc.outbox.OutboxBacklog;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.spring.internal.jdbc.ManagedDataSource;
 import dev.quorate.spring.internal.jdbc.WrappedDatabases;
 import dev.quorate.spring.internal.observation.Observations;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.jdbc.UncategorizedSQLException;
-import org.springframework.jdbc.datasource.ConnectionHandle;
-import org.springframework.jdbc.datasource.ConnectionHolder;
-import org.springframework.jdbc.datasource.SimpleConnectionHandle;
 import org.springframework.scheduling.concurrent.ExecutorConfigurationSupport;
 import org.springframework.scheduling.config.TaskManagementConfigUtils;
 import org.springframework.transaction.IllegalTransactionStateException;
@@ -51,6 +50,7 @@ public final class DurableEvents implements SmartLifecycle {
   private volatile @Nullable Map<DataSource, Outbox> outboxes;
 
   private volatile @Nullable EventPublisher publisher;
+  private volatile @Nullable UnclaimedEvents unclaimedEvents;
   private volatile boolean isRunning;
 
   public DurableEvents(
@@ -79,6 +79,8 @@ public final class DurableEvents implements SmartLifecycle {
     TransactionContext context = TransactionContext.getCurrent();
     try {
       checkDatabase();
+      // The outboxes get the publisher only at the start, and an event can be deferred.
+      requireNonNull(publisher).checkEvent(topic, key, payload);
       storeEvent(Outbox.BROKER_DESTINATION, topic, key, context, payload.clone());
     } catch (RuntimeException | Error failure) {
       if (context != null) {
@@ -119,27 +121,19 @@ public final class DurableEvents implements SmartLifecycle {
       @Nullable String key,
       @Nullable TransactionContext context,
       byte[] payload) {
+    NewEvent event = new NewEvent(destination, topic, key, payload);
     boolean hasTransaction = TransactionSynchronizationManager.isActualTransactionActive();
     if (hasTransaction
         && !TransactionSynchronizationManager.isCurrentTransactionReadOnly()
-        && tryJoinTransaction(destination, topic, key, payload)) {
+        && event.tryJoinTransaction(obtainOutboxes().values(), /* isGlobal= */ context != null)) {
       return;
     }
     Map.Entry<DataSource, Outbox> primary = obtainOutboxes().entrySet().iterator().next();
-    Runnable insertion =
-        () -> {
-          try (Connection connection = primary.getKey().getConnection()) {
-            connection.setAutoCommit(true);
-            primary.getValue().publishEvent(connection, destination, topic, key, payload);
-          } catch (SQLException failure) {
-            throw new UncategorizedSQLException(
-                "Storing an event for " + destination, null, failure);
-          }
-        };
+    Runnable insertion = () -> event.storeSeparately(primary.getKey(), primary.getValue());
     if (context != null) {
-      SeparateEvent event = new SeparateEvent(context, insertion);
-      if (!hasTransaction || !event.tryDeferEvent()) {
-        event.storeEvent();
+      SeparateEvent separate = new SeparateEvent(context, insertion);
+      if (!hasTransaction || !separate.tryDeferEvent()) {
+        separate.storeEvent();
       }
     } else if (hasTransaction) {
       throw new IllegalTransactionStateException(
@@ -157,12 +151,22 @@ public final class DurableEvents implements SmartLifecycle {
       outboxes = openOutboxes();
       obtainOutboxes().values().forEach(this::startRelays);
     }
+    Set<String> destinations = new HashSet<>(listeners.keySet());
+    if (publisher != null) {
+      destinations.add(Outbox.BROKER_DESTINATION);
+    }
+    unclaimedEvents = new UnclaimedEvents(listDataSources(), destinations);
+    unclaimedEvents.startChecks();
     isRunning = true;
   }
 
   @Override
   public void stop() {
     isRunning = false;
+    UnclaimedEvents checks = unclaimedEvents;
+    if (checks != null) {
+      checks.stopChecks();
+    }
     Map<DataSource, Outbox> opened = outboxes;
     if (opened != null) {
       waitForDeliveries(opened.values());
@@ -195,38 +199,6 @@ public final class DurableEvents implements SmartLifecycle {
     }
   }
 
-  /**
-   * A {@code JdbcTemplate} also binds the connections of data sources that have no transaction. The
-   * manager of JPA binds a handle of its own, and that of JDBC sets a flag.
-   */
-  private static boolean hasWriteTransaction(ConnectionHolder holder) throws SQLException {
-    ConnectionHandle handle = holder.getConnectionHandle();
-    return handle != null
-        && (!(handle instanceof SimpleConnectionHandle)
-            || Boolean.TRUE.equals(
-                new DirectFieldAccessor(holder).getPropertyValue("transactionActive")))
-        && !holder.getConnection().isReadOnly();
-  }
-
-  private boolean tryJoinTransaction(
-      String destination, String topic, @Nullable String key, byte[] payload) {
-    try {
-      for (Outbox outbox : obtainOutboxes().values()) {
-        for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
-          if (resource instanceof ConnectionHolder holder
-              && hasWriteTransaction(holder)
-              && outbox.ownsConnection(holder.getConnection())) {
-            outbox.publishEvent(holder.getConnection(), destination, topic, key, payload);
-            return true;
-          }
-        }
-      }
-      return false;
-    } catch (SQLException failure) {
-      throw new UncategorizedSQLException("Storing an event for " + destination, null, failure);
-    }
-  }
-
   private void startRelays(Outbox outbox) {
     EventPublisher broker = publisher;
     if (broker != null) {
@@ -240,19 +212,6 @@ public final class DurableEvents implements SmartLifecycle {
                     observations
                         .createEventObservation(destination)
                         .<Exception>observeChecked(() -> listener.deliverEvent(event))));
-    try {
-      for (OutboxBacklog backlog : outbox.listBacklogs()) {
-        if (!listeners.containsKey(backlog.destination())
-            && !backlog.destination().equals(Outbox.BROKER_DESTINATION)) {
-          LOGGER.warn(
-              "{} stored events are for {}, which is no listener method of this instance. If that was renamed, set its id to this name",
-              backlog.eventCount(),
-              backlog.destination());
-        }
-      }
-    } catch (SQLException failure) {
-      LOGGER.warn("The stored events could not be counted", failure);
-    }
   }
 
   private Map<DataSource, Outbox> obtainOutboxes() {
@@ -268,22 +227,25 @@ public final class DurableEvents implements SmartLifecycle {
     }
   }
 
-  private Map<DataSource, Outbox> openOutboxes() {
+  /** Lists the wrapped data sources, beginning with the primary one. */
+  private Set<DataSource> listDataSources() {
     List<DataSource> beans = new ArrayList<>();
     beanFactory.getBeanProvider(DataSource.class).ifUnique(beans::add);
     beans.addAll(beanFactory.getBeansOfType(DataSource.class).values());
+    Set<DataSource> sources = new LinkedHashSet<>();
+    beans.forEach(bean -> sources.addAll(WrappedDatabases.findTargets(bean).getTargets()));
+    return sources;
+  }
+
+  private Map<DataSource, Outbox> openOutboxes() {
     Map<DataSource, Outbox> opened = new LinkedHashMap<>();
     try {
-      for (DataSource bean : beans) {
-        for (DataSource source : WrappedDatabases.findTargets(bean).getTargets()) {
-          if (!opened.containsKey(source)) {
-            opened.put(
-                source,
-                source instanceof ManagedDataSource managed
-                    ? managed.openOutbox()
-                    : Outbox.open(source));
-          }
-        }
+      for (DataSource source : listDataSources()) {
+        opened.put(
+            source,
+            source instanceof ManagedDataSource managed
+                ? managed.openOutbox()
+                : Outbox.open(source));
       }
     } catch (SQLException failure) {
       throw new UncategorizedSQLException(

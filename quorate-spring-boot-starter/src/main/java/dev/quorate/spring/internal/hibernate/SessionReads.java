@@ -3,6 +3,7 @@ package dev.quorate.spring.internal.hibernate;
 import dev.quorate.jdbc.internal.proxy.MapperConnections;
 import jakarta.persistence.EntityManager;
 import jakarta.transaction.Synchronization;
+import java.sql.Connection;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.persister.entity.EntityPersister;
+import org.jspecify.annotations.Nullable;
 
 /** The reads whose results a Hibernate session keeps. */
 public final class SessionReads {
@@ -44,6 +46,16 @@ public final class SessionReads {
         && session.getJdbcCoordinator().getLogicalConnection().isPhysicallyConnected()) {
       session.doWork(connection -> MapperConnections.addFailureActions(connection, failureActions));
     }
+  }
+
+  /** Returns the connection that a session keeps between transactions, as with open-in-view. */
+  public static @Nullable Connection findIdleConnection(EntityManager entityManager) {
+    return entityManager.isOpen()
+            && entityManager.getDelegate() instanceof SessionImplementor session
+            && !session.isTransactionInProgress()
+            && session.getJdbcCoordinator().getLogicalConnection().isPhysicallyConnected()
+        ? session.getJdbcCoordinator().getLogicalConnection().getPhysicalConnection()
+        : null;
   }
 
   /** Makes the commit of the open local transaction validate its reads, even without a write. */

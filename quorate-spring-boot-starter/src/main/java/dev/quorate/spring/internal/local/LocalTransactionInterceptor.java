@@ -4,6 +4,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.Invocation;
 import dev.quorate.spring.internal.context.RequestEntities;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
+import dev.quorate.spring.internal.events.LocalTransactionStack;
 import java.lang.reflect.Method;
 import java.util.Map;
 import java.util.Objects;
@@ -55,9 +56,23 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
     }
     if (method.getName().equals("prepareSynchronization")) {
       original.proceed();
+      LocalTransactionStack.pushStatus((DefaultTransactionStatus) arguments[0]);
       registerObserver((DefaultTransactionStatus) arguments[0]);
       return null;
     }
+    if (arguments[0] instanceof DefaultTransactionStatus status) {
+      try {
+        return endTransaction(method, arguments, original);
+      } finally {
+        LocalTransactionStack.recordEnd(status);
+      }
+    }
+    LocalTransactionStack.removeCompleted();
+    return endTransaction(method, arguments, original);
+  }
+
+  private @Nullable Object endTransaction(Method method, Object[] arguments, Invocation original)
+      throws Throwable {
     Object key =
         arguments[0] instanceof DefaultTransactionStatus status
             ? status.getTransaction()

@@ -45,6 +45,8 @@ public final class AnnotationValidator implements BeanPostProcessor {
       for (Advisor advisor : proxy.getAdvisors()) {
         if (advisor.getAdvice() instanceof TransactionInterceptor interceptor) {
           checkMethods(proxy, interceptor.getTransactionAttributeSource());
+        } else if (advisor instanceof GlobalTransactionAdvisor) {
+          KeyExpressions.checkMethods(AopUtils.getTargetClass(proxy));
         }
       }
     }

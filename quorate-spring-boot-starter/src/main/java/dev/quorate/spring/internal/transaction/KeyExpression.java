@@ -1,0 +1,231 @@
+package dev.quorate.spring.internal.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import java.lang.reflect.Method;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.springframework.beans.BeanUtils;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.core.DefaultParameterNameDiscoverer;
+import org.springframework.core.annotation.MergedAnnotations;
+import org.springframework.expression.ParseException;
+import org.springframework.expression.TypedValue;
+import org.springframework.expression.spel.ExpressionState;
+import org.springframework.expression.spel.ast.CompoundExpression;
+import org.springframework.expression.spel.ast.Literal;
+import org.springframework.expression.spel.ast.MethodReference;
+import org.springframework.expression.spel.ast.OpPlus;
+import org.springframework.expression.spel.ast.PropertyOrFieldReference;
+import org.springframework.expression.spel.ast.SpelNodeImpl;
+import org.springframework.expression.spel.ast.TypeReference;
+import org.springframework.expression.spel.ast.VariableReference;
+import org.springframework.expression.spel.standard.SpelExpressionParser;
+import org.springframework.expression.spel.support.StandardEvaluationContext;
+import org.springframework.util.ClassUtils;
+
+/**
+ * A SpEL expression over the parameters of one method. Every value that it converts to text passes
+ * {@link KeyOperands}. It is thread-safe.
+ */
+final class KeyExpression {
+  private static final String HEADER_ANNOTATION_NAME =
+      "org.springframework.web.bind.annotation.RequestHeader";
+
+  /** The JDK's methods that convert their arguments to text. */
+  private static final Set<String> FORMATTING_METHOD_NAMES =
+      Set.of("append", "concat", "format", "formatted", "join", "toString", "valueOf");
+
+  private static final Set<String> HASH_METHOD_NAMES =
+      Set.of("hash", "hashCode", "identityHashCode");
+
+  private final Method method;
+  private final @Nullable String @Nullable [] parameterNames;
+  private final SpelNodeImpl root;
+
+  /** Ends an evaluation, because the text "null" would be shared by all such calls. */
+  private static final class AbsentOperandException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    AbsentOperandException() {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if the declared types make {@code source} invalid. */
+  KeyExpression(Method method, String source) {
+    this.method = method;
+    parameterNames = new DefaultParameterNameDiscoverer().getParameterNames(method);
+    try {
+      SpelNodeImpl parsed = (SpelNodeImpl) new SpelExpressionParser().parseRaw(source).getAST();
+      insertChecks(parsed);
+      root = createOperand(parsed);
+    } catch (ParseException failure) {
+      throw new IllegalArgumentException(failure.getSimpleMessage(), failure);
+    }
+  }
+
+  /**
+   * Returns null if an operand is absent.
+   *
+   * @throws IllegalArgumentException if an operand has no stable text
+   */
+  @Nullable String evaluateText(@Nullable Object[] arguments) {
+    StandardEvaluationContext context =
+        new StandardEvaluationContext() {
+          @Override
+          public @Nullable Object lookupVariable(String name) {
+            return arguments[getParameterIndex(name)];
+          }
+        };
+    try {
+      Object value = root.getValue(new ExpressionState(context));
+      return value == null ? null : value.toString();
+    } catch (AbsentOperandException absence) {
+      return null;
+    }
+  }
+
+  /** SpEL has no hook for a null operand, so the checks become nodes of the parsed tree. */
+  private void insertChecks(SpelNodeImpl node) {
+    if (node instanceof VariableReference) {
+      var unused = findParameterIndex(node);
+    }
+    if (node instanceof MethodReference call && HASH_METHOD_NAMES.contains(call.getName())) {
+      throw new IllegalArgumentException(
+          call.getName() + "() may be equal for different requests, and differ for equal ones");
+    }
+    boolean formatsChildren =
+        node instanceof OpPlus
+            || (node instanceof MethodReference call
+                && FORMATTING_METHOD_NAMES.contains(call.getName()));
+    SpelNodeImpl[] children =
+        (SpelNodeImpl[])
+            requireNonNull(new DirectFieldAccessor(node).getPropertyValue("children"));
+    for (int index = 0; index < children.length; index++) {
+      SpelNodeImpl child = children[index];
+      insertChecks(child);
+      if (formatsChildren && !isConstant(child)) {
+        children[index] = createOperand(child);
+      } else if (child instanceof MethodReference call
+          && call.getName().equals("toString")
+          && call.getChildCount() == 0) {
+        children[index] = new ToStringCall(call);
+      }
+    }
+  }
+
+  /** A static field, such as the locale of a format, does not depend on the request. */
+  private static boolean isConstant(SpelNodeImpl node) {
+    return node instanceof CompoundExpression
+        ? node.getChildCount() == 2
+            && node.getChild(0) instanceof TypeReference
+            && node.getChild(1) instanceof PropertyOrFieldReference
+        : node instanceof Literal literal && literal.getLiteralValue().getValue() != null;
+  }
+
+  private SpelNodeImpl createOperand(SpelNodeImpl node) {
+    KeyOperands.checkDeclaredType(findDeclaredType(node));
+    int index = findParameterIndex(node);
+    return new Operand(
+        node,
+        index >= 0
+            && MergedAnnotations.from(method.getParameterAnnotations()[index])
+                .isPresent(HEADER_ANNOTATION_NAME));
+  }
+
+  /** Returns {@code Object} unless {@code node} is a parameter, or a path of its properties. */
+  private Class<?> findDeclaredType(SpelNodeImpl node) {
+    boolean isPath = node instanceof CompoundExpression;
+    int parameterIndex = findParameterIndex(isPath ? (SpelNodeImpl) node.getChild(0) : node);
+    Class<?> type = parameterIndex < 0 ? Object.class : method.getParameterTypes()[parameterIndex];
+    for (int index = 1; isPath && index < node.getChildCount(); index++) {
+      if (!(node.getChild(index) instanceof PropertyOrFieldReference property)) {
+        return Object.class;
+      }
+      Method accessor =
+          type.isRecord() ? ClassUtils.getMethodIfAvailable(type, property.getName()) : null;
+      type =
+          accessor != null && accessor.getParameterCount() == 0
+              ? accessor.getReturnType()
+              : BeanUtils.findPropertyType(property.getName(), type);
+    }
+    return type;
+  }
+
+  /** Returns -1 unless {@code node} is a variable that must name a parameter. */
+  private int findParameterIndex(SpelNodeImpl node) {
+    String name = node instanceof VariableReference ? node.toStringAST().substring(1) : "this";
+    return name.equals("this") ? -1 : getParameterIndex(name);
+  }
+
+  /** Refuses a misspelled variable, which would be null, so that the call had no key. */
+  private int getParameterIndex(String name) {
+    for (int index = 0; index < method.getParameterCount(); index++) {
+      if (name.equals("p" + index)
+          || (parameterNames != null && name.equals(parameterNames[index]))) {
+        return index;
+      }
+    }
+    throw new IllegalArgumentException(
+        "The method has no parameter '%s'. Compile with -parameters, or write #p0 for the first one"
+            .formatted(name));
+  }
+
+  /** A value that becomes text. */
+  private static final class Operand extends SpelNodeImpl {
+    private final SpelNodeImpl node;
+
+    /** A header without a value is absent too, as with an empty {@code defaultValue}. */
+    private final boolean isHeader;
+
+    Operand(SpelNodeImpl node, boolean isHeader) {
+      super(node.getStartPosition(), node.getEndPosition());
+      this.node = node;
+      this.isHeader = isHeader;
+    }
+
+    @Override
+    public TypedValue getValueInternal(ExpressionState state) {
+      TypedValue result = node.getValueInternal(state);
+      Object value = KeyOperands.unwrapOptional(result.getValue());
+      if (KeyOperands.isAbsent(value, /* trustsToString= */ false)
+          || (isHeader && "".equals(value))) {
+        throw new AbsentOperandException();
+      }
+      // The declared type can have a format, which the conversion to text applies.
+      return requireNonNull(value).equals(result.getValue()) ? result : new TypedValue(value);
+    }
+
+    @Override
+    public String toStringAST() {
+      return node.toStringAST();
+    }
+  }
+
+  /** A call of {@code toString()}, which checks its receiver. */
+  private static final class ToStringCall extends SpelNodeImpl {
+    private final boolean isNullSafe;
+
+    ToStringCall(MethodReference call) {
+      super(call.getStartPosition(), call.getEndPosition());
+      isNullSafe = call.isNullSafe();
+    }
+
+    @Override
+    public TypedValue getValueInternal(ExpressionState state) {
+      Object receiver = KeyOperands.unwrapOptional(state.getActiveContextObject().getValue());
+      if (receiver == null && isNullSafe) {
+        return TypedValue.NULL;
+      } else if (KeyOperands.isAbsent(receiver, /* trustsToString= */ true)) {
+        throw new AbsentOperandException();
+      }
+      return new TypedValue(requireNonNull(receiver).toString());
+    }
+
+    @Override
+    public String toStringAST() {
+      return "toString()";
+    }
+  }
+}
