@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.outbox;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.outbox.DeliveryTask.Item;
 import dev.quorate.jdbc.outbox.OutboxTables.Entry;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -13,8 +14,10 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One destination's events between their selection and the storage of their result. Workers call
+ * One destination's first attempts, or its retries, between their selection and the storage of their
+ * result. Each kind has its own workers and limits, so failing events do not delay new ones. Workers call
  * the listener, and hold no connection. All other methods belong to the relay's thread.
  */
 final class Deliveries {
@@ -30,6 +34,17 @@ final class Deliveries {
   private static final long FIRST_RETRY_DELAY_MS = 200;
   private static final long MAX_RETRY_DELAY_MS = 30_000;
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_PENDING_COUNT = 4 * Relay.PAGE_SIZE;
+  private static final long MAX_PENDING_BYTES = 16 << 20;
+
+  /** The events of long calls do not count as pending, up to this size. */
+  private static final long MAX_EXEMPT_BYTES = 4 * MAX_PENDING_BYTES;
+
+  /** How long a task keeps its remaining events while those of other keys may be waiting. */
+  private static final long TIME_SLICE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** After this many consecutive failures, a scan gets one page per poll interval. */
+  private static final int OUTAGE_FAILURE_COUNT = 64;
 
   /** The {@code entries} were skipped unless {@code isDelivered} or there is a {@code failure}. */
   private record Result(List<Entry> entries, boolean isDelivered, @Nullable Throwable failure) {}
@@ -43,11 +58,19 @@ final class Deliveries {
   private final Map<UUID, Entry> pendingEntries = new HashMap<>();
   private final Map<Long, Long> startNanosByKeyHash = new HashMap<>();
   private final Queue<Result> results = new ConcurrentLinkedQueue<>();
+  private final Map<DeliveryTask, Long> startNanosByRunningTask = new ConcurrentHashMap<>();
+
+  /** Shared by both kinds of a destination. */
+  private final AtomicLong nextLogNanos;
+
   private int consecutiveFailureCount;
-  private long nextLogNanos = System.nanoTime();
+  private long pendingBytes;
+  private int exemptCount;
+  private long exemptBytes;
 
   Deliveries(
-      OutboxTables tables, Subscription subscription, Workers workers, BooleanSupplier mayDeliver) {
+      OutboxTables tables, Subscription subscription, Workers workers, BooleanSupplier mayDeliver, AtomicLong nextLogNanos) {
+    this.nextLogNanos = nextLogNanos;
     this.tables = tables;
     this.subscription = subscription;
     this.workers = workers;
@@ -74,13 +97,43 @@ final class Deliveries {
     return pendingEntries.size();
   }
 
-  long sumPendingBytes() {
-    return pendingEntries.values().stream().mapToLong(Entry::sizeBytes).sum();
+  /** Returns the size of the further events that may be started; at most 0 if none may. */
+  long computeFreeBytes() {
+    return pendingEntries.size() - exemptCount >= MAX_PENDING_COUNT
+        ? 0
+        : MAX_PENDING_BYTES - pendingBytes + exemptBytes;
   }
 
-  /** Returns the number of events that have failed since the last success. */
-  int getConsecutiveFailureCount() {
-    return consecutiveFailureCount;
+  /** Returns whether many events have failed since the last success. */
+  boolean hasOutage() {
+    return consecutiveFailureCount >= OUTAGE_FAILURE_COUNT;
+  }
+
+  /**
+   * Keeps the keys of slow and blocked calls from using up the workers and the limits. A later pass
+   * selects the events that their tasks lose.
+   */
+  void preemptSlowTasks() {
+    workers.resizePool();
+    exemptCount = 0;
+    exemptBytes = 0;
+    if (computeFreeBytes() > 0 && workers.getQueue().isEmpty()) {
+      return;
+    }
+    startNanosByRunningTask.forEach(
+        (task, startNanos) -> {
+          if (System.nanoTime() - startNanos > TIME_SLICE_NANOS) {
+            skipRemainingEvents(task);
+            List<Entry> called = task.getCalledEntries();
+            exemptCount += called.size();
+            exemptBytes += called.stream().mapToLong(Entry::sizeBytes).sum();
+          }
+        });
+    exemptBytes = Math.min(exemptBytes, MAX_EXEMPT_BYTES);
+  }
+
+  Workers getWorkers() {
+    return workers;
   }
 
   /**
@@ -139,7 +192,10 @@ final class Deliveries {
     }
     for (Result result : finished) {
       results.remove();
-      result.entries.forEach(entry -> pendingEntries.remove(entry.eventId()));
+      for (Entry entry : result.entries) {
+        pendingEntries.remove(entry.eventId());
+        pendingBytes -= entry.sizeBytes();
+      }
     }
     return !finished.isEmpty();
   }
@@ -155,42 +211,54 @@ final class Deliveries {
 
   private void startTask(List<Entry> entries, Map<UUID, OutboxEvent> eventsById) {
     entries.sort(Comparator.comparingLong(Entry::sequenceNumber));
-    List<OutboxEvent> events =
-        entries.stream()
-            .map(entry -> Objects.requireNonNull(eventsById.get(entry.eventId())))
-            .toList();
-    workers.execute(() -> runTask(entries, events));
+    DeliveryTask task =
+        new DeliveryTask(
+            entries.stream()
+                .map(
+                    entry ->
+                        new Item(entry, Objects.requireNonNull(eventsById.get(entry.eventId()))))
+                .toList());
+    workers.execute(() -> runTask(task));
     for (Entry entry : entries) {
       pendingEntries.put(entry.eventId(), entry);
+      pendingBytes += entry.sizeBytes();
       startNanosByKeyHash.put(entry.keyHash(), System.nanoTime());
     }
   }
 
   /** Skips the events behind a failure, because they may have the same key. */
-  private void runTask(List<Entry> entries, List<OutboxEvent> events) {
-    int index = 0;
+  private void runTask(DeliveryTask task) {
+    startNanosByRunningTask.put(task, System.nanoTime());
     Throwable failure = null;
-    while (index < entries.size() && failure == null && mayDeliver.getAsBoolean()) {
-      int endIndex = Math.min(entries.size(), index + computeBatchSize(entries.get(index)));
+    while (failure == null && mayDeliver.getAsBoolean()) {
+      List<Item> batch = task.takeBatch(this::computeBatchSize);
+      if (batch.isEmpty()) {
+        break;
+      }
       try (TransactionContext.Scope ignored = TransactionContext.suspendTransaction()) {
         workers.recordCallStart();
-        subscription.listener().handleEvents(events.subList(index, endIndex));
+        subscription.listener().handleEvents(batch.stream().map(Item::event).toList());
       } catch (Throwable listenerFailure) {
         failure = listenerFailure;
       } finally {
         workers.recordCallEnd();
       }
-      results.add(new Result(entries.subList(index, endIndex), failure == null, failure));
-      index = endIndex;
+      results.add(new Result(task.getCalledEntries(), failure == null, failure));
     }
-    if (index < entries.size()) {
-      results.add(new Result(entries.subList(index, entries.size()), false, null));
+    startNanosByRunningTask.remove(task);
+    skipRemainingEvents(task);
+  }
+
+  private void skipRemainingEvents(DeliveryTask task) {
+    List<Entry> entries = task.takeRemainingEntries();
+    if (!entries.isEmpty()) {
+      results.add(new Result(entries, false, null));
     }
   }
 
   private void logFailure(Entry entry, Throwable failure) {
-    if (System.nanoTime() - nextLogNanos >= 0) {
-      nextLogNanos = System.nanoTime() + LOG_INTERVAL_NANOS;
+    if (System.nanoTime() - nextLogNanos.get() >= 0) {
+      nextLogNanos.set(System.nanoTime() + LOG_INTERVAL_NANOS);
       LOGGER.warn(
           "Delivery {} of event {} to {} failed and will be repeated. The table quorate_outbox has every failure",
           entry.failureCount() + 1,

@@ -248,7 +248,13 @@ final class OutboxTables {
   }
 
   void deleteEvents(long destinationHash, List<Entry> entries) throws SQLException {
-    executeUpdate("DELETE FROM " + eventTable + formatCondition(destinationHash, entries));
+    // MySQL accepts an index hint only in the form for several tables.
+    executeUpdate(
+        "DELETE %sFROM %s%s"
+            .formatted(
+                schema == OutboxSchema.MYSQL ? eventTable + " " : "",
+                formatTarget(),
+                formatCondition(destinationHash, entries)));
   }
 
   void recordFailure(long destinationHash, List<Entry> entries, long delayMs, String failure)
@@ -258,7 +264,7 @@ final class OutboxTables {
     executeUpdate(
         "UPDATE %s SET failure_count = failure_count + 1, retry_time_ms = %s + %s, last_failure = ?%s"
             .formatted(
-                eventTable, schema.timeSql, delayMs, formatCondition(destinationHash, entries)),
+                formatTarget(), schema.timeSql, delayMs, formatCondition(destinationHash, entries)),
         text.substring(0, Math.min(text.length(), MAX_FAILURE_LENGTH)));
   }
 
@@ -308,6 +314,11 @@ final class OutboxTables {
     executeUpdate(
         "UPDATE %s SET expiry_ms = 0 WHERE destination_hash = %s AND owner_id = %s"
             .formatted(leaseTable, destinationHash, ownerId));
+  }
+
+  /** Without the hint, MySQL scans a small table, and waits for the row of a prepared branch. */
+  private String formatTarget() {
+    return schema == OutboxSchema.MYSQL ? eventTable + " FORCE INDEX (PRIMARY)" : eventTable;
   }
 
   /**

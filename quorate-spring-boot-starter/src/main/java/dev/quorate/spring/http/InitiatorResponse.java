@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +31,13 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   private static final Logger LOGGER = LoggerFactory.getLogger(InitiatorResponse.class);
 
   private final Lock lock = new ReentrantLock();
-  private final DeferredBody body = new DeferredBody();
+  private final Thread requestThread = Thread.currentThread();
+  private DeferredBody body = new DeferredBody();
+
+  /** The body of an unknown outcome, which a retry may confirm before the first dispatch ends. */
+  private @Nullable DeferredBody retainedBody;
+
+  private boolean hasDispatchEnded;
 
   private final Map<DecisionListeners, OutputSize> sizeBeforeInnerTransaction = new HashMap<>();
 
@@ -115,6 +122,12 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Follows the first dispatch of the request, on its thread. */
+  void endDispatch() {
+    hasDispatchEnded = true;
+    discardRetainedBody();
   }
 
   @Override
@@ -244,6 +257,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     try {
       OutputSize size = sizeBeforeInnerTransaction.remove(inner);
       if (!isTransactionCommitted && size != null && deferredOutputs != null) {
+        inner.addOutputRestorer(() -> false);
         setContentLengthLong(-1);
         deferredOutputs
             .subList(Math.min(size.outputCount(), deferredOutputs.size()), deferredOutputs.size())
@@ -261,7 +275,66 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
 
   private void handleDecision(DecisionListeners outermost, boolean isTransactionCommitted) {
     wasOutputRolledBack = outermost.isRolledBack();
+    if (!isTransactionCommitted && !outermost.isRolledBack()) {
+      outermost.addOutputRestorer(retainOutput());
+    }
     sendOrDiscardOutput(isTransactionCommitted);
+  }
+
+  /** Returns the restorer of the deferred output. Another thread could outlive the response. */
+  private BooleanSupplier retainOutput() {
+    lock.lock();
+    try {
+      if (deferredOutputs == null || deferredEnd != null) {
+        return () -> true; // The response ends without a retry's result.
+      } else if (!isInFirstDispatch()) {
+        return () -> false;
+      }
+      discardRetainedBody();
+      DeferredBody retained = body;
+      List<Output> outputs = List.copyOf(deferredOutputs);
+      retainedBody = retained;
+      body = new DeferredBody();
+      return () -> {
+        if (!isInFirstDispatch() || !retained.equals(retainedBody) || isCommitted()) {
+          return false;
+        }
+        try {
+          sendOutput(retained, outputs);
+        } catch (IOException disconnection) {
+          LOGGER.debug("Sending the response of a committed transaction failed", disconnection);
+        }
+        discardRetainedBody();
+        return true;
+      };
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean isInFirstDispatch() {
+    return Thread.currentThread().equals(requestThread) && !hasDispatchEnded;
+  }
+
+  private void discardRetainedBody() {
+    DeferredBody retained = retainedBody;
+    retainedBody = null;
+    try {
+      if (retained != null) {
+        retained.discardBytes();
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("Deleting the temporary file of a response failed", failure);
+    }
+  }
+
+  private void sendOutput(DeferredBody bytes, List<Output> outputs) throws IOException {
+    if (bytes.getByteCount() > 0) {
+      bytes.writeTo(super.getOutputStream());
+    }
+    for (Output output : outputs) {
+      output.sendOutput();
+    }
   }
 
   private void sendOrDiscardOutput(boolean isTransactionCommitted) {
@@ -273,12 +346,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
       } else if (!isTransactionCommitted) {
         setContentLengthLong(-1);
       } else {
-        if (body.getByteCount() > 0) {
-          body.writeTo(super.getOutputStream());
-        }
-        for (Output output : deferredOutputs) {
-          output.sendOutput();
-        }
+        sendOutput(body, deferredOutputs);
       }
     } catch (IOException disconnection) {
       LOGGER.debug("Sending the response of a committed transaction failed", disconnection);

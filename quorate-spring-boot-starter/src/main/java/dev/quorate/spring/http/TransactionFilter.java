@@ -114,6 +114,8 @@ final class TransactionFilter extends HttpFilter {
         } catch (IOException | ServletException | RuntimeException failure) {
           initiatorResponse.endRequest(/* isSuccess= */ false);
           throw failure;
+        } finally {
+          initiatorResponse.endDispatch();
         }
         if (!initiatorRequest.hasStartedAsync()) {
           initiatorResponse.endRequest(/* isSuccess= */ true);

@@ -5,7 +5,10 @@ import dev.quorate.client.TransactionContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The responses that wait for the decision of a transaction that this service has begun. */
@@ -14,6 +17,7 @@ public final class DecisionListeners {
       new DecisionListeners(CompletableFuture.completedFuture(false));
 
   private final CompletableFuture<Boolean> decision;
+  private final Queue<BooleanSupplier> outputRestorers = new ConcurrentLinkedQueue<>();
   private volatile boolean isRolledBack;
 
   private DecisionListeners(CompletableFuture<Boolean> decision) {
@@ -55,6 +59,19 @@ public final class DecisionListeners {
   /** {@code listener} gets true only for a confirmed commit of this transaction. */
   public void addListener(Consumer<Boolean> listener) {
     var unused = decision.thenAccept(listener);
+  }
+
+  /**
+   * Follows an unknown outcome that has withheld a response's output. If a retry confirms the commit,
+   * {@code restorer} sends that output, or returns false if it cannot.
+   */
+  public void addOutputRestorer(BooleanSupplier restorer) {
+    outputRestorers.add(restorer);
+  }
+
+  /** Follows the commit that a retry has confirmed. Returns false if any output is lost. */
+  public boolean tryRestoreOutput() {
+    return outputRestorers.stream().allMatch(BooleanSupplier::getAsBoolean);
   }
 
   /** Returns false after a commit and after an unknown outcome. */

@@ -208,10 +208,18 @@ public final class Initiator {
     boolean repeatCommit() {
       try {
         commit();
-        return true;
       } catch (TransactionRolledBackException rollback) {
         return false;
       }
+      if (!DecisionListeners.attachToInitiator(transaction.getContext()).tryRestoreOutput()) {
+        status = STATUS_UNKNOWN; // A further retry must not run the method again.
+        throw new OutcomeUnknownException(
+            transaction.getId(),
+            new QuorateException(
+                ErrorCode.UNAVAILABLE,
+                "The transaction has committed, but the output of its method was discarded"));
+      }
+      return true;
     }
 
     private @Nullable Object invokeAndCommit(ProxyMethodInvocation call) throws Throwable {
