@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Import;
 
@@ -43,11 +45,17 @@ class BusinessKeyTest {
       body.run();
     }
 
-    @GlobalTransactional(key = "#reqeustId")
-    public void placeOrderWithMisspelledKey(String requestId) {}
-
     @GlobalTransactional(key = "#p0")
     public void placeOrderWithObjectKey(Object request) {}
+
+    @GlobalTransactional(key = "'checkout/' + #p0")
+    public void placeOrderWithPrefixedKey(Object request) {}
+  }
+
+  @ImportAutoConfiguration(QuorateAutoConfiguration.class)
+  static class MisspelledCheckout {
+    @GlobalTransactional(key = "#reqeustId")
+    public void placeOrder(String requestId) {}
   }
 
   @BeforeAll
@@ -102,13 +110,18 @@ class BusinessKeyTest {
     checkout.placeOrder(null, runCount::incrementAndGet);
     checkout.placeOrder(null, runCount::incrementAndGet);
 
+    checkout.placeOrderWithPrefixedKey(Optional.empty());
+    checkout.placeOrderWithPrefixedKey(Optional.empty());
+
     assertThat(runCount).hasValue(2);
   }
 
   @Test
   void keyThatCannotBeEnforcedIsRefused() {
-    assertThatThrownBy(() -> checkout.placeOrderWithMisspelledKey("1"))
+    assertThatThrownBy(() -> Applications.startApplication(MisspelledCheckout.class).close())
         .hasMessageContaining("no parameter 'reqeustId'");
+    assertThatThrownBy(() -> checkout.placeOrderWithPrefixedKey(new Object()))
+        .hasMessageContaining("'checkout/' + #p0");
     assertThatThrownBy(() -> checkout.placeOrderWithObjectKey(new Object()))
         .hasMessageContaining("not a string");
     assertThatThrownBy(

@@ -13,6 +13,9 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import io.github.resilience4j.retry.annotation.Retry;
+import jakarta.servlet.ServletResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,10 +31,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.mock.web.MockHttpServletRequest;
+import org.springframework.mock.web.MockHttpServletResponse;
 import org.springframework.retry.annotation.Backoff;
 import org.springframework.retry.annotation.EnableRetry;
 import org.springframework.retry.annotation.Retryable;
@@ -129,6 +135,7 @@ class RetryTest {
             getConfiguration(),
             directory,
             getConfiguration().getSimpleName(),
+            "spring.main.web-application-type=servlet",
             "resilience4j.retry.instances.action.wait-duration=10ms");
     database = application.getBean(DataSource.class);
   }
@@ -174,6 +181,33 @@ class RetryTest {
           LOST_REPLY_COUNT.set(1);
           TransactionContext.getCurrent().markRollbackOnly();
         });
+  }
+
+  @ParameterizedTest
+  @MethodSource("listServices")
+  void confirmedCommitSendsItsDeferredOutput(RetryingService service) throws Exception {
+    MockHttpServletResponse response = new MockHttpServletResponse();
+
+    application.getBean("quorateTransactionFilter", FilterRegistrationBean.class).getFilter().doFilter(
+        new MockHttpServletRequest(),
+        response,
+        (request, wrapped) ->
+            service.runAction(
+                () -> {
+                  LOST_REPLY_COUNT.set(2);
+                  return writeReceipt(wrapped);
+                }));
+
+    assertThat(response.getContentAsString()).isEqualTo("receipt");
+  }
+
+  private static int writeReceipt(ServletResponse response) {
+    try {
+      response.getOutputStream().print("receipt");
+      return 0;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private void assertOnlyCommittedAttempt(

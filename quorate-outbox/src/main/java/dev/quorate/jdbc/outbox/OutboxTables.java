@@ -72,12 +72,14 @@ final class OutboxTables {
 
   private final OutboxDatabase database;
   private final OutboxSchema schema;
+  private final WithheldEvents withheldEvents;
   private final String eventTable;
   private final String leaseTable;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT, /* fair= */ true);
 
   OutboxTables(OutboxDatabase database) throws SQLException {
     this.database = database;
+    withheldEvents = new WithheldEvents(database);
     String productName =
         database.readMetadata(connection -> connection.getMetaData().getDatabaseProductName());
     schema = OutboxSchema.forDialect(productName.toLowerCase(Locale.ROOT));
@@ -181,12 +183,13 @@ final class OutboxTables {
           e.retry_time_ms - %2$s, %3$s,
           CASE WHEN e.key_rank = 1 THEN (
             SELECT p.sequence_number FROM %1$s p%7$s WHERE p.key_hash = e.key_hash
-            ORDER BY p.key_hash, p.sequence_number LIMIT 1) ELSE 0 END
+            ORDER BY p.key_hash, p.sequence_number LIMIT 1) ELSE 0 END,
+          e.transaction_id, %2$s - e.creation_time_ms
         FROM (
           SELECT b.*, row_number() OVER (PARTITION BY key_hash ORDER BY sequence_number) AS key_rank
           FROM (
             SELECT sequence_number, event_id, key_hash, failure_count, length(payload) AS size_bytes,
-              retry_time_ms, transaction_id
+              retry_time_ms, transaction_id, creation_time_ms
             FROM %1$s WHERE destination_hash = %4$s AND sequence_number > %5$s
             ORDER BY sequence_number LIMIT %6$s) b) e
         ORDER BY e.sequence_number\
@@ -206,7 +209,7 @@ final class OutboxTables {
                 row.getLong(3),
                 row.getInt(4),
                 row.getInt(5),
-                row.getLong(6) <= 0 && row.getLong(7) == 0,
+                row.getLong(6) <= 0 && (row.getLong(7) == 0 || withheldEvents.hasCommitted(row.getLong(9), row.getLong(10))),
                 row.getLong(8) == row.getLong(1)));
   }
 

@@ -1,10 +1,12 @@
 package dev.quorate.jdbc.internal.core;
 
+import dev.quorate.client.Outcome;
 import dev.quorate.jdbc.QuorateConnection;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import javax.sql.DataSource;
 
 /**
@@ -66,6 +68,9 @@ public interface OutboxDatabase {
       throws SQLException {
     return Map.of();
   }
+
+  /** Asks the coordinator. It is called only for a transaction that is unsettled. */
+  CompletableFuture<Outcome> queryOutcomeAsync(long transactionId);
 
   /** Returns whether {@code connection} is one of this data source. */
   boolean ownsConnection(Connection connection) throws SQLException;

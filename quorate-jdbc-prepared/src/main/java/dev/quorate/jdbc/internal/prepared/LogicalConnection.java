@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.prepared;
 
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.jdbc.QuorateConnection;
@@ -304,8 +305,19 @@ public final class LogicalConnection implements InvocationHandler {
   private void insertEvents() throws SQLException {
     HiddenEvents hiddenEvents = resource.database().hiddenEvents;
     String tableSql = new PreparedOutboxDatabase(resource).quoteTable(EventRow.TABLE_NAME);
-    boolean announces = hiddenEvents.usesLocks() && TransactionContext.getCurrent() != null;
-    hiddenEvents.announceEvents(proxy, events.insertEvents(proxy, tableSql, announces));
+    TransactionContext context = TransactionContext.getCurrent();
+    boolean announces = hiddenEvents.usesLocks() && context != null;
+    hiddenEvents.announceEvents(
+        proxy, events.insertEvents(proxy, tableSql, findTransactionId(context), announces));
+  }
+
+  /** Returns 0 for a local transaction, and after a refused begin, which the insert then reports. */
+  private static long findTransactionId(@Nullable TransactionContext context) {
+    try {
+      return context == null ? 0 : context.getTransactionId();
+    } catch (QuorateException refusal) {
+      return 0;
+    }
   }
 
   private void endTransaction(boolean commits) throws SQLException {

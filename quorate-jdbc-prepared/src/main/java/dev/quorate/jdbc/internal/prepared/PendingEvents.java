@@ -51,12 +51,12 @@ final class PendingEvents {
    * @return the first sequence number of each key by its hash, or nothing without {@code
    *     returnsNumbers}
    */
-  Map<Long, Long> insertEvents(Connection connection, String tableSql, boolean returnsNumbers)
+  Map<Long, Long> insertEvents(Connection connection, String tableSql, long transactionId, boolean returnsNumbers)
       throws SQLException {
     List<EventRow> inserted = List.copyOf(rows);
     clearEvents();
     String sql =
-        "INSERT INTO %s (transaction_id, %s) VALUES (0%s)"
+        "INSERT INTO %s (transaction_id, %s) VALUES (?%s)"
             .formatted(
                 tableSql,
                 String.join(", ", EventRow.COLUMNS),
@@ -66,12 +66,13 @@ final class PendingEvents {
             ? connection.prepareStatement(sql, new String[] {"sequence_number"})
             : connection.prepareStatement(sql)) {
       for (EventRow row : inserted) {
+        statement.setLong(1, transactionId);
         for (int index = 0; index < row.values().size(); index++) {
           Object value = row.values().get(index);
           if (value == null) {
-            statement.setBytes(index + 1, null);
+            statement.setBytes(index + 2, null);
           } else {
-            statement.setObject(index + 1, value);
+            statement.setObject(index + 2, value);
           }
         }
         statement.addBatch();

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.prepared;
 
+import dev.quorate.client.Outcome;
 import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.core.OutboxDatabase;
 import dev.quorate.jdbc.internal.product.CoreDialect;
@@ -10,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** An event is a row of its branch, so it is visible only once its transaction has committed. */
@@ -57,6 +59,12 @@ record PreparedOutboxDatabase(PreparedResource resource) implements OutboxDataba
                 .database()
                 .hiddenEvents
                 .findEvents(connection, tableSql, listedNumbersByKeyHash));
+  }
+
+  /** No visible event is unsettled. */
+  @Override
+  public CompletableFuture<Outcome> queryOutcomeAsync(long transactionId) {
+    return CompletableFuture.completedFuture(Outcome.COMMITTED);
   }
 
   @Override

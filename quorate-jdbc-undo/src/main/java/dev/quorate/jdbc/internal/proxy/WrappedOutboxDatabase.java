@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.client.Outcome;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.core.OutboxDatabase;
@@ -15,6 +16,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.sql.Statement;
+import java.util.concurrent.CompletableFuture;
 import javax.sql.DataSource;
 
 /** Gives an outbox the database of a data source whose branches have undo records. */
@@ -78,6 +80,11 @@ final class WrappedOutboxDatabase implements OutboxDatabase {
   public String formatUnsettledCount(String transactionIdSql) {
     return "(SELECT count(*) FROM %s u WHERE u.transaction_id = %s AND u.payload IS NOT NULL)"
         .formatted(quoteTable(UndoTable.NAME), transactionIdSql);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> queryOutcomeAsync(long transactionId) {
+    return participant.client().queryOutcomeAsync(transactionId);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.servers.TestCluster;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,47 @@ final class ProgressConformanceTest extends ConformanceTest {
     assertThat(topics)
         .isEqualTo(
             commits ? List.of("other", "last", "slow", "fast") : List.of("other", "last", "fast"));
+  }
+
+  /** MySQL would scan the small table for the statement of a large batch. */
+  @Test
+  void undecidedEventDelaysNoBatchOfOtherKeys() throws Exception {
+    List<Long> transactionIds = new CopyOnWriteArrayList<>();
+    try (Outbox outbox = Outbox.open(dataSource)) {
+      GlobalTransaction slow = client.beginAsync(TestCluster.TIMEOUT).join();
+      publishBatch(outbox);
+      try (TransactionContext.Scope ignored = slow.getContext().bind()) {
+        runOnConnection(each -> outbox.publishEvent(each, "audit", "slow", "slow", new byte[1]));
+      }
+      publishBatch(outbox);
+
+      outbox.addBatchListener(
+          "audit",
+          events -> {
+            if (events.get(0).failureCount() == 0) {
+              throw new IllegalStateException("Intended failure");
+            }
+            events.forEach(event -> transactionIds.add(event.transactionId()));
+          });
+
+      createWait()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> outbox.listBacklogs().stream().allMatch(each -> each.eventCount() <= 1));
+      slow.commitAsync().join();
+      createWait().until(() -> transactionIds.contains(slow.getId()));
+      createWait().until(outbox::listBacklogs, List::isEmpty);
+    }
+  }
+
+  private void publishBatch(Outbox outbox) throws Exception {
+    runLocal(
+        connection -> {
+          connection.setAutoCommit(false);
+          for (int index = 0; index < 30; index++) {
+            outbox.publishEvent(connection, "audit", "fast", null, new byte[1]);
+          }
+          connection.commit();
+        });
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.outbox.Outbox;
+import dev.quorate.jdbc.outbox.OutboxEvent;
 import dev.quorate.jdbc.outbox.kafka.KafkaPublisher;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.WrappedDatabase;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,6 +35,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.RoundRobinPartitioner;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
@@ -123,6 +127,39 @@ class KafkaPublisherTest {
     assertThatThrownBy(
             () -> new KafkaPublisher(Map.of("bootstrap.servers", "127.0.0.1:1", "acks", 1)))
         .hasMessage("acks must be all, but is 1");
+  }
+
+  /** It selects the partition by the length of the key. */
+  public static final class KeyPartitioner extends RoundRobinPartitioner {
+    @Override
+    public int partition(
+        String topic, Object key, byte[] keyBytes, Object value, byte[] valueBytes, Cluster cluster) {
+      return keyBytes.length % cluster.partitionCountForTopic(topic);
+    }
+  }
+
+  @Test
+  void onlyPartitionerThatSpreadsKeysIsRefused() {
+    assertThatThrownBy(() -> createPublisher(RoundRobinPartitioner.class.getName()).close())
+        .hasMessageContaining("partitioner.class");
+    createPublisher(KeyPartitioner.class).close();
+  }
+
+  /** The address names a missing interface, so the JDK asks no name server. */
+  @Test
+  void hostWithoutAddressFailsOnlyTheSend() {
+    OutboxEvent event = new OutboxEvent(new UUID(0, 0), 0, TOPIC, null, new byte[0], 0, null);
+    try (KafkaPublisher publisher = new KafkaPublisher(Map.of("bootstrap.servers", "[::1%missing]:1"))) {
+      assertThatThrownBy(() -> publisher.sendEvent(event).get())
+          .hasStackTraceContaining("No resolvable bootstrap urls");
+    }
+    assertThatThrownBy(() -> new KafkaPublisher(Map.of("bootstrap.servers", "no-port")).close())
+        .hasStackTraceContaining("Invalid url");
+  }
+
+  private static KafkaPublisher createPublisher(Object partitioner) {
+    return new KafkaPublisher(
+        Map.of("bootstrap.servers", "127.0.0.1:1", "partitioner.class", partitioner));
   }
 
   private static WrappedDatabase createDatabase() throws Exception {

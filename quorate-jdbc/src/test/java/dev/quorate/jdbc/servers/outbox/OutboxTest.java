@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.outbox.Outbox;
 import dev.quorate.jdbc.outbox.OutboxEvent;
+import dev.quorate.jdbc.outbox.kafka.KafkaPublisher;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.RoundTripCounter;
 import dev.quorate.jdbc.servers.ScratchDatabase;
@@ -26,6 +27,7 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -33,10 +35,12 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -366,6 +370,110 @@ class OutboxTest {
     assertThat(payloads).containsExactly("other key", "same key");
   }
 
+  /** The first events of each key fill the limit of pending events, by their size or their count. */
+  @ParameterizedTest
+  @CsvSource({"1, 17, 1000000", "5, 512, 1"})
+  void backlogOfBlockedCallsDelaysNoOtherKey(int keyCount, int eventCount, int payloadBytes)
+      throws Exception {
+    openOutbox(new WrappedDatabase(Engine.SQLITE));
+    for (int index = 0; index < keyCount; index++) {
+      String key = "blocked-" + index;
+      publishBacklog(eventCount, eventIndex -> key, "x".repeat(payloadBytes));
+    }
+    CountDownLatch listenerStart = new CountDownLatch(1);
+    CountDownLatch listenerEnd = new CountDownLatch(1);
+    AtomicInteger callCount = new AtomicInteger();
+    outbox.addListener(
+        "mail",
+        event -> {
+          if (event.key().equals("other")) {
+            recordEvent(event);
+          } else {
+            callCount.incrementAndGet();
+            listenerStart.countDown();
+            listenerEnd.await();
+          }
+        });
+    listenerStart.await();
+
+    publishLocally("other", "other key");
+
+    createWait().until(() -> !payloads.isEmpty());
+    listenerEnd.countDown();
+    waitUntilEmpty();
+    assertThat(callCount).hasValue(keyCount * eventCount);
+  }
+
+  /** The retries block, so no pass over them can end. */
+  @Test
+  void backlogOfFailingEventsDelaysNoOtherKey() throws Exception {
+    openOutbox(new WrappedDatabase(Engine.SQLITE));
+    publishBacklog(4_000, index -> "failing-" + index, "");
+    database.getDatabase().execute("UPDATE quorate_outbox SET failure_count = 5");
+    CountDownLatch listenerStarts = new CountDownLatch(8);
+    CountDownLatch listenerEnd = new CountDownLatch(1);
+    outbox.addListener(
+        "mail",
+        event -> {
+          if (event.failureCount() == 0) {
+            recordEvent(event);
+          } else {
+            listenerStarts.countDown();
+            listenerEnd.await();
+          }
+        });
+    listenerStarts.await();
+
+    publishLocally("other", "other key");
+
+    createWait().until(() -> !payloads.isEmpty());
+    listenerEnd.countDown();
+    waitUntilEmpty();
+  }
+
+  @Test
+  void committedEventIsDeliveredAlthoughItsUndoRecordStays() throws Exception {
+    openOutbox(new WrappedDatabase(Engine.SQLITE));
+    database.getInstance().stopClusterDeliveries();
+    for (String key : List.of("rolled back", "undecided", "committed")) {
+      GlobalTransaction transaction = database.beginTransaction();
+      database.runInTransaction(transaction, connection -> publishEvent(connection, key, key));
+      if (key.equals("rolled back")) {
+        transaction.rollback();
+      } else if (key.equals("committed")) {
+        transaction.commit();
+      }
+    }
+    publishLocally("committed", "successor");
+    database.getDatabase().execute("UPDATE quorate_outbox SET creation_time_ms = 0");
+
+    outbox.addListener("mail", this::recordEvent);
+
+    createWait().until(() -> payloads.contains("successor"));
+    waitForRelayPass();
+    assertThat(payloads).containsExactly("committed", "successor");
+  }
+
+  @Test
+  void eventThatKafkaNeverAcceptsIsRefused() throws Exception {
+    openOutbox(new WrappedDatabase(Engine.SQLITE));
+    try (KafkaPublisher publisher = new KafkaPublisher(Map.of("bootstrap.servers", "127.0.0.1:1"));
+        Connection connection = database.getInstance().getDataSource().getConnection()) {
+      outbox.startPublisher(publisher);
+
+      assertThatThrownBy(
+              () ->
+                  outbox.publishOnCommit(
+                      connection, "orders", null, new byte[Outbox.MAX_PAYLOAD_BYTES]))
+          .hasMessageContaining("the limit for Kafka");
+      for (String topic : List.of("orders/placed", "x".repeat(250), "__consumer_offsets")) {
+        assertThatThrownBy(() -> outbox.publishOnCommit(connection, topic, null, new byte[0]))
+            .hasMessageContaining("Kafka accepts no topic");
+      }
+    }
+    assertThat(outbox.listBacklogs()).isEmpty();
+  }
+
   @Test
   void invalidEventRollsItsTransactionBack() throws Exception {
     openOutbox(new WrappedDatabase(Engine.SQLITE));
@@ -424,6 +532,17 @@ class OutboxTest {
       Queries.executeSql(connection, DEBIT);
       connection.commit();
     };
+  }
+
+  private void publishBacklog(int eventCount, IntFunction<String> keyFunction, String payload)
+      throws SQLException {
+    try (Connection connection = database.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      for (int index = 0; index < eventCount; index++) {
+        publishEvent(connection, keyFunction.apply(index), payload);
+      }
+      connection.commit();
+    }
   }
 
   private UUID publishLocally(String key, String payload) throws SQLException {

@@ -48,6 +48,12 @@ public final class LocalTransactionStack {
     }
   }
 
+  /** Returns whether the thread has local transactions, and only runs their completion callbacks. */
+  public static boolean haveAllEnded() {
+    List<Entry> entries = listEntries();
+    return !entries.isEmpty() && entries.stream().allMatch(entry -> entry.hasEnded);
+  }
+
   /** Lists the entries from the innermost to the outermost. */
   static List<Entry> listEntries() {
     return ENTRIES.get().stream().filter(entry -> !entry.status.isCompleted()).toList();

@@ -1,11 +1,13 @@
 package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.Invocation;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
@@ -74,9 +76,27 @@ public final class LocalSuspension implements AutoCloseable {
     }
   }
 
+  /**
+   * Runs {@code method} without the resources of a local transaction that has ended. They stay bound
+   * during its completion callbacks, and nobody would commit a write on them.
+   */
+  public static @Nullable Object runAfterEndedTransaction(Invocation method) throws Throwable {
+    Deque<Runnable> resumeActions = new ArrayDeque<>();
+    try {
+      suspendSynchronizations(resumeActions);
+      ResourceDeclarations.findHiddenResources()
+          .keySet()
+          .forEach(key -> resumeActions.push(suspendBinding(key)));
+      return method.proceed();
+    } finally {
+      resumeActions.forEach(Runnable::run);
+    }
+  }
+
   static void suspendSynchronizations(Deque<Runnable> resumeActions) {
+    boolean hasSynchronization = TransactionSynchronizationManager.isSynchronizationActive();
     List<TransactionSynchronization> synchronizations =
-        TransactionSynchronizationManager.getSynchronizations();
+        hasSynchronization ? TransactionSynchronizationManager.getSynchronizations() : List.of();
     for (TransactionSynchronization synchronization : synchronizations) {
       synchronization.suspend();
       resumeActions.push(synchronization::resume);
@@ -92,7 +112,9 @@ public final class LocalSuspension implements AutoCloseable {
           TransactionSynchronizationManager.setCurrentTransactionReadOnly(isReadOnly);
           TransactionSynchronizationManager.setCurrentTransactionIsolationLevel(isolation);
           TransactionSynchronizationManager.setActualTransactionActive(isActive);
-          TransactionSynchronizationManager.initSynchronization();
+          if (hasSynchronization) {
+            TransactionSynchronizationManager.initSynchronization();
+          }
           synchronizations.forEach(TransactionSynchronizationManager::registerSynchronization);
         });
   }

@@ -9,6 +9,7 @@ import dev.quorate.spring.GlobalTransactional;
 import dev.quorate.spring.internal.admission.RequestAdmission;
 import dev.quorate.spring.internal.context.ParticipantFailures;
 import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.events.LocalTransactionStack;
 import dev.quorate.spring.internal.local.LocalSuspension;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -104,6 +105,9 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
     // Inside a global transaction, the local one is suspended along with it.
     if (TransactionContext.getCurrent() == null
         && TransactionSynchronizationManager.isActualTransactionActive()) {
+      if (LocalTransactionStack.haveAllEnded()) {
+        return LocalSuspension.runAfterEndedTransaction(() -> runInNew(call, annotation, key));
+      }
       throw MethodResults.createRefusal(
           call,
           "cannot begin a global transaction inside a local one, which would commit after the"

@@ -1,0 +1,91 @@
+package dev.quorate.spring.internal.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.util.ClassUtils;
+import org.springframework.web.bind.annotation.RequestHeader;
+
+/** A key is built only from values with a stable text. */
+class KeyExpressionTest {
+  public static final class OpaqueId {}
+
+  public static final class PrintableId {
+    @Override
+    public String toString() {
+      return "7";
+    }
+  }
+
+  public record OrderId(Object value) {}
+
+  public record Order(OpaqueId id) {}
+
+  public interface Handler {
+    void placeOrder(Object value, @RequestHeader String header, Order order);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'checkout/' + #p0",
+        "true ? 'checkout/' + #p0 : 'gift'",
+        "null ?: 'checkout/' + #p0",
+        "('CHECKOUT/' + #p0).toLowerCase()",
+        "'checkout/%s'.formatted(#p0)",
+        "T(String).format(T(java.util.Locale).ROOT, 'checkout/%s', #p0)",
+        "'checkout/'.concat(T(java.util.Objects).toString(#p0))",
+        "'checkout/' + #p0?.toString()"
+      })
+  void everyFormChecksItsOperand(String source) {
+    assertThat(evaluateKey(source, 7)).isEqualTo("checkout/7");
+    assertThat(evaluateKey(source, Optional.of("7"))).isEqualTo("checkout/7");
+    assertThat(evaluateKey(source, null)).isNull();
+    assertThat(evaluateKey(source, Optional.empty())).isNull();
+    assertThat(evaluateKey(source, new OrderId(null))).isNull();
+    for (Object value : List.of(new OpaqueId(), new OrderId(new OpaqueId()), Set.of(1, 2))) {
+      assertThatThrownBy(() -> evaluateKey(source, value)).hasMessageContaining("not a string");
+    }
+  }
+
+  @Test
+  void stableValuesKeepTheirText() {
+    assertThat(evaluateKey("'a/' + #p0", new OrderId(7))).isEqualTo("a/OrderId[value=7]");
+    assertThat(evaluateKey("'a/' + #p0", TimeUnit.DAYS)).isEqualTo("a/DAYS");
+    assertThat(evaluateKey("'a/' + #p0", LocalDate.of(2020, 1, 2))).isEqualTo("a/2020-01-02");
+    assertThat(evaluateKey("'a/' + (#p0 + 1)", 1)).isEqualTo("a/2");
+    assertThat(evaluateKey("'a/' + (#p0 ?: 'none')", null)).isEqualTo("a/none");
+    assertThat(evaluateKey("'a/' + #p0", "")).isEqualTo("a/");
+    assertThat(evaluateKey("'a/' + #p0.toString()", new PrintableId())).isEqualTo("a/7");
+    assertThatThrownBy(() -> evaluateKey("'a/' + #p0", new PrintableId()))
+        .hasMessageContaining("call toString()");
+  }
+
+  @Test
+  void emptyHeaderIsAbsent() {
+    assertThat(evaluateKey("'a/' + #p1", 1)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'a/' + #p2.id", "'a/' + #p0.hashCode()", "true ? 'a' : #p3", "'a/' +"})
+  void declaredTypesRefuseExpressionBeforeAnyCall(String source) {
+    assertThatThrownBy(() -> parseExpression(source)).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private static KeyExpression parseExpression(String source) {
+    return new KeyExpression(
+        ClassUtils.getMethod(Handler.class, "placeOrder", (Class<?>[]) null), source);
+  }
+
+  private static String evaluateKey(String source, Object value) {
+    return parseExpression(source).evaluateText(new Object[] {value, "", null});
+  }
+}
