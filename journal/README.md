@@ -30,6 +30,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Callbacks that keep failing](decisions/actions/failing-callbacks.md)
 - [A gateway without state](decisions/actions/gateway.md)
 - [Durable after-commit events](decisions/actions/outbox.md)
+- [The relay's progress beside blocked and failing events](decisions/actions/relay-scheduling.md)
 - [Try-confirm-cancel: late tries and slow callbacks](decisions/actions/try-confirm-cancel.md)
 - [The local transactions of a branch in the TypeScript SDK](decisions/actions/typescript-sessions.md)
 

@@ -243,10 +243,21 @@ final class Deliveries {
       } finally {
         workers.recordCallEnd();
       }
-      results.add(new Result(task.getCalledEntries(), failure == null, failure));
+      recordResults(task.getCalledEntries(), failure);
     }
     startNanosByRunningTask.remove(task);
     skipRemainingEvents(task);
+  }
+
+  private void recordResults(List<Entry> entries, @Nullable Throwable failure) {
+    if (failure instanceof PartialDeliveryException partial) {
+      for (Entry entry : entries) {
+        UUID id = entry.eventId();
+        results.add(new Result(List.of(entry), partial.isDelivered(id), partial.findFailure(id)));
+      }
+    } else {
+      results.add(new Result(entries, failure == null, failure));
+    }
   }
 
   private void skipRemainingEvents(DeliveryTask task) {

@@ -157,6 +157,21 @@ class KafkaPublisherTest {
         .hasStackTraceContaining("Invalid url");
   }
 
+  @Test
+  void onlyRetriesBlockForATopicWithoutMetadata() {
+    try (KafkaPublisher publisher =
+        new KafkaPublisher(Map.of("bootstrap.servers", "127.0.0.1:1", "max.block.ms", 1))) {
+      List<String> expectedMessages =
+          List.of("not present in metadata", "The last send", "not present in metadata");
+      for (int index = 0; index < expectedMessages.size(); index++) {
+        OutboxEvent event =
+            new OutboxEvent(new UUID(0, index), 0, TOPIC, null, new byte[0], index / 2, null);
+        assertThatThrownBy(() -> publisher.sendEvent(event).get())
+            .hasMessageContaining(expectedMessages.get(index));
+      }
+    }
+  }
+
   private static KafkaPublisher createPublisher(Object partitioner) {
     return new KafkaPublisher(
         Map.of("bootstrap.servers", "127.0.0.1:1", "partitioner.class", partitioner));

@@ -432,6 +432,29 @@ class OutboxTest {
   }
 
   @Test
+  void refusedEventFailsNoOtherEventOfItsBatch() throws Exception {
+    openOutbox(new WrappedDatabase(Engine.SQLITE));
+    List<String> attempts = new CopyOnWriteArrayList<>();
+    try (Connection connection = database.getInstance().getDataSource().getConnection()) {
+      outbox.publishOnCommit(connection, "missing", "a", new byte[0]);
+      outbox.publishOnCommit(connection, "orders", "a", new byte[0]);
+      outbox.publishOnCommit(connection, "orders", "b", new byte[0]);
+    }
+
+    outbox.startPublisher(
+        event -> {
+          if (event.topic().equals("missing") && event.failureCount() < 2) {
+            throw new IllegalStateException("Intended failure");
+          }
+          return CompletableFuture.completedFuture(
+              attempts.add("%s %s %d".formatted(event.topic(), event.key(), event.failureCount())));
+        });
+
+    waitUntilEmpty();
+    assertThat(attempts).containsExactly("orders b 0", "missing a 2", "orders a 0");
+  }
+
+  @Test
   void committedEventIsDeliveredAlthoughItsUndoRecordStays() throws Exception {
     openOutbox(new WrappedDatabase(Engine.SQLITE));
     database.getInstance().stopClusterDeliveries();

@@ -10,7 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -18,6 +22,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -48,6 +53,9 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
   private final Map<String, Object> values;
   private final long maxBatchBytes;
 
+  /** Each send to such a topic would block, so only one retry at a time tries it. */
+  private final Map<String, Semaphore> probePermitsByMissingTopic = new ConcurrentHashMap<>();
+
   /** Null until a host of {@code bootstrap.servers} has had an address. */
   private volatile @Nullable Producer<byte[], byte[]> producer;
 
@@ -71,7 +79,7 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
     values.remove("bootstrap.resolve.timeout.ms");
     // The relay forms the batches, and a delay would limit the rate of a busy key.
     values.putIfAbsent(ProducerConfig.LINGER_MS_CONFIG, 0);
-    // An event for a missing topic blocks its batch this long.
+    // The first events for a missing topic block their batches this long.
     values.putIfAbsent(ProducerConfig.MAX_BLOCK_MS_CONFIG, 5_000);
     boolean hasSizeLimit = values.containsKey(ProducerConfig.MAX_REQUEST_SIZE_CONFIG);
     // An instance with another limit may have stored a larger event, which the broker may accept.
@@ -125,8 +133,42 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
     if (event.traceParent() != null) {
       record.headers().add("traceparent", event.traceParent().getBytes(UTF_8));
     }
+    Semaphore probePermit = probePermitsByMissingTopic.get(event.topic());
+    if (probePermit != null && (event.failureCount() == 0 || !probePermit.tryAcquire())) {
+      return CompletableFuture.failedFuture(
+          new TimeoutException(
+              "The last send to topic %s timed out; the topic is missing, or the broker is unreachable"
+                  .formatted(event.topic())));
+    }
+    try {
+      return sendRecord(record);
+    } finally {
+      if (probePermit != null) {
+        probePermit.release();
+      }
+    }
+  }
+
+  /** The producer runs the callback before it returns if it has blocked for the topic's metadata. */
+  private Future<?> sendRecord(ProducerRecord<byte[], byte[]> record) {
     Producer<byte[], byte[]> existing = producer;
-    return (existing == null ? obtainProducer() : existing).send(record);
+    Thread sender = Thread.currentThread();
+    AtomicBoolean hasBlocked = new AtomicBoolean();
+    Future<?> result =
+        (existing == null ? obtainProducer() : existing)
+            .send(
+                record,
+                (metadata, failure) -> {
+                  if (failure instanceof TimeoutException && Thread.currentThread().equals(sender)) {
+                    hasBlocked.set(true);
+                  }
+                });
+    if (hasBlocked.get()) {
+      probePermitsByMissingTopic.putIfAbsent(record.topic(), new Semaphore(1));
+    } else {
+      probePermitsByMissingTopic.remove(record.topic());
+    }
+    return result;
   }
 
   /** Close the outbox first. Events that are in flight stay stored, and are sent again. */
