@@ -10,7 +10,8 @@ public final class EventDelivery {
 
   /**
    * Returns the id that every delivery of the event to this listener has, for use as an idempotency
-   * key. It is null if the event was not stored, as outside a global transaction. That includes an event that a stored event's listener publishes.
+   * key. It is null if the event was not stored, as outside a global transaction. That includes an
+   * event that a stored event's listener publishes.
    */
   public static @Nullable UUID getEventId() {
     return CurrentDelivery.findEventId();

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface EventOutbox {
   /**
-   * Stores an event with the calling thread's global or innermost local transaction. It is published at
-   * least once if and only if that commits. A failure rolls a global transaction back.
+   * Stores an event with the calling thread's global or innermost local transaction. It is
+   * published at least once if and only if that commits. A failure rolls a global transaction back.
    *
    * @param topic 1 to 255 visible ASCII characters
    * @param key the events with one key are published in order; null for no order

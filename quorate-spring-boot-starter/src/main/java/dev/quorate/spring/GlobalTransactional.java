@@ -31,9 +31,9 @@ public @interface GlobalTransactional {
    * dev.quorate.client.DuplicateTransactionException} instead of running the method.
    *
    * <p>All services of a cluster share one namespace, so start with the operation's name. A call
-   * has no key if the value, or an operand of a concatenation, is null or an empty {@code Optional}.
-   * An operand without a stable text is refused, as is a call with a key that does not begin the
-   * transaction. See docs/guides/business-keys.md.
+   * has no key if the value, or an operand of a concatenation, is null or an empty {@code
+   * Optional}. An operand without a stable text is refused, as is a call with a key that does not
+   * begin the transaction. See docs/guides/business-keys.md.
    */
   String key() default "";
 

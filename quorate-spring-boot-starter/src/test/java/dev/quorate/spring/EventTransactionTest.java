@@ -42,7 +42,9 @@ import org.springframework.transaction.event.TransactionalEventListener;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
 
-/** An event belongs to the transaction that published it, has its own id, and needs one connection. */
+/**
+ * An event belongs to the transaction that published it, has its own id, and needs one connection.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class EventTransactionTest {
   private static final List<String> KEYS = new CopyOnWriteArrayList<>();
@@ -144,6 +146,8 @@ class EventTransactionTest {
             Service.class,
             "pool.suffix=" + mode,
             "quorate.data-source.mode=" + mode,
+            "quorate.data-sources.coupons.mode=" + mode,
+            "quorate.data-sources.coupons.strict=false",
             "quorate.resource-name=event-orders-" + mode,
             "quorate.data-sources.coupons.resource-name=event-coupons-" + mode);
     orders = createTemplate("orderManager");
@@ -157,7 +161,8 @@ class EventTransactionTest {
 
   @Test
   void eventFollowsTheInnermostTransaction() {
-    for (List<TransactionTemplate> pair : List.of(List.of(orders, coupons), List.of(coupons, orders))) {
+    for (List<TransactionTemplate> pair :
+        List.of(List.of(orders, coupons), List.of(coupons, orders))) {
       TransactionTemplate outer = pair.get(0);
       TransactionTemplate inner = pair.get(1);
       outer.executeWithoutResult(

@@ -188,15 +188,18 @@ class RetryTest {
   void confirmedCommitSendsItsDeferredOutput(RetryingService service) throws Exception {
     MockHttpServletResponse response = new MockHttpServletResponse();
 
-    application.getBean("quorateTransactionFilter", FilterRegistrationBean.class).getFilter().doFilter(
-        new MockHttpServletRequest(),
-        response,
-        (request, wrapped) ->
-            service.runAction(
-                () -> {
-                  LOST_REPLY_COUNT.set(2);
-                  return writeReceipt(wrapped);
-                }));
+    application
+        .getBean("quorateTransactionFilter", FilterRegistrationBean.class)
+        .getFilter()
+        .doFilter(
+            new MockHttpServletRequest(),
+            response,
+            (request, wrapped) ->
+                service.runAction(
+                    () -> {
+                      LOST_REPLY_COUNT.set(2);
+                      return writeReceipt(wrapped);
+                    }));
 
     assertThat(response.getContentAsString()).isEqualTo("receipt");
   }

@@ -25,9 +25,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One destination's first attempts, or its retries, between their selection and the storage of their
- * result. Each kind has its own workers and limits, so failing events do not delay new ones. Workers call
- * the listener, and hold no connection. All other methods belong to the relay's thread.
+ * One destination's first attempts, or its retries, between their selection and the storage of
+ * their result. Each kind has its own workers and limits, so failing events do not delay new ones.
+ * Workers call the listener, and hold no connection. All other methods belong to the relay's
+ * thread.
  */
 final class Deliveries {
   private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
@@ -69,7 +70,11 @@ final class Deliveries {
   private long exemptBytes;
 
   Deliveries(
-      OutboxTables tables, Subscription subscription, Workers workers, BooleanSupplier mayDeliver, AtomicLong nextLogNanos) {
+      OutboxTables tables,
+      Subscription subscription,
+      Workers workers,
+      BooleanSupplier mayDeliver,
+      AtomicLong nextLogNanos) {
     this.nextLogNanos = nextLogNanos;
     this.tables = tables;
     this.subscription = subscription;

@@ -209,7 +209,9 @@ final class OutboxTables {
                 row.getLong(3),
                 row.getInt(4),
                 row.getInt(5),
-                row.getLong(6) <= 0 && (row.getLong(7) == 0 || withheldEvents.hasCommitted(row.getLong(9), row.getLong(10))),
+                row.getLong(6) <= 0
+                    && (row.getLong(7) == 0
+                        || withheldEvents.hasCommitted(row.getLong(9), row.getLong(10))),
                 row.getLong(8) == row.getLong(1)));
   }
 

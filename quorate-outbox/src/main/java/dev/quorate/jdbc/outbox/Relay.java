@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The thread that finds the due events of one destination. It reads the table in passes, page by
- * page. Every pass of the full scan starts at the beginning, because events become visible and due in
- * any order. While that scan is long or delayed, it takes turns with the recent scans.
+ * page. Every pass of the full scan starts at the beginning, because events become visible and due
+ * in any order. While that scan is long or delayed, it takes turns with the recent scans.
  */
 final class Relay {
   static final int PAGE_SIZE = 512;

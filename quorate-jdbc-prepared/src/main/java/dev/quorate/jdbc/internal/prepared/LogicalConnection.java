@@ -311,7 +311,9 @@ public final class LogicalConnection implements InvocationHandler {
         proxy, events.insertEvents(proxy, tableSql, findTransactionId(context), announces));
   }
 
-  /** Returns 0 for a local transaction, and after a refused begin, which the insert then reports. */
+  /**
+   * Returns 0 for a local transaction, and after a refused begin, which the insert then reports.
+   */
   private static long findTransactionId(@Nullable TransactionContext context) {
     try {
       return context == null ? 0 : context.getTransactionId();

@@ -51,7 +51,8 @@ final class PendingEvents {
    * @return the first sequence number of each key by its hash, or nothing without {@code
    *     returnsNumbers}
    */
-  Map<Long, Long> insertEvents(Connection connection, String tableSql, long transactionId, boolean returnsNumbers)
+  Map<Long, Long> insertEvents(
+      Connection connection, String tableSql, long transactionId, boolean returnsNumbers)
       throws SQLException {
     List<EventRow> inserted = List.copyOf(rows);
     clearEvents();

@@ -133,7 +133,12 @@ class KafkaPublisherTest {
   public static final class KeyPartitioner extends RoundRobinPartitioner {
     @Override
     public int partition(
-        String topic, Object key, byte[] keyBytes, Object value, byte[] valueBytes, Cluster cluster) {
+        String topic,
+        Object key,
+        byte[] keyBytes,
+        Object value,
+        byte[] valueBytes,
+        Cluster cluster) {
       return keyBytes.length % cluster.partitionCountForTopic(topic);
     }
   }
@@ -149,7 +154,8 @@ class KafkaPublisherTest {
   @Test
   void hostWithoutAddressFailsOnlyTheSend() {
     OutboxEvent event = new OutboxEvent(new UUID(0, 0), 0, TOPIC, null, new byte[0], 0, null);
-    try (KafkaPublisher publisher = new KafkaPublisher(Map.of("bootstrap.servers", "[::1%missing]:1"))) {
+    try (KafkaPublisher publisher =
+        new KafkaPublisher(Map.of("bootstrap.servers", "[::1%missing]:1"))) {
       assertThatThrownBy(() -> publisher.sendEvent(event).get())
           .hasStackTraceContaining("No resolvable bootstrap urls");
     }

@@ -370,7 +370,9 @@ class OutboxTest {
     assertThat(payloads).containsExactly("other key", "same key");
   }
 
-  /** The first events of each key fill the limit of pending events, by their size or their count. */
+  /**
+   * The first events of each key fill the limit of pending events, by their size or their count.
+   */
   @ParameterizedTest
   @CsvSource({"1, 17, 1000000", "5, 512, 1"})
   void backlogOfBlockedCallsDelaysNoOtherKey(int keyCount, int eventCount, int payloadBytes)

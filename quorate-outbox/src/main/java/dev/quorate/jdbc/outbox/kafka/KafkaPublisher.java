@@ -107,7 +107,9 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
     }
   }
 
-  /** Refuses an invalid topic, and a record above {@code max.request.size} or a broker's default. */
+  /**
+   * Refuses an invalid topic, and a record above {@code max.request.size} or a broker's default.
+   */
   @Override
   public void checkEvent(String topic, @Nullable String key, byte[] payload) {
     if (!VALID_TOPIC.matcher(topic).matches() || RESERVED_TOPICS.contains(topic)) {
@@ -149,7 +151,9 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
     }
   }
 
-  /** The producer runs the callback before it returns if it has blocked for the topic's metadata. */
+  /**
+   * The producer runs the callback before it returns if it has blocked for the topic's metadata.
+   */
   private Future<?> sendRecord(ProducerRecord<byte[], byte[]> record) {
     Producer<byte[], byte[]> existing = producer;
     Thread sender = Thread.currentThread();
@@ -159,7 +163,8 @@ public final class KafkaPublisher implements EventPublisher, AutoCloseable {
             .send(
                 record,
                 (metadata, failure) -> {
-                  if (failure instanceof TimeoutException && Thread.currentThread().equals(sender)) {
+                  if (failure instanceof TimeoutException
+                      && Thread.currentThread().equals(sender)) {
                     hasBlocked.set(true);
                   }
                 });

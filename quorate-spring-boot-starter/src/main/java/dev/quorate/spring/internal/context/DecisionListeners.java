@@ -62,8 +62,8 @@ public final class DecisionListeners {
   }
 
   /**
-   * Follows an unknown outcome that has withheld a response's output. If a retry confirms the commit,
-   * {@code restorer} sends that output, or returns false if it cannot.
+   * Follows an unknown outcome that has withheld a response's output. If a retry confirms the
+   * commit, {@code restorer} sends that output, or returns false if it cannot.
    */
   public void addOutputRestorer(BooleanSupplier restorer) {
     outputRestorers.add(restorer);

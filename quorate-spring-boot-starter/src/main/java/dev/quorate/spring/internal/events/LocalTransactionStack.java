@@ -48,7 +48,9 @@ public final class LocalTransactionStack {
     }
   }
 
-  /** Returns whether the thread has local transactions, and only runs their completion callbacks. */
+  /**
+   * Returns whether the thread has local transactions, and only runs their completion callbacks.
+   */
   public static boolean haveAllEnded() {
     List<Entry> entries = listEntries();
     return !entries.isEmpty() && entries.stream().allMatch(entry -> entry.hasEnded);

@@ -52,7 +52,9 @@ record NewEvent(String destination, String topic, @Nullable String key, byte[] p
     }
   }
 
-  /** Stores the event in a local transaction of its own. {@code outbox} belongs to {@code source}. */
+  /**
+   * Stores the event in a local transaction of its own. {@code outbox} belongs to {@code source}.
+   */
   void storeSeparately(DataSource source, Outbox outbox) {
     try {
       for (Connection connection : BoundConnections.listIdleConnections()) {

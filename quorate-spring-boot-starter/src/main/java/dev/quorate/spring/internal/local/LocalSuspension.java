@@ -77,8 +77,8 @@ public final class LocalSuspension implements AutoCloseable {
   }
 
   /**
-   * Runs {@code method} without the resources of a local transaction that has ended. They stay bound
-   * during its completion callbacks, and nobody would commit a write on them.
+   * Runs {@code method} without the resources of a local transaction that has ended. They stay
+   * bound during its completion callbacks, and nobody would commit a write on them.
    */
   public static @Nullable Object runAfterEndedTransaction(Invocation method) throws Throwable {
     Deque<Runnable> resumeActions = new ArrayDeque<>();

@@ -19,6 +19,7 @@ import org.springframework.expression.spel.ast.OpPlus;
 import org.springframework.expression.spel.ast.PropertyOrFieldReference;
 import org.springframework.expression.spel.ast.SpelNodeImpl;
 import org.springframework.expression.spel.ast.TypeReference;
+import org.springframework.expression.spel.ast.ValueRef;
 import org.springframework.expression.spel.ast.VariableReference;
 import org.springframework.expression.spel.standard.SpelExpressionParser;
 import org.springframework.expression.spel.support.StandardEvaluationContext;
@@ -100,8 +101,7 @@ final class KeyExpression {
             || (node instanceof MethodReference call
                 && FORMATTING_METHOD_NAMES.contains(call.getName()));
     SpelNodeImpl[] children =
-        (SpelNodeImpl[])
-            requireNonNull(new DirectFieldAccessor(node).getPropertyValue("children"));
+        (SpelNodeImpl[]) requireNonNull(new DirectFieldAccessor(node).getPropertyValue("children"));
     for (int index = 0; index < children.length; index++) {
       SpelNodeImpl child = children[index];
       insertChecks(child);
@@ -221,6 +221,11 @@ final class KeyExpression {
         throw new AbsentOperandException();
       }
       return new TypedValue(requireNonNull(receiver).toString());
+    }
+
+    @Override
+    protected ValueRef getValueRef(ExpressionState state) {
+      return new ValueRef.TypedValueHolderValueRef(getValueInternal(state), this);
     }
 
     @Override

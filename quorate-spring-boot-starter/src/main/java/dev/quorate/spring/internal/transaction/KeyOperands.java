@@ -38,7 +38,8 @@ final class KeyOperands {
   /** Throws {@link IllegalArgumentException} if no instance of {@code type} has a stable text. */
   static void checkDeclaredType(Class<?> type) {
     Class<?> boxedType = ClassUtils.resolvePrimitiveIfNecessary(type);
-    boolean isConcrete = boxedType != Object.class && !Modifier.isAbstract(boxedType.getModifiers());
+    boolean isConcrete =
+        boxedType != Object.class && !Modifier.isAbstract(boxedType.getModifiers());
     if ((isConcrete || type.isArray())
         && !isScalar(boxedType)
         && CONTAINER_TYPES.stream().noneMatch(container -> container.isAssignableFrom(type))) {
