@@ -182,7 +182,7 @@ final class UndoPlanner {
       zones.addAll(List.of(zone, zone));
     }
     zones.add(zone); // For the increments of versions.
-    return zones;
+    return List.copyOf(zones);
   }
 
   /**
