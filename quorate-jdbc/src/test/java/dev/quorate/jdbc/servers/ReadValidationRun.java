@@ -340,7 +340,7 @@ public final class ReadValidationRun implements AutoCloseable {
       throws Exception {
     boolean isQueryCheck =
         method.getName().equals("checkAsync") && Thread.currentThread().equals(readerThread);
-    if (!isQueryCheck && !Set.of("acquire", "check").contains(method.getName())) {
+    if (!isQueryCheck && !Set.of("acquire", "check", "checkReads").contains(method.getName())) {
       return invocation.call();
     } else if (!validatesReads) {
       removeReadKeys(arguments);

@@ -6,7 +6,8 @@ import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Read;
-import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -15,7 +16,10 @@ import java.util.Arrays;
 final class PausedKeys {
   private final LongSet lockKeys = new LongOpenHashSet(0);
   private final LongSet valuePatterns = new LongOpenHashSet(0);
-  private final LongSet tablePatterns = new LongArraySet(0);
+  private final LongSet tablePatterns = new LongOpenHashSet(0);
+
+  /** The only mark of each table that the patterns do not match, or 0 if they match all. */
+  private final Int2LongMap exemptMarksByTableId = new Int2LongOpenHashMap(0);
 
   void addRead(Read read) {
     read.getLockKeysList().forEach(key -> lockKeys.add(KeyHashes.hash(key)));
@@ -23,6 +27,12 @@ final class PausedKeys {
       boolean isTable = pattern == MarkHashes.EVERY_TABLE || MarkHashes.isTable(pattern);
       (isTable ? tablePatterns : valuePatterns).add(pattern);
       valuePatterns.add(MarkHashes.UNDECLARED);
+      if (MarkHashes.isTable(pattern)) {
+        exemptMarksByTableId.mergeLong(
+            MarkHashes.getTableId(pattern),
+            pattern,
+            (first, second) -> first == second ? first : 0);
+      }
     }
   }
 
@@ -66,12 +76,7 @@ final class PausedKeys {
     if (!MarkHashes.isTable(mark)) {
       return valuePatterns.contains(mark);
     }
-    for (long pattern : tablePatterns) {
-      if (pattern == MarkHashes.EVERY_TABLE
-          || (pattern != mark && MarkHashes.getTableId(pattern) == MarkHashes.getTableId(mark))) {
-        return true;
-      }
-    }
-    return false;
+    return tablePatterns.contains(MarkHashes.EVERY_TABLE)
+        || exemptMarksByTableId.getOrDefault(MarkHashes.getTableId(mark), mark) != mark;
   }
 }

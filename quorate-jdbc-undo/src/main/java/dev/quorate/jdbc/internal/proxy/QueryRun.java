@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
 import java.sql.Blob;
@@ -216,11 +217,7 @@ final class QueryRun {
       }
     }
     if (step.getPlan().usesStoredCode()) {
-      // An open stream permits no other query on its connection.
-      CatalogReader reader =
-          statement.isStreaming()
-              ? connection.getParticipant().outsideReader()
-              : connection.getHolder();
+      CatalogReader reader = selectCatalogReader();
       keys = keys.withKeys(step.getPlan().readRedefinitionKeys(reader).getKeys());
     }
     hasRunUnknownCode = LocalCodeCheck.hasRunUnknownCode(connection, step, planMarker);
@@ -231,6 +228,18 @@ final class QueryRun {
     if (isAccepted) {
       statement.getResults().setNewRowCheck(this::validateReplayedRows);
     }
+  }
+
+  /** An open stream permits no other query on its connection. */
+  private CatalogReader selectCatalogReader() throws SQLException {
+    SessionHolder holder = connection.getHolder();
+    if (statement.isStreaming()) {
+      return connection.getParticipant().outsideReader();
+    } else if (holder.findOutsideReader() == null) {
+      Session session = holder.getSession();
+      session.getDiagnostics().saveFoundRowCount(session.getConnection());
+    }
+    return holder;
   }
 
   private QueryKeys computeRowKeys(@Nullable ResultSet rows) throws SQLException {
