@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.command;
 
+import static dev.quorate.coordinator.home.TransactionTable.ANY_RESOURCE;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.protocol.wire.Vote;
@@ -8,12 +9,9 @@ import dev.quorate.protocol.wire.Vote;
  * A vote on its way to the home group. The layout is one word per component; a flag in the word of
  * the vote tells whether the resource follows.
  *
- * @param resourceId the resource that the voter has attached, or {@link #ANY_RESOURCE}
+ * @param resourceId the resource that the voter has attached, or {@code ANY_RESOURCE}
  */
 public record BranchVote(long transactionId, long branchId, Vote vote, long resourceId) {
-  /** The resource of a vote before format version 5. */
-  public static final long ANY_RESOURCE = 0;
-
   private static final long HAS_RESOURCE_FLAG = 1L << Integer.SIZE;
 
   public static BranchVote readFrom(WordReader input) {

@@ -1,6 +1,5 @@
 package dev.quorate.coordinator.home;
 
-import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.home.Transaction.Phase;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.Limits;
@@ -52,6 +51,9 @@ public final class TransactionTable {
 
   /** While a group retains outcomes, its leader appends a command at least this often. */
   public static final long MAX_COMMAND_INTERVAL_MS = 5_000;
+
+  /** The resource of a vote before format version 5. */
+  public static final long ANY_RESOURCE = 0;
 
   /** From this format version on, a commit takes two entries, and retention follows R9. */
   private static final int SAVED_COMMIT_FORMAT_VERSION = 3;
@@ -230,17 +232,15 @@ public final class TransactionTable {
    * Counts a vote. Returns true if it is late: a rollback may have been decided without it, so the
    * branch may have a barrier that can now be deleted (R3).
    */
-  public boolean vote(BranchVote branchVote) {
-    long transactionId = branchVote.transactionId();
-    Vote vote = branchVote.vote();
+  public boolean vote(long transactionId, long branchId, Vote vote, long resourceId) {
     Transaction transaction = enforceDeadline(transactionId);
     if (transaction == null) {
       return getOutcome(transactionId) != Status.COMMITTED;
     }
-    int index = transaction.findMember(branchVote.branchId());
+    int index = transaction.findMember(branchId);
     if (index >= 0
-        && branchVote.resourceId() != BranchVote.ANY_RESOURCE
-        && branchVote.resourceId() != transaction.getMemberResourceId(index)) {
+        && resourceId != ANY_RESOURCE
+        && resourceId != transaction.getMemberResourceId(index)) {
       index = -1;
     }
     if (!transaction.isAwaitingDecision()) {

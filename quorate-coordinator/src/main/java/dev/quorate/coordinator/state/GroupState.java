@@ -356,7 +356,8 @@ public final class GroupState {
     WordReader votes = new WordReader(delivery.getVotes());
     for (int index = 0; votes.hasNext(); index++) {
       BranchVote vote = BranchVote.readFrom(votes);
-      if (transactions.vote(vote)) {
+      if (transactions.vote(
+          vote.transactionId(), vote.branchId(), vote.vote(), vote.resourceId())) {
         deliveryObserver.onLateVote(index);
       }
     }

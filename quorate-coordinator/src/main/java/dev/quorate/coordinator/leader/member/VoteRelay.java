@@ -3,6 +3,7 @@ package dev.quorate.coordinator.leader.member;
 import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.format.Branch;
+import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.leader.channel.GroupChannel;
 import dev.quorate.coordinator.leader.context.EnlistedBranches;
 import dev.quorate.coordinator.leader.context.LeaderContext;
@@ -97,7 +98,7 @@ public final class VoteRelay {
   private BranchVote createVote(long resourceId, long transactionId, long branchId, Vote vote) {
     boolean namesResource = context.runtime.getClusterFormatVersion() >= FormatVersions.V5;
     return new BranchVote(
-        transactionId, branchId, vote, namesResource ? resourceId : BranchVote.ANY_RESOURCE);
+        transactionId, branchId, vote, namesResource ? resourceId : TransactionTable.ANY_RESOURCE);
   }
 
   /** A forced recovery can leave a cluster at version 3, while its clients remember version 4. */
