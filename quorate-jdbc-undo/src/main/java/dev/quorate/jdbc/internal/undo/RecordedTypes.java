@@ -242,7 +242,8 @@ public final class RecordedTypes {
       ColumnIdentity identity = identities.get(names.get(index));
       if (identity == null || texts[index].isEmpty()) {
         continue; // The binding of the layout reports a dropped column.
-      } else if (!identity.hasPositionOf(texts[index], hasDroppedColumns)) {
+      }
+      if (!identity.hasPositionOf(texts[index], hasDroppedColumns)) {
         descriptions.add(
             "Column %s of %s has another position, so it may have replaced the recorded column"
                 .formatted(names.get(index), table));
