@@ -11,12 +11,14 @@ import dev.quorate.jdbc.outbox.OutboxEvent;
 import dev.quorate.testdatabases.DatabaseProduct;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
+import jakarta.transaction.Synchronization;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.sql.DataSource;
+import org.hibernate.Session;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,7 @@ import org.springframework.context.event.EventListener;
 import org.springframework.core.env.Environment;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.orm.jpa.JpaTransactionManager;
 import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
@@ -219,6 +222,40 @@ class EventTransactionTest {
         assertDeliveredKeys(outcome);
       }
     }
+  }
+
+  @Test
+  void eventOfHibernatesOwnCallbacksFollowsTheirPhase() {
+    EntityManagerFactory factory = service.getBean(EntityManagerFactory.class);
+    Synchronization callbacks =
+        new Synchronization() {
+          @Override
+          public void beforeCompletion() {
+            publishKey("before");
+          }
+
+          @Override
+          public void afterCompletion(int status) {
+            publishKey("after");
+          }
+        };
+
+    orders.executeWithoutResult(
+        status ->
+            EntityManagerFactoryUtils.getTransactionalEntityManager(factory)
+                .unwrap(Session.class)
+                .getTransaction()
+                .registerSynchronization(callbacks));
+    orders.executeWithoutResult(
+        status -> {
+          EntityManagerFactoryUtils.getTransactionalEntityManager(factory)
+              .getTransaction()
+              .setRollbackOnly();
+          publishKey("rolled back");
+          status.setRollbackOnly();
+        });
+
+    assertDeliveredKeys("before", "after");
   }
 
   @Test

@@ -51,12 +51,7 @@ final class BoundConnections {
       if (holder != null && !resources.contains(holder)) {
         continue;
       }
-      // A scope that an after-commit callback opens participates in the ended transaction.
-      boolean hasEnded =
-          entry.hasEnded
-              || (holder != null
-                  && entries.stream()
-                      .anyMatch(outer -> outer.hasEnded && holder.equals(findHolder(outer))));
+      boolean hasEnded = holder == null ? entry.hasEnded : hasTransactionEnded(holder, entries);
       transactions.add(
           new LocalTransaction(
               holder == null ? null : findWritableConnection(holder),
@@ -84,6 +79,16 @@ final class BoundConnections {
       }
     }
     return connections;
+  }
+
+  /**
+   * A scope that an after-commit callback opens participates in the ended transaction. Hibernate
+   * runs its own callbacks before the manager's commit returns.
+   */
+  private static boolean hasTransactionEnded(
+      ConnectionHolder holder, List<LocalTransactionStack.Entry> entries) throws SQLException {
+    return entries.stream().anyMatch(entry -> entry.hasEnded && holder.equals(findHolder(entry)))
+        || listIdleConnections().contains(holder.getConnection());
   }
 
   private static @Nullable ConnectionHolder findHolder(LocalTransactionStack.Entry entry) {

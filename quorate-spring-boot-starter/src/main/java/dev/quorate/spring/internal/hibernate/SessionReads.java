@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.persister.entity.EntityPersister;
+import org.hibernate.resource.transaction.spi.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
 /** The reads whose results a Hibernate session keeps. */
@@ -50,11 +51,21 @@ public final class SessionReads {
 
   /** Returns the connection that a session keeps between transactions, as with open-in-view. */
   public static @Nullable Connection findIdleConnection(EntityManager entityManager) {
-    return entityManager.isOpen()
-            && entityManager.getDelegate() instanceof SessionImplementor session
-            && !session.isTransactionInProgress()
-            && session.getJdbcCoordinator().getLogicalConnection().isPhysicallyConnected()
-        ? session.getJdbcCoordinator().getLogicalConnection().getPhysicalConnection()
+    if (!entityManager.isOpen()
+        || !(entityManager.getDelegate() instanceof SessionImplementor session)) {
+      return null;
+    }
+    var connection = session.getJdbcCoordinator().getLogicalConnection();
+    // The session's isTransactionInProgress can be false for one that is marked for rollback.
+    return connection.isPhysicallyConnected()
+            && connection
+                .getPhysicalJdbcTransaction()
+                .getStatus()
+                .isOneOf(
+                    TransactionStatus.NOT_ACTIVE,
+                    TransactionStatus.COMMITTED,
+                    TransactionStatus.ROLLED_BACK)
+        ? connection.getPhysicalConnection()
         : null;
   }
 
