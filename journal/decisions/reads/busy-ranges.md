@@ -36,6 +36,18 @@ Before images would cost the writers nothing, but the comparison is by reasoning
 
 InnoDB takes no snapshot for a query such as `LIMIT 0`. So a scan in a REPEATABLE READ transaction there first reads `quorate_undo`, which costs one round trip.
 
+## Result
+
+`BusyTableLoadTest` ran 200 writers with two branches, 200 ms apart on average, and 3% rollbacks. Three reports ran together, five times on each database: a local sum, an export, and a sum in a global transaction.
+The setup was one instance with a pool of six and the tests' cluster over loopback, on 8 cores of a machine with a load average of 110. These are single runs, so they show only that the reports end.
+
+| Database | Time until all three had their exact result | Transfers | Failed transfers |
+|---|---|---|---|
+| PostgreSQL | 0.6 to 1.1 s | 8,043 | 0 |
+| MariaDB | 0.6 to 0.9 s | 7,959 | 0 |
+
+In the testers' shop, with restarts of services, databases and the coordinator, none of 1,702 rows was between its branches. Its list of recent orders took 0.43 s at the median on that machine, and a page by key took 0.013 s.
+
 ## Cost
 
 Nothing changes for a writer while no pause is requested. Under continual reports, the new writers of those tables are paused for up to a fifth of the time, each for about one transaction's duration, and an insert is replayed once.

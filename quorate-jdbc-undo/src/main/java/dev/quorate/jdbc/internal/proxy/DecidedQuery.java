@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.reads.ResultUsage;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.ReplanException;
+import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.Participant;
@@ -259,7 +260,7 @@ final class DecidedQuery {
         && (connection.isAutoCommit() || holder.hasStatementSnapshots())
         && canDeferReplay
         && !holdsLocks()
-        && !hasSideEffect
+        && readsOnlySnapshot()
         && !isGlobal
         && holder.hasServer()
         && !holder.isPinned()
@@ -304,7 +305,9 @@ final class DecidedQuery {
   }
 
   private boolean isValidInSnapshot(Set<ReadKey> keys) throws SQLException {
-    if (connection.isAutoCommit() || !holder.getSnapshotValidation().hasValidKeys()) {
+    if (connection.isAutoCommit()
+        || !holder.getSnapshotValidation().hasValidKeys()
+        || !readsOnlySnapshot()) {
       return false;
     }
     SnapshotValidation validation = holder.getSnapshotValidation();
@@ -315,7 +318,16 @@ final class DecidedQuery {
 
   /** The check of a global transaction ignores its own writes, so its result is not kept. */
   private boolean sharesSnapshot() {
-    return !connection.isAutoCommit() && !isGlobal && !holdsLocks() && holder.hasRepeatableReads();
+    return !connection.isAutoCommit()
+        && !isGlobal
+        && !holdsLocks()
+        && holder.hasRepeatableReads()
+        && readsOnlySnapshot();
+  }
+
+  /** A routine that locks or writes rows can see their latest versions. */
+  private boolean readsOnlySnapshot() {
+    return !hasSideEffect && !plan.getSessionEffects().hasKind(SessionEffects.Kind.LOCKS_ROWS);
   }
 
   private boolean locksBeyondSnapshot() {

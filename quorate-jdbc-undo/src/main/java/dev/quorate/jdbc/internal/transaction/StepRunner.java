@@ -98,7 +98,8 @@ final class StepRunner {
     reads = conditions.getReads();
     branch = conditions.getLocks() instanceof BranchLocks branchLocks ? branchLocks : null;
     if (branch != null) {
-      branch.beginStep(step, log.isRecording());
+      // NOWAIT and SKIP LOCKED would take the refusal of a pause for a locked row.
+      branch.beginStep(step, log.isRecording() && step.getWaitLimit().policy() == WaitPolicy.WAIT);
     }
     pause = new ReadPause(participant);
     wait = new GlobalWait(participant, holder, conditions, step.getWaitLimit());
