@@ -257,7 +257,11 @@ final class LostUpdateCheck {
     return values == null ? null : values.stream().map(LostUpdateCheck::formatValue).toList();
   }
 
+  /** Whether MySQL's drivers return a flag or a number can depend on the query's plan. */
   private static String formatValue(@Nullable Object value) {
+    if (value instanceof Boolean flag) {
+      return flag ? "1" : "0";
+    }
     return value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : String.valueOf(value);
   }
 }
