@@ -4,6 +4,6 @@
 
 **Cause.** The fence is a check constraint, whose error was passed on.
 
-**Fix.** It becomes 55000, without the constraint's error as its cause, and `quorate check` reports the fence.
+**Fix.** It becomes 55000, without the constraint's error as its cause, and the instance reports the refusal to the status. `quorate check` lists the fence.
 
 **Test.** `OutsideMigrationTest#lostSessionsLetNoBranchCommitUntilALaterRunEnds`.

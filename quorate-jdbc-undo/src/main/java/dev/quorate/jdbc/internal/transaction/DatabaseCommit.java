@@ -238,6 +238,11 @@ final class DatabaseCommit {
       }
       holder.getSession().rollback();
       return true;
+    } else if (failure instanceof MigrationFenceException) {
+      participant
+          .client()
+          .reportWriteRefusal(participant.resource().getName(), String.valueOf(failure.getMessage()));
+      throw failure;
     } else if (failure instanceof DeferredWriteException) {
       state = State.UNSENT;
       transaction.repeatOnlyStep();

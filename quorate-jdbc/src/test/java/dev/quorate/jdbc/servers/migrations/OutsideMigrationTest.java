@@ -152,6 +152,8 @@ final class OutsideMigrationTest extends EngineTest {
             QuorateSchema.findProblems(
                 database.getConnection(), DataSourceOptions.builder().build()))
         .anyMatch(problem -> problem.reason().contains("quorate migrate"));
+    createWait()
+        .until(() -> String.valueOf(wrapped.readStatus().writeObstacle()).contains(FENCE_NAME));
     assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("10");
     wrapped.rollBack(transaction);
 
