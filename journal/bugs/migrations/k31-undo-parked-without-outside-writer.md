@@ -6,7 +6,7 @@
 
 **Fix.** Each branch's statements are undone in its zone, and the record's marks extend the declarations.
 
-A third case remains. After unguarded DDL has added a column to a table without a key, an undo cannot tell its row from one that differs only there. Choosing the row with the column's default was rejected: the default may have changed since, and the wrong row would be deleted silently.
+A third case remains. After unguarded DDL has added a column to a table without a key, an undo cannot tell its row from one that differs only there. Choosing the row with the column's default was rejected: the default may have changed since, and the wrong row would be deleted silently. A shared lock on each prefix of a new row's columns would make the later insert wait, but adds a lock for each column to every such insert. Both were judged on paper.
 
 **Test.** `DifferingInstancesTest`. `AddedColumnTest#undoAfterUnguardedDdlFindsItsRowBesideOneThatDiffersInAddedColumn` is expected to fail.
 

@@ -6,7 +6,7 @@
 
 **Fix.** `RunningStatements` waits for the work that began during the program and still runs at its end. It cannot tell the program's sessions from others, so after a success it ignores plain queries: a long report must not cause an outage. Locking every table instead was rejected, because that stalls local writes.
 
-A backfill without `quorate migrate` still keeps an undone value. No wrapper code runs for it, and its write can go to any table, so no undo can notice it. Installing the write guard by default would reject the maintenance accounts of existing users, and exists only on PostgreSQL.
+A backfill without `quorate migrate` still keeps an undone value. No wrapper code runs for it, and its write can go to any table, so no undo can notice it. Installing the write guard by default would reject the maintenance accounts of existing users, and exists only on PostgreSQL. A hash of the row's other columns would notice a copy within the row, but would park the undo after every harmless outside update too, and would miss a column that was just added. These options were judged on paper.
 
 **Test.** `OutsideMigrationTest#fenceRemainsWhileTheServerRunsAStatementOfTheProgram`.
 

@@ -241,7 +241,8 @@ final class DatabaseCommit {
     } else if (failure instanceof MigrationFenceException) {
       participant
           .client()
-          .reportWriteRefusal(participant.resource().getName(), String.valueOf(failure.getMessage()));
+          .reportWriteRefusal(
+              participant.resource().getName(), String.valueOf(failure.getMessage()));
       throw failure;
     } else if (failure instanceof DeferredWriteException) {
       state = State.UNSENT;
