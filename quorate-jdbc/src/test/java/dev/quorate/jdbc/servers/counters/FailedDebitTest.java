@@ -400,9 +400,15 @@ final class FailedDebitTest extends UndecidedWriteTest {
     List<Thread> buyerThreads = new CopyOnWriteArrayList<>();
     List<Thread> refundThreads = new CopyOnWriteArrayList<>();
     List<CompletableFuture<Void>> writers = new ArrayList<>();
+    AtomicInteger saleCount = new AtomicInteger();
+    ConnectionAction purchase =
+        connection -> {
+          buyerThreads.add(Thread.currentThread());
+          saleCount.addAndGet(executeUpdate(connection, DEBIT));
+        };
     try {
       for (int index = 0; index < 3; index++) {
-        writers.add(startWriter(DEBIT, buyerThreads));
+        writers.add(startReader(Scope.GLOBAL, purchase));
       }
       createWait().until(() -> buyerThreads.stream().anyMatch(FailedDebitTest::awaitsPermit));
       writers.add(
@@ -422,7 +428,9 @@ final class FailedDebitTest extends UndecidedWriteTest {
     }
     writers.forEach(CompletableFuture::join);
 
-    assertThat(readQuantities().get(0)).isEqualTo("1");
+    // A queued buyer has no reservation yet, so it may follow the refund and take its unit.
+    assertThat(saleCount).hasValueLessThanOrEqualTo(1);
+    assertThat(readQuantities().get(0)).isEqualTo(String.valueOf(1 - saleCount.get()));
   }
 
   @Test
