@@ -37,3 +37,6 @@ A second reader found that version weaker: it would miss a sum that checks only 
 
 `CombinedDebitTest` failed once after 310 s, on MariaDB or MySQL. That time fits five followers that each blocked at the row for InnoDB's 50 s, while the test waited to see them in a group.
 Why the first was not seen there is not known; it leaves a stalled group after 1 s. The wait now also ends for a follower at the row, as it did before it observed the group. No assertion changed.
+
+`FailedDebitTest.refundDoesNotQueueBehindTheBuyersOfASoldOutRow` expected that the refunded unit remains. That held only because every buyer had its reservation before the refund.
+A queued buyer now has none, so it may run after the refund and take the unit. The test requires that the stock and the buyers' counts add up to exactly one unit. Its wait for the refund is unchanged. No second reader has checked this yet.

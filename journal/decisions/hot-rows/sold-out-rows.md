@@ -32,10 +32,22 @@ The same limit keeps a connection free for the holder of a MySQL row that must r
 
 ## Measurements
 
-SQLite with `synchronous=NORMAL`, loopback, 24 cores of a machine that other work kept at the stated load average. One run each.
+SQLite with `synchronous=NORMAL`, loopback, 24 or 32 cores of a machine that other work kept at the stated load average. One run each.
 
 | | Load average | Open transactions when sold out | p99 of the buyers' outcomes | Other checkouts that commit |
 |---|---|---|---|---|
 | Release 0.4 | 33 | 10,000 | 2,068 ms | 0.938 |
 | The queue of equal debits | 70 | 150 | under 1,000 ms | 0.988 |
 | And the limit for each row | 90 | 300 to 1,100 | 376 ms | 0.924 |
+| The same, on later code | 90 to 130 | 250 to 550 | 124 ms | 0.985 |
+| And at most 32 reservations for a row with a queue; not kept | 60 | 270 to 400 | 251 ms | 0.984 |
+| Without that limit | 65 to 105 | 800 to 6,000 | 1,454 ms | 0.755 |
+| The same | 95 to 175 | 1,500 to 7,600 | 1,750 ms | 0.608 |
+
+The workload requires 0.99, and no run has met that. In the two runs near 0.985, every failed checkout used the hot row's database, within the sale's first seven seconds.
+In the last two runs that database stayed overloaded for the whole sale. The last one did not even sustain the 2,000 checkouts per second before the sale, so a run on a quiet machine must decide how much of this is the design's.
+
+The limit of 32 was meant to keep queued buyers out of the client's admission window, whose refusals the log showed. It changed nothing measurable. Two leads are untried:
+
+- An attempt that is blocked by undecided debits has no pause, and reads the holders' records while it holds SQLite's write lock.
+- A success with nobody waiting removes the queue, so all buyers request reservations again until the next failure.
