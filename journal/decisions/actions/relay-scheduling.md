@@ -30,6 +30,19 @@ They leave events with more than two failures to the full scan. Order is unaffec
 
 Slow tasks are preempted only under pressure. Otherwise a slow key with a backlog would wait for a pass after every second.
 
+## Rate
+
+A healthy backlog of 60,000 events of 100 bytes went to a listener that only counts. PostgreSQL was on loopback, on 8 cores shared at a load average of 80 to 170. The versions alternated.
+
+| Events per second | Before | After |
+|---|---|---|
+| One key, all recent scans always run | 12,211; 10,334; 11,117 | 9,922; 10,621; 11,297 |
+| 2,000 keys, all recent scans always run | 15,783; 16,034; 18,029 | 10,945; 13,435; 13,022 |
+| 2,000 keys, only the smallest window while the full scan delivers (chosen) | 16,496; 16,425; 16,787 | 17,541; 15,348; 15,684 |
+
+I had expected the pauses to make the larger windows negligible. They cost a quarter of the rate, because they read events whose predecessors the full scan had not reached.
+With one failing event and 999,999 behind it, the longest delay of 60 other events was 0.9 s, instead of 43 s.
+
 ## Limits
 
 - A first attempt that fails slowly occupies a worker for first attempts, because nothing identifies it beforehand.

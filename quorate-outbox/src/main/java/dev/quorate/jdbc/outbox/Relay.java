@@ -177,6 +177,10 @@ final class Relay {
     long delayMs = hasPendingEvents() ? RESULT_INTERVAL_MS : MAX_POLL_INTERVAL_MS;
     int scanCount = countActiveScans();
     scans.subList(scanCount, scans.size()).forEach(Scan::endPass);
+    if (fullScan.isDraining() && retries.computeFreeBytes() > 0) {
+      // The larger windows would mostly read events that wait for the full scan's.
+      scanCount = Math.min(scanCount, 2);
+    }
     for (int offset = 1; offset <= scanCount; offset++) {
       int index = (lastScanIndex + offset) % scanCount;
       Scan scan = scans.get(index);

@@ -101,6 +101,11 @@ final class Scan {
     return receivers.stream().anyMatch(Deliveries::hasOutage);
   }
 
+  /** Returns whether it is in a pass, and its latest page has started events without an outage. */
+  boolean isDraining() {
+    return isInPass && !receivers.isEmpty() && !isThrottled();
+  }
+
   /** {@code idleMs} is the time since the last publication or delivery. */
   long computeRemainingDelayMs(long idleMs) {
     long intervalNanos;
