@@ -79,7 +79,7 @@ paths:
   /v1/outcome:
     post:
       operationId: queryOutcome
-      summary: Reads the logged outcome. It is EXPIRED after the cluster's outcome_retention.
+      summary: Reads the logged outcome. It is EXPIRED after the cluster's outcome_retention, or later if its initiator has not learned it.
       requestBody:
         required: true
         content:
