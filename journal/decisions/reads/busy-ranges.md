@@ -32,9 +32,9 @@ Before images would cost the writers nothing, but the comparison is by reasoning
 | A writer that asks while it holds a connection | Decline it. It rolls back, waits without the connection, and is replayed | Deferring it fills the pool, which the current writers need for their second branch. That remains for a writer that cannot be replayed, and for older clients |
 | The end of the wait for current writers | When one is eight times as old as their median, within 0.5 to 4 s | A fixed limit either fails for slow checkouts, or lets one abandoned writer stall a fast table. A limit that doubles after each timeout uses up the query's 10 s |
 | A query that is slower than the pause | Take a snapshot and validate it during the pause, and run afterwards | Holding the pause for the whole query |
-| A page and its count under REPEATABLE READ | Remember the tables that are valid in the snapshot | A second check counts the writers since the pause, and so always fails |
+| A page and its count under REPEATABLE READ | Remember the keys and tables that are valid in the snapshot | A second check counts the writers since the pause, and so always fails |
 
-InnoDB takes no snapshot for a query such as `LIMIT 0`. So a scan in a REPEATABLE READ transaction there first reads `quorate_undo`, which costs one round trip.
+InnoDB takes no snapshot for a query such as `LIMIT 0`. So a scan in a REPEATABLE READ transaction there first reads `quorate_undo`, which costs one round trip. The keys of another query are remembered only if it has returned a row of a table.
 
 ## Result
 

@@ -25,6 +25,16 @@ A read is stale if it matches a marked key, or two keys. The three safe variants
 
 The wrapper can validate one snapshot in several requests: under REPEATABLE READ, for over 20,000 keys, and for the rows of a join. Each part may then match one branch only*. So a later part says that it is a continuation, and one matching key makes it stale. A client of release 0.4 does not say so.
 
+A tester then found three faults, which the model did not have:
+
+| Fault | Change |
+|---|---|
+| The second request of a branch for a held key was taken for a duplicate, so the key was not marked | A repeated grant marks its keys too |
+| A query has the keys of credits only, and returned a credit without the later debit of its transaction | The keys of the debits are sent as related keys |
+| A product's debit keys were a continuation, so "read, then debit" failed after any checkout with two branches | A part lists the earlier parts as related keys, and is a continuation only beyond 64. A covered branch shares no debit mark |
+
+A related key is not awaited, and counts only beside a match of the read's own keys. The model has the continuation, but not the related keys.
+
 The history decides no logged result, so it needs no format version.
 
 ## Cost

@@ -10,17 +10,23 @@ import java.util.List;
  *     the earliest of the reads (V4)
  * @param replicaCheckpoint if not 0, replaces {@code position} by the checkpoint that a read
  *     replica had stored before that snapshot (V10)
- * @param isContinuation whether other keys of the same snapshot are validated separately (V11)
+ * @param relatedKeys other keys of the same snapshot, which may match another branch of a writer
+ *     (V11)
+ * @param isContinuation whether the snapshot has further such keys
  */
 public record ReadSet(
-    long position, long replicaCheckpoint, Collection<ReadKey> keys, boolean isContinuation) {
+    long position,
+    long replicaCheckpoint,
+    Collection<ReadKey> keys,
+    List<ReadKey> relatedKeys,
+    boolean isContinuation) {
   public ReadSet {
     keys = List.copyOf(keys);
   }
 
   /** Describes all reads of one snapshot. */
   public ReadSet(long position, long replicaCheckpoint, Collection<ReadKey> keys) {
-    this(position, replicaCheckpoint, keys, /* isContinuation= */ false);
+    this(position, replicaCheckpoint, keys, List.of(), /* isContinuation= */ false);
   }
 
   /** Describes reads of the primary. */

@@ -66,6 +66,34 @@ class MultiBranchReadTest {
   }
 
   @Test
+  void relatedKeyCountsOnlyBesideAnOwnMatch() {
+    runBranch(Vote.PREPARED, 1);
+    Read.Builder firstRow = createRowRead(1);
+    Read.Builder otherRow = createRowRead(3).addAllRelatedLockKeys(createKeys(1, 2));
+    runBranch(Vote.PREPARED, 2);
+    cluster.commit(writerId);
+
+    assertThat(reads.validateRead(otherRow)).isEqualTo(READ_VALID);
+    assertThat(reads.validateRead(firstRow.addAllRelatedLockKeys(createKeys(3))))
+        .isEqualTo(READ_VALID);
+    assertThat(reads.validateRead(firstRow.addAllRelatedLockKeys(createKeys(2))))
+        .isEqualTo(READ_STALE);
+  }
+
+  @Test
+  void secondRequestOfABranchSharesAHeldKey() {
+    runBranch(Vote.PREPARED, 1);
+    Read.Builder read = createRowRead(1);
+    long branchId = createBranchId();
+    acquireRows(branchId, 2);
+    acquireRows(branchId, 1);
+    sendVote(branchId, Vote.PREPARED);
+    cluster.commit(writerId);
+
+    assertThat(reads.validateRead(read)).isEqualTo(READ_STALE);
+  }
+
+  @Test
   void readOnlyBranchDoesNotCount() {
     runBranch(Vote.READ_ONLY, 1);
     runBranch(Vote.PREPARED, 1);
@@ -131,6 +159,11 @@ class MultiBranchReadTest {
 
   private void runBranch(Vote vote, int... rows) {
     long branchId = createBranchId();
+    acquireRows(branchId, rows);
+    sendVote(branchId, vote);
+  }
+
+  private void acquireRows(long branchId, int... rows) {
     Call acquire =
         stock.acquire(
             reads
@@ -138,6 +171,9 @@ class MultiBranchReadTest {
                 .setBranchId(branchId)
                 .addAllWriteKeys(createKeys(rows)));
     assertThat(acquire.getStatus()).isEqualTo(Status.OK);
+  }
+
+  private void sendVote(long branchId, Vote vote) {
     stock.call(
         (batch, id) ->
             batch

@@ -51,6 +51,9 @@ public final class Limits {
   /** The transactions that a reply lists as the holders of marks. */
   public static final int MAX_LISTED_HOLDER_COUNT = 10_000;
 
+  /** A read with more related keys counts as a continuation (V11). */
+  public static final int MAX_RELATED_KEY_COUNT = 64;
+
   private Limits() {}
 
   /** Describes the limit that an acquire or a check exceeds, or returns null. */

@@ -45,15 +45,11 @@ public final class MultiBranchHistory {
   }
 
   /**
-   * Returns whether a read may have seen some but not all of the branches that match it, of a
-   * transaction that committed after {@code position}.
-   *
-   * @param isContinuation whether other keys of the read's snapshot were validated separately
+   * Returns up to how many branches of one transaction that committed after {@code position} match
+   * the keys of a read. At 2 or more, the read may have seen only some of them.
    */
-  public boolean mayBeIntermediate(
-      long position, long[] lockKeys, long[] patterns, boolean isContinuation) {
-
-    int branchCount = isContinuation ? 1 : 0;
+  public int countMatchingBranches(long position, long[] lockKeys, long[] patterns) {
+    int branchCount = 0;
     for (long key : lockKeys) {
       branchCount += countKeyBranches(key, position);
     }
@@ -62,7 +58,7 @@ public final class MultiBranchHistory {
       if (pattern != MarkHashes.EVERY_TABLE && !MarkHashes.isTable(pattern)) {
         branchCount += countKeyBranches(pattern, position);
       } else if (position < tableFloorIndex) {
-        return true;
+        return 2;
       } else {
         for (long mark : markIndex.expandPattern(pattern)) {
           branchCount += countTableBranches(mark, position);
@@ -72,7 +68,7 @@ public final class MultiBranchHistory {
     if (patterns.length > 0) {
       branchCount += countTableBranches(MarkHashes.UNDECLARED, position);
     }
-    return branchCount >= 2;
+    return branchCount;
   }
 
   /** Returns the number of evicted keys. */
@@ -128,7 +124,8 @@ public final class MultiBranchHistory {
     lastCommitIndex = logIndex;
     LongSet sharedKeys =
         sharedKeysByTransactionId.getOrDefault(holder.transactionId(), LongSets.EMPTY_SET);
-    // A covered branch has sent no request, so it may have written under any key (M5).
+    // A covered branch has sent no request, so it may have written under any key but a debit's
+    // (M5).
     boolean sharesAllKeys =
         LongArraySets.intersect(preparedBranchIds, holder.grantedBranchIds()).length
             < preparedBranchIds.length;
@@ -138,7 +135,8 @@ public final class MultiBranchHistory {
       logIndexByKey.putAndMoveToLast(isShared ? key ^ SHARED_KEY_MASK : key, logIndex);
     }
     for (long mark : holder.marks()) {
-      boolean isShared = sharesAllKeys || sharedKeys.contains(mark);
+      boolean isShared =
+          (sharesAllKeys && !MarkHashes.isCounter(mark)) || sharedKeys.contains(mark);
       long entryKey = isShared ? mark ^ SHARED_KEY_MASK : mark;
       if (MarkHashes.isTable(mark) || mark == MarkHashes.UNDECLARED) {
         logIndexByTableMark.put(entryKey, logIndex);

@@ -192,6 +192,16 @@ public final class Resource {
     return isBranchGranted && locks.holdsAllKeys(request, slot) ? GRANTED : null;
   }
 
+  /**
+   * Follows an earlier outcome that is a grant. The keys may be held through another branch (V11).
+   */
+  public void recordRepeatedGrant(Acquire request) {
+    if (find(request.transactionId()) instanceof Open holder
+        && holder.hasOtherGrantedBranch(request.branchId())) {
+      recordLaterGrant(request, LongArraySets.EMPTY, LongArraySets.EMPTY);
+    }
+  }
+
   /** Estimates by how much a grant of {@code request} raises {@link #estimateSizeBytes}. */
   public static long estimateGrantBytes(Acquire request) {
     return HeapSizes.OPEN_PARTICIPATION

@@ -523,6 +523,9 @@ public final class GroupState {
         entryFormatVersion >= REPEATED_ACQUIRE_FORMAT_VERSION
             ? resource.findEarlierOutcome(acquire)
             : null;
+    if (earlier instanceof AcquireOutcome.Answer) {
+      resource.recordRepeatedGrant(acquire);
+    }
     return earlier == null ? resource.acquire(acquire) : earlier;
   }
 

@@ -46,6 +46,13 @@ final class LockConversions {
         message.addMarkPatterns(((ReadKey.MarkPattern) key).pattern());
       }
     }
+    for (ReadKey key : read.relatedKeys()) {
+      if (key instanceof ReadKey.WriteLock lock) {
+        message.addRelatedLockKeys(lock.key().encoded());
+      } else {
+        message.addRelatedPatterns(((ReadKey.MarkPattern) key).pattern());
+      }
+    }
     return message.build();
   }
 

@@ -10,6 +10,7 @@ import dev.quorate.coordinator.resource.MultiBranchHistory;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.UndoHistory;
 import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.wire.Read;
@@ -224,7 +225,10 @@ final class ReadValidation {
     keyCount +=
         1
             + read.getLockKeysCount()
-            + Math.ceilDiv(read.getMarkPatternsCount() * Long.BYTES, (int) KEY_BYTES);
+            + read.getRelatedLockKeysCount()
+            + Math.ceilDiv(
+                (read.getMarkPatternsCount() + read.getRelatedPatternsCount()) * Long.BYTES,
+                (int) KEY_BYTES);
     long position = read.getPosition();
     ReadState state = new ReadState(read);
     UndoHistory history = resource.state.getUndoHistory();
@@ -343,12 +347,28 @@ final class ReadValidation {
     /** A result of false is final only once the read has no dependency left (V11). */
     boolean mayBeIntermediate() {
       MultiBranchHistory history = resource.state.getMultiBranchHistory();
-      return history.hasCommitAfter(read.getPosition())
-          && history.mayBeIntermediate(
-              read.getPosition(),
-              keys,
-              LongArraySets.copyElements(read.getMarkPatternsCount(), read::getMarkPatterns),
-              read.getIsContinuation());
+      long position = read.getPosition();
+      int branchCount =
+          history.hasCommitAfter(position)
+              ? history.countMatchingBranches(
+                  position,
+                  keys,
+                  LongArraySets.copyElements(read.getMarkPatternsCount(), read::getMarkPatterns))
+              : 0;
+      if (branchCount != 1) {
+        return branchCount > 1;
+      }
+      return read.getIsContinuation()
+          || read.getRelatedLockKeysCount() + read.getRelatedPatternsCount()
+              > Limits.MAX_RELATED_KEY_COUNT
+          || history.countMatchingBranches(
+                  position,
+                  LongArraySets.copyElements(
+                      read.getRelatedLockKeysCount(),
+                      index -> KeyHashes.hash(read.getRelatedLockKeys(index))),
+                  LongArraySets.copyElements(
+                      read.getRelatedPatternsCount(), read::getRelatedPatterns))
+              > 0;
     }
 
     private boolean hasMissedConfirm() {

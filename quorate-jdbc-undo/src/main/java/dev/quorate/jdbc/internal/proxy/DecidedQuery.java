@@ -155,7 +155,7 @@ final class DecidedQuery {
       if (mayDetach && isFirstRun) {
         isDetached = run.executeAndDetach(plan.getResultUsage());
       } else if (needsOwnSnapshot(run)) {
-        isSnapshotValid = executeInOwnSnapshot(run, parameterKeys.keys());
+        isSnapshotValid = executeInOwnSnapshot(run, parameterKeys);
       } else {
         run.executeQuery();
       }
@@ -248,7 +248,7 @@ final class DecidedQuery {
         && (pause.isActive() || locksBeyondSnapshot())
         && holder.getSnapshotValidation().tryTakeSnapshot()
         && pause.isActive()
-        && wait.checkSnapshot(plan, keys.keys()) == ReadStatus.VALID) {
+        && wait.checkSnapshot(plan, keys) == ReadStatus.VALID) {
       holder.getSnapshotValidation().recordValidKeys(keys.keys());
       pause.close();
     }
@@ -269,11 +269,14 @@ final class DecidedQuery {
   }
 
   /** Returns whether the result is valid, because {@code keys} were before the query ran. */
-  private boolean executeInOwnSnapshot(QueryRun run, Set<ReadKey> keys) throws SQLException {
+  private boolean executeInOwnSnapshot(QueryRun run, QueryKeys keys) throws SQLException {
     SnapshotValidation validation = holder.getSnapshotValidation();
     try {
       RecordedRead read = validation.tryBeginOwnSnapshot(plan);
-      if (read != null && wait.checkKeys(read, keys) == ReadStatus.VALID) {
+      if (read != null) {
+        read.addRelatedKeys(keys.debitKeys());
+      }
+      if (read != null && wait.checkKeys(read, keys.keys()) == ReadStatus.VALID) {
         pause.close();
         run.executeQuery();
         if (run.hasChangedDefinition()) {
@@ -292,12 +295,9 @@ final class DecidedQuery {
     return false;
   }
 
-  private void recordValidKeys(QueryRun run) {
-    if (sharesSnapshot()
-        && run.getKeys().hasWholeTable()
-        && !wait.hasIgnoredWriter()
-        && holder.isSnapshotOf(run.getRead())) {
-      if (!locksBeyondSnapshot()) {
+  private void recordValidKeys(QueryRun run) throws SQLException {
+    if (sharesSnapshot() && !wait.hasIgnoredWriter() && holder.isSnapshotOf(run.getRead())) {
+      if (!locksBeyondSnapshot() || run.hasReadTableRow()) {
         holder.getSnapshotValidation().recordSnapshot();
       }
       holder.getSnapshotValidation().recordValidKeys(run.getKeys().keys());

@@ -225,6 +225,7 @@ final class QueryRun {
     if (hasRunUnknownCode) {
       keys = keys.withKeys(Set.of(ReadKey.EVERY_WRITER));
     }
+    getRead().addRelatedKeys(keys.debitKeys());
     if (isAccepted) {
       statement.getResults().setNewRowCheck(this::validateReplayedRows);
     }
@@ -318,6 +319,15 @@ final class QueryRun {
             || !request
                 .options()
                 .hasFetchSize(connection.getHolder().getSession().getConnectionForSettings()));
+  }
+
+  /** Returns whether the result shows that the database has read a table, and so has a snapshot. */
+  boolean hasReadTableRow() throws SQLException {
+    ResultSet rows = statement.getResults().findDelegate();
+    return step.getPlan().returnsOnlyTableRows()
+        && rows != null
+        && !statement.isStreaming()
+        && rows.isBeforeFirst();
   }
 
   /** Returns whether the latest run may have read tables that its plan does not know. */

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * The keys that one run of a query validates before it returns. A table without a known lookup
  * counts as a whole. See journal/decisions/reads/decided-reads.md.
  *
+ * @param debitKeys match the debits of the columns that it uses, which it does not wait for
  * @param omitsDebits whether the result may reflect a debit that no key matches
  * @param needsRows whether {@link #computeForRows} may narrow these keys, which cover any result
  */
-public record QueryKeys(Set<ReadKey> keys, boolean omitsDebits, boolean needsRows) {
+public record QueryKeys(
+    Set<ReadKey> keys, Set<ReadKey> debitKeys, boolean omitsDebits, boolean needsRows) {
   /** Returns the keys that {@code parameters} determine. It precedes the query. */
   public static QueryKeys computeForParameters(
       ReadPlan plan, Parameters parameters, SessionSupplier sessions) throws SQLException {
@@ -63,7 +65,7 @@ public record QueryKeys(Set<ReadKey> keys, boolean omitsDebits, boolean needsRow
   public QueryKeys withKeys(Set<ReadKey> addedKeys) {
     Set<ReadKey> extended = new HashSet<>(keys);
     extended.addAll(addedKeys);
-    return new QueryKeys(extended, omitsDebits, needsRows);
+    return new QueryKeys(extended, debitKeys, omitsDebits, needsRows);
   }
 
   private static QueryKeys computeKeys(
@@ -86,6 +88,6 @@ public record QueryKeys(Set<ReadKey> keys, boolean omitsDebits, boolean needsRow
       keys.addKey(ReadKey.EVERY_WRITER);
     }
     plan.includeUsedCredits(includesDebits ? plan.includeUsedDebits(keys) : keys);
-    return new QueryKeys(keys.getKeys(), omitsDebits, needsRows);
+    return new QueryKeys(keys.getKeys(), plan.listUsedDebitKeys(keys), omitsDebits, needsRows);
   }
 }

@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.CreditMarks;
 import dev.quorate.jdbc.internal.catalog.RoutineVersions;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.reads.ValueSource.ResultColumn;
@@ -44,6 +45,7 @@ public final class ReadPlan {
       Set<TableName> assignedCounterTables,
       Set<TableName> capturedTables,
       ColumnUsage columnUsage,
+      boolean returnsOnlyTableRows,
       @Nullable ValidationLevel validationLevel) {}
 
   private final Reads reads;
@@ -246,6 +248,11 @@ public final class ReadPlan {
     return reads.columnUsage.returnsColumnsOf(earlier.reads.columnUsage);
   }
 
+  /** Returns whether each row of its result proves that a row of a table was read. */
+  public boolean returnsOnlyTableRows() {
+    return reads.returnsOnlyTableRows;
+  }
+
   public boolean returnsAllColumns() {
     return reads.columnUsage.returnsAllColumns();
   }
@@ -359,6 +366,15 @@ public final class ReadPlan {
       keys.getDebitKeys().remove(table);
     }
     return keys;
+  }
+
+  /** Returns the keys that {@link #includeUsedDebits} would add. */
+  Set<ReadKey> listUsedDebitKeys(ReadKeys keys) {
+    Set<ReadKey> debitKeys = new CompactSet<>();
+    for (TableName table : reads.others.getCounterTables()) {
+      debitKeys.addAll(keys.getDebitKeys().getOrDefault(table, Set.of()));
+    }
+    return debitKeys;
   }
 
   /** Like {@link #includeUsedDebits}, for the credits among those reservations (C4). */

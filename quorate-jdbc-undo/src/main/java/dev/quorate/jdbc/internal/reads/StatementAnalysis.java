@@ -23,6 +23,7 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.LockingRead;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.TableReference;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.internal.sql.QueryBlock;
 import dev.quorate.jdbc.internal.sql.QueryStructure;
 import dev.quorate.jdbc.internal.sql.SqlEffects;
 import dev.quorate.jdbc.internal.sql.StatementParser;
@@ -61,6 +62,7 @@ final class StatementAnalysis {
   private @Nullable TableRead target;
   private long skippableRowCount;
   private boolean readsOnlyLockedRows;
+  private boolean returnsOnlyTableRows;
   private boolean isCacheable = true;
 
   private @Nullable ValidationLevel validationLevel;
@@ -111,6 +113,7 @@ final class StatementAnalysis {
             assignedCounterTables,
             capturedTables,
             columnUsage,
+            false,
             null);
       }
       validationLevel = ValidationLevel.parseComment(sql, syntax);
@@ -128,6 +131,7 @@ final class StatementAnalysis {
         assignedCounterTables,
         capturedTables,
         columnUsage,
+        returnsOnlyTableRows,
         validationLevel);
   }
 
@@ -194,7 +198,22 @@ final class StatementAnalysis {
     findCounterReads(binder.getReads(), lockedSources, statement);
     if (statement instanceof Direct || statement instanceof LockingRead) {
       findColumnUsage(binder);
+      returnsOnlyTableRows = binder.getReads().stream().anyMatch(StatementAnalysis::isInEveryRow);
     }
+  }
+
+  private static boolean isInEveryRow(SourceRead source) {
+    QueryBlock block = source.scope().getBlock();
+    return source.isOutermost()
+        && source.sourceIndex() == 0
+        && source.read().table().getPolicy().mayHaveGlobalWriters()
+        && block.output().returnsEveryRow()
+        && block.subqueries().isEmpty()
+        && block.joins().stream()
+            .allMatch(
+                join ->
+                    join.type() == QueryBlock.JoinType.INNER
+                        || join.type() == QueryBlock.JoinType.LEFT);
   }
 
   private void findColumnUsage(QueryBinder binder) throws SQLException {

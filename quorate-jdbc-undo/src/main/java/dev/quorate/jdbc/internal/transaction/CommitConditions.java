@@ -216,7 +216,8 @@ final class CommitConditions {
             sets.stream().mapToLong(ReadSet::position).min().orElseThrow(),
             /* replicaCheckpoint= */ 0,
             keys.size() <= maxKeyCount ? keys : replaceLockKeys(keys),
-            sets.stream().anyMatch(ReadSet::isContinuation)));
+            List.of(),
+            sets.stream().anyMatch(set -> set.isContinuation() || !set.relatedKeys().isEmpty())));
   }
 
   /** The holder of a write lock has a table mark if it has written. A debit has neither. */

@@ -5,6 +5,7 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.core.CoordinatorErrors;
+import dev.quorate.jdbc.internal.reads.QueryKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
@@ -69,8 +70,10 @@ public final class QueryWait {
   }
 
   /** Like {@link #checkKeys}, for the open snapshot of the transaction. */
-  public ReadStatus checkSnapshot(ReadPlan plan, Set<ReadKey> keys) throws SQLException {
-    return validateKeys(RecordedRead.createForSnapshot(holder, plan), keys, Duration.ZERO);
+  public ReadStatus checkSnapshot(ReadPlan plan, QueryKeys keys) throws SQLException {
+    RecordedRead read = RecordedRead.createForSnapshot(holder, plan);
+    read.addRelatedKeys(keys.debitKeys());
+    return checkKeys(read, keys.keys());
   }
 
   /** Waits until the timeout. The caller has released its connection. */

@@ -307,6 +307,14 @@ public final class RecordedRead {
     this.isValidatedByQuery = isValidatedByQuery;
   }
 
+  /**
+   * Notes keys that the run depends on, but does not wait for. A writer's other branch may have
+   * them.
+   */
+  public synchronized void addRelatedKeys(Set<ReadKey> keys) {
+    snapshot.usedKeys().addKeys(keys);
+  }
+
   /** Returns the keys of the latest {@link #createRequest}. */
   synchronized List<ReadKey> getRequestedKeys() {
     return List.copyOf(requestedKeys);

@@ -4,9 +4,6 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.jdbc.internal.undo.UndoEpoch;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param server the server that takes the snapshot, if known
  * @param replicaCheckpoint a checkpoint that the replica had stored by then, or 0 on the primary
  * @param epoch was read from {@code server} before that instant
- * @param firstKeys those of the first {@link #createReadSet}
+ * @param usedKeys the keys that have been read from the snapshot
  */
 record Snapshot(
     long position,
@@ -24,14 +21,14 @@ record Snapshot(
     @Nullable ServerState server,
     long replicaCheckpoint,
     @Nullable UndoEpoch epoch,
-    AtomicReference<@Nullable List<ReadKey>> firstKeys) {
+    SnapshotKeys usedKeys) {
   Snapshot(
       long position,
       long timeNanos,
       @Nullable ServerState server,
       long replicaCheckpoint,
       @Nullable UndoEpoch epoch) {
-    this(position, timeNanos, server, replicaCheckpoint, epoch, new AtomicReference<>());
+    this(position, timeNanos, server, replicaCheckpoint, epoch, new SnapshotKeys());
   }
 
   Snapshot(long position, long timeNanos) {
@@ -42,14 +39,7 @@ record Snapshot(
     return timeNanos - other.timeNanos <= 0 ? this : other;
   }
 
-  /** Keys beyond those of the first call are a continuation (V11). */
   ReadSet createReadSet(Collection<ReadKey> keys) {
-    List<ReadKey> keyList = List.copyOf(keys);
-    List<ReadKey> earlierKeys = firstKeys.compareAndExchange(null, keyList);
-    boolean isContinuation =
-        earlierKeys != null
-            && !earlierKeys.equals(keyList)
-            && !new HashSet<>(earlierKeys).containsAll(keyList);
-    return new ReadSet(position, replicaCheckpoint, keyList, isContinuation);
+    return usedKeys.createReadSet(position, replicaCheckpoint, keys);
   }
 }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * them, because a second check of a busy table would count the writers that followed the snapshot.
  */
 public final class SnapshotValidation {
+  private static final int MAX_KEY_COUNT = 10_000;
+
   private final SessionHolder holder;
   private Set<ReadKey> validKeys = Set.of();
 
@@ -99,7 +101,7 @@ public final class SnapshotValidation {
 
   /** Follows the validation of {@code keys} for the open snapshot, without ignored writers. */
   public void recordValidKeys(Set<ReadKey> keys) {
-    if (isSnapshotOpen()) {
+    if (isSnapshotOpen() && validKeys.size() < MAX_KEY_COUNT) {
       validKeys.addAll(keys);
     }
   }

@@ -145,6 +145,22 @@ final class BusyTableReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void repeatedKeyOfARepeatableReadIgnoresLaterWriters() throws Exception {
+    createStock();
+
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      connection.setAutoCommit(false);
+      values.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 3"));
+      beginWriter(UPDATE + 3, "UPDATE stock SET quantity = 31 WHERE id = 3").commit();
+      values.add(queryString(connection, "SELECT SUM(quantity) FROM stock WHERE id = 3"));
+      connection.commit();
+    }
+
+    assertThat(values).containsExactly("30", "30");
+  }
+
+  @Test
   void slowQueryRunsAfterItsPauseHasEnded() throws Exception {
     createStock();
     String query =

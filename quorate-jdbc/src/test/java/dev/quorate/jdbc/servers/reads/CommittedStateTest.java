@@ -95,16 +95,16 @@ final class CommittedStateTest extends UndecidedWriteTest {
     createWait().until(() -> wrapped.readStatus().lockCount() == 0);
 
     for (Reader reader : readers) {
-if (reader.rows.get() == null) {
-continue; // Its join reports the failure.
-}
-assertThat(reader.rows.get())
+      if (reader.rows.get() == null) {
+        continue; // Its join reports the failure.
+      }
+      assertThat(reader.rows.get())
           .as(
               "seed %s, round %s: %s after %s of %s, commits=%s",
               SEED, round, reader.description, earlyCount, writes, commits)
           .isIn(List.of(reader.initialRows, queryRows(database.getConnection(), reader.query)));
-}
-readers.forEach(reader -> reader.task.join());
+    }
+    readers.forEach(reader -> reader.task.join());
   }
 
   private Reader startQuery(String query, List<String> initialRows) {

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers.reads;
 import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static dev.quorate.jdbc.internal.product.Queries.queryStrings;
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -296,6 +297,42 @@ final class DecidedReadTest extends UndecidedWriteTest {
     }
 
     assertThat(values).containsExactly("10", "20", "30");
+  }
+
+  @Test
+  void creditIsNotReturnedWithoutTheLaterDebitOfItsTransaction() throws Exception {
+    createProduct();
+    GlobalTransaction writer =
+        beginWriter("UPDATE product SET quantity = quantity + 50 WHERE id = 1");
+    CompletableFuture<Void> reader =
+        startWaiter(
+            Scope.LOCAL,
+            inTransaction(
+                connection -> {
+                  queryString(connection, READ + 1);
+                  values.add(queryString(connection, "SELECT quantity FROM product WHERE id = 1"));
+                }));
+    wrapped.execute(writer, "UPDATE product SET quantity = quantity - 40 WHERE id = 1");
+    writer.commit();
+    reader.join();
+
+    assertThat(values).containsExactly("110");
+  }
+
+  @Test
+  void debitAfterAQuerySurvivesAnotherCheckoutWithSeveralBranches() throws Exception {
+    createProduct();
+    String debit = "UPDATE product SET quantity = quantity - 1 WHERE id = 1 AND quantity >= 1";
+    GlobalTransaction buyer = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        buyer, connection -> queryString(connection, "SELECT quantity FROM product WHERE id = 1"));
+    beginWriter(UPDATE + 1, debit, "UPDATE stock SET quantity = 8 WHERE id = 1").commit();
+    createWait().until(() -> wrapped.readStatus().lockCount() == 0);
+
+    wrapped.execute(buyer, debit);
+    buyer.commit();
+
+    assertThat(database.queryRows("SELECT quantity FROM product")).containsExactly("98");
   }
 
   @Test

@@ -1,0 +1,48 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
+import dev.quorate.jdbc.internal.collection.CompactSet;
+import dev.quorate.protocol.Limits;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The keys that were read from one snapshot, which can be validated in parts (V11). Thread-safe.
+ */
+final class SnapshotKeys {
+  private final Set<ReadKey> keys = new CompactSet<>();
+
+  /** The first part that did not fit into {@link #keys}. */
+  private List<ReadKey> largePart = List.of();
+
+  private boolean hasFurtherKeys;
+
+  /** Adds keys that the snapshot's reads depend on, whether or not they are validated. */
+  synchronized void addKeys(Collection<ReadKey> part) {
+    if (keys.containsAll(part)) {
+      return;
+    } else if (keys.size() + part.size() <= Limits.MAX_RELATED_KEY_COUNT) {
+      keys.addAll(part);
+    } else if (largePart.isEmpty()) {
+      largePart = List.copyOf(part);
+    } else {
+      hasFurtherKeys |= !largePart.equals(List.copyOf(part));
+    }
+  }
+
+  synchronized ReadSet createReadSet(long position, long checkpoint, Collection<ReadKey> part) {
+    List<ReadKey> ownKeys = List.copyOf(part);
+    List<ReadKey> relatedKeys = List.of();
+    if (!keys.isEmpty()) {
+      Set<ReadKey> otherKeys = new HashSet<>(keys);
+      ownKeys.forEach(otherKeys::remove);
+      relatedKeys = List.copyOf(otherKeys);
+    }
+    boolean isContinuation = hasFurtherKeys || !(largePart.isEmpty() || largePart.equals(ownKeys));
+    addKeys(ownKeys);
+    return new ReadSet(position, checkpoint, ownKeys, relatedKeys, isContinuation);
+  }
+}
