@@ -159,12 +159,9 @@ export class BranchSession implements OpenBranch {
     this.#branch.recordEffects(effects);
     client.hasChangedSession ||= effects.changesSession;
     if (transaction === undefined) {
-      const previousSettings = new Map<string, unknown>();
+      // The query's transaction is the branch, so its local settings last until the branch ends.
       try {
-        await this.#saveSettings(localSettingNames, previousSettings);
-        const result = await this.#branch.runQuery(query, values);
-        await this.#restoreSettings(previousSettings);
-        return result;
+        return await this.#branch.runQuery(query, values);
       } catch (failure) {
         this.#failBranch(`a query failed (${getErrorCode(failure)})`);
         throw failure;

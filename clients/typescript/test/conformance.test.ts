@@ -135,7 +135,6 @@ const STATEMENT_SCENARIOS: [string[], RegExp?][] = [
   [[`DO $$DECLARE n int; BEGIN ${INSERT_SQL}; END$$`]],
   [["BEGIN", "SET LOCAL search_path TO tenant", INSERT_SQL, "COMMIT", INSERT_SQL]],
   [["BEGIN", "SELECT set_config('search_path', 'tenant', true)", "COMMIT", INSERT_SQL]],
-  [["SELECT set_config('search_path', 'tenant', true)", INSERT_SQL]],
   [["BEGIN", "SET LOCAL shop.tenant = 'a'", "COMMIT", "SHOW shop.tenant"]],
   [["BEGIN", "SET TRANSACTION READ ONLY", "SELECT 1", "COMMIT", INSERT_SQL]],
   [["BEGIN", "SET TRANSACTION READ ONLY", INSERT_SQL, "ROLLBACK"], ROLLED_BACK_WRITE],
@@ -389,3 +388,20 @@ test("a lock that a client still holds at the commit does not stay in the pool",
   });
   assert.equal(failure, undefined);
 });
+
+for (const settingSql of [
+  "SET LOCAL search_path TO tenant",
+  "SELECT set_config('search_path', 'tenant', true)",
+  "SELECT set_config('search' || '_path', 'tenant', true)",
+]) {
+  test(`outside a local transaction, ${settingSql} spans the branch`, async () => {
+    const actual = await observeRun("global", async (pool) => {
+      await pool.query(settingSql);
+      await insertEntry(pool, "first");
+      await runStatements(pool, "BEGIN", "SET LOCAL search_path TO public", INSERT_SQL, "COMMIT");
+      await runStatements(pool, "BEGIN", "SELECT 1", "ROLLBACK");
+      await insertEntry(pool, "second");
+    });
+    assert.deepEqual(actual.rows, ["order 0", "tenant first", "tenant second", ...INITIAL_ROWS]);
+  });
+}
