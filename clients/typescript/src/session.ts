@@ -1,7 +1,15 @@
 import { QuorateError } from "./errors.js";
 import type { PreparedBranch } from "./prepared.js";
 import { SessionLock } from "./session-lock.js";
-import { type Boundary, scanScript, type ScriptEffects } from "./statements.js";
+import {
+  DEFERRED_TRIGGER_CHECK_SQL,
+  formatTriggerFiringSql,
+  SAVEPOINT_WRITE_CHECK_SQL,
+  SETTING_LOG_SQL,
+  SETTING_NAME_PREFIX,
+  SETTING_NAME_SUFFIX,
+} from "./session-sql.js";
+import { type Boundary, scanScript, type ScriptEffects, wrapSettingNames } from "./statements.js";
 import type { OpenBranch, TransactionContext } from "./transaction.js";
 
 const SAVEPOINT_NAME = "quorate_local";
@@ -13,6 +21,7 @@ class LocalTransaction {
   /** Whether it has done more than successful plain queries, so that it keeps the session. */
   isExclusive = false;
   mayHaveWritten = false;
+  hasTriedToWrite = false;
   hasFailedQuery = false;
   /** The values that `SET LOCAL` has replaced, by name. Releasing a savepoint does not restore them. */
   readonly previousSettings = new Map<string, unknown>();
@@ -23,7 +32,7 @@ export class SessionClient {
   /** Settles after its latest query, and never rejects. */
   queue: Promise<unknown> = Promise.resolve();
   transaction: LocalTransaction | undefined;
-  /** It then keeps the session until its release. */
+  /** Whether it has changed a setting of the session, which it then keeps until its release. */
   hasChangedSession = false;
   isReleased = false;
 }
@@ -37,6 +46,7 @@ export class BranchSession implements OpenBranch {
   #openTransactionCount = 0;
   /** The local transaction that has set the existing savepoint. */
   #savepointOwner: LocalTransaction | undefined;
+  #mayHavePendingTriggers = false;
   #isFinishing = false;
 
   constructor(context: TransactionContext, branch: PreparedBranch) {
@@ -56,7 +66,7 @@ export class BranchSession implements OpenBranch {
       if (this.#openTransactionCount > 0) {
         this.#context.markRollbackOnly("a local transaction was unfinished");
       }
-      if (this.#lock.isHeld()) {
+      if (this.#lock.isHeld() || this.#lock.hasAdvisoryLockHolder()) {
         this.#branch.discardConnection(); // Its client can no longer reset the session.
       }
     }
@@ -95,7 +105,11 @@ export class BranchSession implements OpenBranch {
     const current = client ?? new SessionClient();
     const result = this.#addTask(current, () =>
       boundary === undefined
-        ? this.#runExclusively(current, () => this.#runScript(current, effects, query, values))
+        ? this.#runExclusively(
+            current,
+            () => this.#runScript(current, effects, query, values),
+            effects.usesAdvisoryLock,
+          )
         : this.#runBoundary(current, boundary),
     );
     if (client === undefined) {
@@ -112,6 +126,7 @@ export class BranchSession implements OpenBranch {
     client.isReleased = true;
     void this.#addTask(client, async () => {
       await this.#runBoundary(client, "ROLLBACK");
+      this.#lock.releaseAdvisoryLocks(client);
       if (client.hasChangedSession) {
         client.hasChangedSession = false;
         this.#lock.releaseLock();
@@ -128,8 +143,12 @@ export class BranchSession implements OpenBranch {
     return result;
   }
 
-  async #runExclusively<T>(client: SessionClient, task: () => Promise<T>): Promise<T> {
-    await this.#lock.acquireLock(client);
+  async #runExclusively<T>(
+    client: SessionClient,
+    task: () => Promise<T>,
+    usesAdvisoryLock = false,
+  ): Promise<T> {
+    await this.#lock.acquireLock(client, usesAdvisoryLock);
     try {
       return await task();
     } finally {
@@ -155,9 +174,16 @@ export class BranchSession implements OpenBranch {
         `a savepoint outside a local transaction, or with the name ${SAVEPOINT_NAME}`,
       );
     }
+    if (localSettingNames.length > 0 && transaction?.isExclusive === false) {
+      await this.#fireDeferredTriggers(); // Those of earlier work must not get these settings.
+    }
     await this.#moveSavepoint(transaction);
+    this.#mayHavePendingTriggers ||= effects.isWrite || effects.callsUnknownCode;
     this.#branch.recordEffects(effects);
-    client.hasChangedSession ||= effects.changesSession;
+    client.hasChangedSession ||= effects.changesSessionSetting;
+    if (effects.changesSession && effects.usesAdvisoryLock) {
+      this.#lock.retainAdvisoryLocks();
+    }
     if (transaction === undefined) {
       // The query's transaction is the branch, so its local settings last until the branch ends.
       try {
@@ -169,9 +195,12 @@ export class BranchSession implements OpenBranch {
     }
     transaction.isExclusive ||= !effects.isPlainQuery;
     transaction.mayHaveWritten ||= effects.isWrite || effects.callsUnknownCode;
+    transaction.hasTriedToWrite ||= effects.isWrite;
     try {
       await this.#saveSettings(localSettingNames, transaction.previousSettings);
-      const result = await this.#branch.runQuery(query, values);
+      const result = await (localSettingNames.includes(undefined)
+        ? this.#runWithSettingLog(query, values, transaction.previousSettings)
+        : this.#branch.runQuery(query, values));
       // After a failure, the server accepts only an empty script or a rollback to a savepoint.
       transaction.hasFailedQuery &&= effects.statementCount === 0;
       return result;
@@ -212,17 +241,43 @@ export class BranchSession implements OpenBranch {
 
   async #commitLocally(transaction: LocalTransaction): Promise<void> {
     await this.#moveSavepoint(undefined);
+    if (transaction.previousSettings.size > 0 && transaction.mayHaveWritten) {
+      await this.#fireDeferredTriggers();
+    }
     await this.#restoreSettings(transaction.previousSettings);
   }
 
   async #rollBackLocally(transaction: LocalTransaction): Promise<void> {
-    if (transaction.mayHaveWritten) {
+    if (await this.#detectWrite(transaction)) {
       this.#failBranch("a local transaction that had tried to write was rolled back");
     } else {
       this.#savepointOwner = undefined;
       await this.#runInternalQuery(
         `ROLLBACK TO ${SAVEPOINT_NAME}; RELEASE ${SAVEPOINT_NAME}`,
       ).catch(() => undefined);
+    }
+  }
+
+  /** Asks the server about unknown code, which is impossible after a failed query. */
+  async #detectWrite(transaction: LocalTransaction): Promise<boolean> {
+    if (!transaction.mayHaveWritten || transaction.hasTriedToWrite || transaction.hasFailedQuery) {
+      return transaction.mayHaveWritten;
+    }
+    return this.#runInternalQuery(SAVEPOINT_WRITE_CHECK_SQL).then(
+      (rows) => rows.length > 0,
+      () => true,
+    );
+  }
+
+  /** A deferred trigger runs with the role and the settings that are current when it fires. */
+  async #fireDeferredTriggers(): Promise<void> {
+    if (this.#mayHavePendingTriggers) {
+      await this.#moveSavepoint(undefined);
+      const [row] = await this.#runInternalQuery(DEFERRED_TRIGGER_CHECK_SQL);
+      if (row !== undefined) {
+        await this.#runInternalQuery(formatTriggerFiringSql(row.names as string | null));
+      }
+      this.#mayHavePendingTriggers = false;
     }
   }
 
@@ -242,10 +297,7 @@ export class BranchSession implements OpenBranch {
     settings: Map<string, unknown>,
   ): Promise<void> {
     for (const name of names) {
-      if (name === undefined) {
-        throw refuseQuery(this.#context, "a local set_config whose name is computed in SQL");
-      }
-      if (!settings.has(name)) {
+      if (name !== undefined && !settings.has(name)) {
         const { rows } = (await this.#branch.runQuery(
           "SELECT pg_catalog.current_setting($1, true) AS setting",
           [name],
@@ -253,6 +305,40 @@ export class BranchSession implements OpenBranch {
         settings.set(name, rows[0]?.setting);
       }
     }
+  }
+
+  /** Runs a query that computes names of local settings, and adds their previous values to `settings`. */
+  async #runWithSettingLog(
+    query: unknown,
+    values: unknown,
+    settings: Map<string, unknown>,
+  ): Promise<unknown> {
+    const config = (typeof query === "string" ? { text: query } : query) as {
+      text: string;
+      values?: unknown;
+    };
+    const parameters = values ?? config.values;
+    const text = wrapSettingNames(
+      config.text,
+      parameters,
+      SETTING_NAME_PREFIX,
+      SETTING_NAME_SUFFIX,
+    );
+    if (text === undefined) {
+      throw refuseQuery(
+        this.#context,
+        "a local set_config with a computed name in a script that has CREATE, ALTER, PREPARE, DECLARE or a backslash before a quote; pass the name as a parameter",
+      );
+    }
+    // The name of a prepared statement belongs to the original text.
+    const result = await this.#branch.runQuery({ ...config, text, name: undefined }, parameters);
+    const [row] = await this.#runInternalQuery(SETTING_LOG_SQL);
+    for (const [name, value] of JSON.parse(String(row?.entries)) as [string, unknown][]) {
+      if (!settings.has(name)) {
+        settings.set(name, value);
+      }
+    }
+    return result;
   }
 
   /** The last change is undone first, because an earlier one may have been to the role. */
@@ -263,9 +349,10 @@ export class BranchSession implements OpenBranch {
   }
 
   /** After its failure the state of the session is unknown, so the branch fails. */
-  async #runInternalQuery(sql: string, values?: unknown[]): Promise<void> {
+  async #runInternalQuery(sql: string, values?: unknown[]): Promise<Record<string, unknown>[]> {
     try {
-      await this.#branch.runQuery(sql, values);
+      const result = await this.#branch.runQuery(sql, values);
+      return (result as { rows?: Record<string, unknown>[] }).rows ?? [];
     } catch (failure) {
       this.#failBranch(`a local transaction could not begin or end (${getErrorCode(failure)})`);
       throw failure;

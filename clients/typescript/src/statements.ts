@@ -1,5 +1,5 @@
 import { HARMLESS_NAMES } from "./harmless-names.js";
-import { splitStatements } from "./tokens.js";
+import { locateTokens, splitStatements } from "./tokens.js";
 
 const QUERY_KEYWORD = /^(?:select|values|table|with|show)$/;
 const WRITE_KEYWORD = /^(?:insert|update|delete|merge|truncate|create|alter|drop|notify)$/;
@@ -35,6 +35,9 @@ export class ScriptEffects {
   callsUnknownCode = false;
   /** Whether it changes a setting or an advisory lock of the session. */
   changesSession = false;
+  changesSessionSetting = false;
+  /** Whether it takes or releases an advisory lock, of the session or of the transaction. */
+  usesAdvisoryLock = false;
 }
 
 /** `values` are the script's parameters. SQL that is not recognized counts as unknown code. */
@@ -46,6 +49,7 @@ export function scanScript(script: string, values?: unknown): ScriptEffects {
       scanStatement(tokens, Array.isArray(values) ? values : [], effects);
     }
   }
+  effects.changesSession ||= effects.changesSessionSetting;
   effects.isPlainQuery &&= !effects.isWrite && !effects.callsUnknownCode && !effects.changesSession;
   return effects;
 }
@@ -54,6 +58,56 @@ export function scanScript(script: string, values?: unknown): ScriptEffects {
 export function scanQuery(query: unknown): ScriptEffects {
   const text = (query as { text?: unknown } | null | undefined)?.text ?? query;
   return typeof text === "string" ? scanScript(text) : new ScriptEffects();
+}
+
+/**
+ * Puts `prefix` and `suffix` around the name argument of each local `set_config`. Returns undefined
+ * if the script may store that call, or if its tokens depend on `standard_conforming_strings`.
+ */
+export function wrapSettingNames(
+  script: string,
+  values: unknown,
+  prefix: string,
+  suffix: string,
+): string | undefined {
+  const { tokens, offsets } = locateTokens(script);
+  const statements = splitStatements(script);
+  if (
+    statements.flat().length !== tokens.length ||
+    statements.some(([keyword = ""]) => /^(?:create|alter|prepare|declare)$/.test(keyword))
+  ) {
+    return undefined;
+  }
+  const insertions: [offset: number, text: string][] = [];
+  for (const [index, token] of tokens.entries()) {
+    const isBuiltIn = tokens[index - 1] !== "." || tokens[index - 2] === "pg_catalog";
+    if (token !== "set_config" || tokens[index + 1] !== "(" || !isBuiltIn) {
+      continue;
+    }
+    const scopeToken = tokens[findClosingIndex(tokens, index + 1) - 1];
+    if (findValue(scopeToken, Array.isArray(values) ? values : []) === "true") {
+      insertions.push(
+        [offsets[index + 2] ?? 0, prefix],
+        [offsets[findArgumentEnd(tokens, index + 2)] ?? script.length, suffix],
+      );
+    }
+  }
+  return insertions
+    .sort(([first], [second]) => second - first)
+    .reduce(
+      (result, [offset, text]) => result.slice(0, offset) + text + result.slice(offset),
+      script,
+    );
+}
+
+/** Returns the index of the comma after the argument that begins at `startIndex`. */
+function findArgumentEnd(tokens: string[], startIndex: number): number {
+  let index = startIndex;
+  for (let depth = 0; index < tokens.length && (depth > 0 || tokens[index] !== ","); index++) {
+    const token = tokens[index];
+    depth += Number(token === "(" || token === "[") - Number(token === ")" || token === "]");
+  }
+  return index;
 }
 
 /** Returns whether the statement begins or ends a transaction. */
@@ -113,7 +167,7 @@ function scanControlStatement(tokens: string[], effects: ScriptEffects): void {
       qualifiedName ?? SETTING_NAMES_BY_KEYWORD.get(name) ?? removeQuotes(name),
     );
   } else if (keyword === "set" || keyword === "reset") {
-    effects.changesSession ||= scope !== "constraints" && scope !== "transaction";
+    effects.changesSessionSetting ||= scope !== "constraints" && scope !== "transaction";
   }
 }
 
@@ -139,11 +193,13 @@ function scanCall(
       const isConstant = tokens[index + 3] === ",";
       effects.localSettingNames.push(isConstant ? findValue(tokens[index + 2], values) : undefined);
     } else {
-      effects.changesSession = true;
+      effects.changesSessionSetting = true;
     }
   } else if (SESSION_FUNCTION.test(name)) {
     effects.changesSession = true;
+    effects.usesAdvisoryLock = true;
   } else if (LOCKING_FUNCTION.test(name)) {
+    effects.usesAdvisoryLock ||= name !== "nextval";
     effects.isPlainQuery = false;
   } else if (!HARMLESS_NAMES.has(name)) {
     effects.callsUnknownCode = true;

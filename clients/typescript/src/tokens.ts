@@ -18,7 +18,17 @@ export function splitStatements(script: string): string[][] {
     : [...alternatives, ...statements];
 }
 
-function readStatements(script: string, escapesAllLiterals: boolean): string[][] {
+/** Returns the tokens of all statements, and the index in `script` at which each token begins. */
+export function locateTokens(script: string): { tokens: string[]; offsets: number[] } {
+  const offsets: number[] = [];
+  return { tokens: readStatements(script, false, offsets).flat(), offsets };
+}
+
+function readStatements(
+  script: string,
+  escapesAllLiterals: boolean,
+  offsets?: number[],
+): string[][] {
   const statements: string[][] = [];
   let tokens: string[] = [];
   for (let index = 0; index < script.length;) {
@@ -37,11 +47,13 @@ function readStatements(script: string, escapesAllLiterals: boolean): string[][]
       const hasEscapes = character === "'" && (escapesAllLiterals || hasPrefix);
       const endIndex = skipQuotedToken(script, index, hasEscapes);
       tokens.push(script.slice(index, endIndex));
+      offsets?.push(index);
       index = endIndex;
     } else {
       const delimiter = character === "$" ? matchAt(DOLLAR_QUOTE, script, index) : undefined;
       const token = delimiter ?? matchAt(WORD, script, index) ?? character;
       tokens.push(token.toLowerCase());
+      offsets?.push(index);
       index += token.length;
       if (delimiter !== undefined) {
         const closingIndex = script.indexOf(delimiter, index);

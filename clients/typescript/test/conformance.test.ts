@@ -28,6 +28,16 @@ before(async () => {
     CREATE TABLE entry (name text PRIMARY KEY, amount int DEFAULT 0 CHECK (amount >= 0));
     CREATE SCHEMA tenant;
     CREATE TABLE tenant.entry (LIKE entry INCLUDING ALL);
+    CREATE ROLE merchant;
+    CREATE TABLE payment (id int UNIQUE DEFERRABLE);
+    CREATE FUNCTION add_audit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+      INSERT INTO entry VALUES (concat_ws(' ', NEW.id, current_user, nullif(current_setting('shop.author', true), '')), NEW.id);
+      RETURN NULL;
+    END$$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON payment INITIALLY DEFERRED
+      FOR EACH ROW EXECUTE FUNCTION add_audit();
+    GRANT ALL ON entry, payment TO merchant;
+    CREATE FUNCTION insert_locally() RETURNS void LANGUAGE sql AS $$INSERT INTO entry VALUES ('local', 0)$$;
     CREATE EXTENSION postgres_fdw;
     CREATE SERVER loopback FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '${port}', dbname 'postgres');
     CREATE USER MAPPING FOR postgres SERVER loopback OPTIONS (user 'postgres', password '${password}');
@@ -43,7 +53,9 @@ after(async () => {
 });
 
 async function observeRun(mode: "bare" | "local" | "global", scenario: Scenario) {
-  await observer.query("TRUNCATE entry, tenant.entry; INSERT INTO entry VALUES ('wallet', 100)");
+  await observer.query(
+    "TRUNCATE entry, tenant.entry, payment; INSERT INTO entry VALUES ('wallet', 100)",
+  );
   const pool = new pg.Pool({ ...deployment.account, idleTimeoutMillis: 0 });
   const database = mode === "bare" ? undefined : quorate.wrapPool(pool);
   const runScenario = () => scenario((database ?? pool) as pg.Pool);
@@ -147,6 +159,11 @@ const STATEMENT_SCENARIOS: [string[], RegExp?][] = [
   [["SELECT 'a\\'; BEGIN; SELECT '\\'", INSERT_SQL, "ROLLBACK"], /refused/],
   [["SAVEPOINT a", INSERT_SQL, "ROLLBACK TO a"], /refused/],
   [["BEGIN", "SELECT pg_cancel_backend(pg_backend_pid()), pg_sleep(60)", "ROLLBACK"], /57014/],
+  [["BEGIN", "SELECT jsonb_array_length('[]')", "ROLLBACK", INSERT_SQL]],
+  [[INSERT_SQL, "BEGIN", "SELECT jsonb_array_length('[]')", "ROLLBACK"]],
+  [["BEGIN", "SELECT insert_locally()", "ROLLBACK"], ROLLED_BACK_WRITE],
+  [["BEGIN", "SELECT insert_locally()", "SELECT 1 / 0", "ROLLBACK"], ROLLED_BACK_WRITE],
+  [["BEGIN", "SELECT insert_remotely()", "ROLLBACK"], ROLLED_BACK_WRITE],
   [["SELECT insert_remotely()"], /could not be prepared/],
   [["SELECT pg_notify('parcels', '')"], /could not be prepared/],
   [["SELECT pg_advisory_lock(7)", OVERDRAFT_SQL, "SELECT pg_advisory_unlock(7)"], /a query failed/],
@@ -154,6 +171,67 @@ const STATEMENT_SCENARIOS: [string[], RegExp?][] = [
 for (const [statements, reason] of STATEMENT_SCENARIOS) {
   addScenario(statements.join(" | "), (pool) => runStatements(pool, ...statements), reason);
 }
+
+function formatPaymentSql(id: number): string {
+  return `INSERT INTO payment VALUES (${id})`;
+}
+
+addScenario("deferred triggers get the role and settings of their own transaction", (pool) =>
+  runStatements(
+    pool,
+    formatPaymentSql(1),
+    ...["BEGIN", "SET LOCAL ROLE merchant", "SET LOCAL shop.author = 'alice'"],
+    ...[formatPaymentSql(2), "COMMIT"],
+    ...["BEGIN", formatPaymentSql(3), "SET LOCAL shop.author = 'bob'", "COMMIT"],
+    ...["BEGIN", "SAVEPOINT a", formatPaymentSql(3), "ROLLBACK TO a", "COMMIT"],
+    formatPaymentSql(4),
+  ),
+);
+
+addScenario(
+  "deferred triggers that fail at a local commit roll the transaction back",
+  (pool) => runStatements(pool, "BEGIN", "SET LOCAL ROLE merchant", formatPaymentSql(-1), "COMMIT"),
+  /23514/,
+);
+
+for (const text of [
+  "SELECT set_config(key, value, true) FROM json_each_text($1::json)",
+  "SELECT pg_catalog.set_config(json_object_keys($1::json), $1::json ->> json_object_keys($1::json), true)",
+]) {
+  addScenario(`settings with computed names end at the local commit: ${text}`, (pool) =>
+    useClient(pool, async (client) => {
+      const values = [{ search_path: "tenant", "shop.author": 'a"b' }];
+      const showSettings = async () =>
+        (await client.query<object>("SELECT current_schema, current_setting('shop.author')")).rows;
+      await client.query("BEGIN");
+      const { rows } = await client.query<object>({ name: "apply_settings", text, values });
+      await client.query("SET LOCAL shop.author = 'c'");
+      await insertEntry(client, "first");
+      const localSettings = await showSettings();
+      await client.query("COMMIT");
+      await insertEntry(client, "second");
+      return [rows, localSettings, await showSettings()];
+    }),
+  );
+}
+
+addScenario("an advisory lock of the session excludes only other advisory locks", (pool) => {
+  const debitWallet = () =>
+    useClient(pool, async (client) => {
+      await client.query("SELECT pg_advisory_lock(7)");
+      const { rows } = await pool.query<{ amount: number }>("SELECT amount FROM entry");
+      const updateSql = `UPDATE entry SET amount = ${(rows[0]?.amount ?? 0) - 1}`;
+      await runStatements(pool, "BEGIN", updateSql, "COMMIT");
+      await client.query("SELECT pg_advisory_unlock(7)");
+    });
+  const debitInTransaction = () =>
+    runStatements(
+      pool,
+      ...["BEGIN", "SELECT pg_advisory_xact_lock(7)"],
+      ...["UPDATE entry SET amount = amount - 10", "COMMIT"],
+    );
+  return Promise.all([debitWallet(), debitInTransaction(), debitWallet(), debitWallet()]);
+});
 
 addScenario("concurrent local transactions exclude each other with row locks", async (pool) => {
   const debitWallet = () =>
