@@ -25,6 +25,7 @@ A false refusal would repeat in every retry, so the check refuses only with a pr
 
 - It compares only columns that the application has taken from the result, and none that is an expression.
 - If the branch has written since the read, a trigger may have changed the row. A second connection then tells whether the new value is committed.
+- That is no proof if the value that was read was the branch's own, and the branch has restored the committed one. So a read is skipped if the text of a write before it and of one after it may change that column and row (`StatementScope`). Skipping it after any two writes would stop checking an ordinary JPA transaction that inserts before and after. Views, triggers and routines are assumed not to restore a value, because a refusal in that rare case is better than a lost update wherever an audit trigger exists.
 - The first version tried `FOR UPDATE` under a savepoint, in case the table is a view that cannot be locked. That error has SQLSTATE 0A000, after which HikariCP closes the connection, so it asks the catalog instead.
 
 With the check, 45 of the 90 increments committed, and the total was 45. Under a row lock in another database, 60 did, and the total was 60. The others failed with SQLSTATE 40001, whereas all 90 commit with undo records.

@@ -10,8 +10,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class LostUpdateCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostUpdateCheck.class);
   private static final int MAX_ROW_COUNT = 1_000;
+  private static final int MAX_WRITE_COUNT = 1_000;
 
   private static final Set<String> CURSOR_MOVES =
       Set.of("next", "previous", "first", "last", "absolute", "relative");
@@ -67,12 +68,25 @@ final class LostUpdateCheck {
     }
   }
 
+  /** The branch's numbers of writes and of rollbacks when a query was executed. */
+  record Position(int writeCount, int rollbackCount) {}
+
+  /** One read of {@code column}, after {@code writeCount} writes of the branch. */
+  private record ReadValue(String column, String text, int writeCount) {}
+
   private final PreparedResource resource;
 
   /** The latest is first. */
   private final Deque<Row> rows = new ArrayDeque<>(0);
 
+  /** The latest is first. */
+  private final Deque<StatementScope> writes = new ArrayDeque<>(0);
+
+  /** That of the running write. One of a result set or a large object has no SQL. */
+  private StatementScope writeScope = StatementScope.UNKNOWN;
+
   private int writeCount;
+  private int rollbackCount;
   private boolean isExposed;
 
   LostUpdateCheck(PreparedResource resource) {
@@ -82,11 +96,13 @@ final class LostUpdateCheck {
   /** Records the values that the application takes from the result of one query. */
   final class Recorder {
     private final BoundStatement query;
+    private final Position position;
     private @Nullable Row row;
     private long moveCount;
 
-    Recorder(BoundStatement query) {
+    Recorder(BoundStatement query, Position position) {
       this.query = query;
+      this.position = position;
     }
 
     /** Precedes each {@code call} of {@code result}. */
@@ -120,9 +136,14 @@ final class LostUpdateCheck {
       }
       String text = formatValue(result.getObject(index));
       synchronized (LostUpdateCheck.this) {
+        if (position.rollbackCount() != rollbackCount) {
+          return;
+        }
         Row current = row;
         if (current == null) {
-          current = new Row(query.formatTable(), query.formatKey(), new HashMap<>(), writeCount);
+          current =
+              new Row(
+                  query.formatTable(), query.formatKey(), new HashMap<>(), position.writeCount());
           row = current;
           rows.addFirst(current);
           if (rows.size() > MAX_ROW_COUNT) {
@@ -134,13 +155,22 @@ final class LostUpdateCheck {
     }
   }
 
-  Recorder createRecorder(BoundStatement query) {
-    return new Recorder(query);
+  synchronized Position getPosition() {
+    return new Position(writeCount, rollbackCount);
+  }
+
+  Recorder createRecorder(BoundStatement query, Position position) {
+    return new Recorder(query, position);
   }
 
   /** Follows a statement that may have written. */
   synchronized void recordWrite() {
     writeCount++;
+    writes.addFirst(writeScope);
+    writeScope = StatementScope.UNKNOWN;
+    if (writes.size() > MAX_WRITE_COUNT) {
+      writes.removeLast();
+    }
   }
 
   /** Notes that the application can write through the driver's own objects from now on. */
@@ -150,6 +180,7 @@ final class LostUpdateCheck {
 
   /** Follows a rollback, after which a value that was read may no longer exist. */
   synchronized void forgetRows() {
+    rollbackCount++;
     rows.clear();
   }
 
@@ -167,57 +198,114 @@ final class LostUpdateCheck {
       }
     }
     synchronized (this) {
+      if (effects.access().mayWrite()) {
+        writeScope = StatementScope.createScope(sql, executions);
+      }
       if (effects.changesSession()) {
         rows.clear();
-      } else if (executions.isEmpty()
-          && !rows.isEmpty()
-          && effects.access() != StatementEffects.Access.WRITE) {
-        // The application may get newer values from it, as from FOR UPDATE.
-        String text = sql.toLowerCase(Locale.ROOT);
-        rows.removeIf(row -> text.contains(row.table.replaceFirst(".*[/.]", "")));
+      } else if (!rows.isEmpty()
+          && effects.access() != StatementEffects.Access.READ
+          && effects.access() != StatementEffects.Access.WRITE
+          && StatementScope.hasLockClause(sql)) {
+        forgetLockedValues(StatementScope.createScope(sql, executions));
       }
     }
   }
 
+  /** The application gets the current values from {@code query}, and they cannot change again. */
+  private void forgetLockedValues(StatementScope query) {
+    for (Row row : rows) {
+      Map<String, String> rowKey = new HashMap<>(row.key);
+      row.values.forEach(rowKey::putIfAbsent);
+      row.values.keySet().removeIf(column -> query.mayReturnValue(row.table, rowKey, column));
+    }
+  }
+
   private void checkUpdate(Connection connection, BoundStatement update) throws SQLException {
-    List<String> columns = new ArrayList<>();
-    List<String> readValues = new ArrayList<>();
-    boolean hasWrittenSince = takeValues(update, columns, readValues);
+    List<ReadValue> readValues = takeValues(update);
+    List<String> columns = readValues.stream().map(ReadValue::column).distinct().toList();
     List<String> currentValues = columns.isEmpty() ? null : lockRow(connection, update, columns);
-    if (currentValues != null
-        && !currentValues.equals(readValues)
-        && (!hasWrittenSince || isCommitted(update, columns, currentValues))) {
+    if (currentValues != null && hasForeignChange(update, readValues, columns, currentValues)) {
       throw BranchErrors.createConflict(
           "it would overwrite a row of %s that another transaction has changed since this one read it. In prepared mode, a lock of the application does not prevent that; use FOR UPDATE"
               .formatted(update.shape().table()));
     }
   }
 
+  /** Returns whether another transaction has changed one of {@code readValues}. */
+  private boolean hasForeignChange(
+      BoundStatement update,
+      List<ReadValue> readValues,
+      List<String> columns,
+      List<String> currentValues)
+      throws SQLException {
+    List<Integer> changedIndexes = new ArrayList<>();
+    for (ReadValue value : readValues) {
+      int index = columns.indexOf(value.column());
+      if (!value.text().equals(currentValues.get(index))) {
+        if (!hasWrittenSince(value)) {
+          return true;
+        } else if (!mayHaveRevertedOwnWrite(update, value)) {
+          changedIndexes.add(index);
+        }
+      }
+    }
+    List<String> committedValues =
+        changedIndexes.isEmpty() ? null : readCommittedValues(update, columns);
+    return committedValues != null
+        && changedIndexes.stream()
+            .anyMatch(index -> committedValues.get(index).equals(currentValues.get(index)));
+  }
+
+  private synchronized boolean hasWrittenSince(ReadValue value) {
+    return isExposed || value.writeCount() != writeCount;
+  }
+
   /**
-   * Adds each column of {@code update} that the application has read, and its latest value. Returns
-   * whether the branch has written since one of these reads.
+   * Returns whether the branch may have written {@code value} itself, and changed it again after
+   * the read. A current value that equals the committed one then proves no other writer.
    */
-  private synchronized boolean takeValues(
-      BoundStatement update, List<String> columns, List<String> readValues) {
-    Map<String, String> key = rows.isEmpty() ? Map.of() : update.formatKey();
+  private synchronized boolean mayHaveRevertedOwnWrite(BoundStatement update, ReadValue value) {
+    String table = update.formatTable();
+    Map<String, String> key = update.formatKey();
+    String column = RowStatement.normalizeName(value.column());
+    int evictedCount = writeCount - writes.size();
+    boolean isWrittenBefore = value.writeCount() > 0 && evictedCount > 0;
+    boolean isWrittenAfter = isExposed || value.writeCount() < evictedCount;
+    int writeIndex = writeCount;
+    for (StatementScope write : writes) {
+      writeIndex--;
+      if (write.mayChangeValue(table, key, column)) {
+        isWrittenBefore |= writeIndex < value.writeCount();
+        isWrittenAfter |= writeIndex >= value.writeCount();
+      }
+    }
+    return isWrittenBefore && isWrittenAfter;
+  }
+
+  /**
+   * Removes and returns every read of a column of {@code update}. The application may have kept any
+   * of them: an entity has the values of its first query.
+   */
+  private synchronized List<ReadValue> takeValues(BoundStatement update) {
+    Map<String, String> key =
+        rows.isEmpty() || update.shape().columns().isEmpty() ? Map.of() : update.formatKey();
     if (key.isEmpty()) {
-      return false;
+      return List.of();
     }
     String table = update.formatTable();
-    boolean hasWrittenSince = isExposed;
+    List<ReadValue> readValues = new ArrayList<>();
     for (Row row : rows) {
       if (row.table.equals(table) && row.hasKey(key)) {
         for (String column : update.shape().columns()) {
-          String value = row.values.remove(RowStatement.normalizeName(column));
-          if (value != null && !columns.contains(column)) {
-            columns.add(column);
-            readValues.add(value);
-            hasWrittenSince |= row.writeCount != writeCount;
+          String text = row.values.remove(RowStatement.normalizeName(column));
+          if (text != null) {
+            readValues.add(new ReadValue(column, text, row.writeCount));
           }
         }
       }
     }
-    return hasWrittenSince;
+    return List.copyOf(readValues);
   }
 
   /** Returns null unless the update has one row, which can be locked. */
@@ -235,7 +323,7 @@ final class LostUpdateCheck {
   }
 
   /** Tells another transaction's change from one of the branch itself, as by a trigger. */
-  private boolean isCommitted(BoundStatement update, List<String> columns, List<String> values)
+  private @Nullable List<String> readCommittedValues(BoundStatement update, List<String> columns)
       throws SQLException {
     return new PreparedOutboxDatabase(resource)
         .readMetadata(
@@ -243,14 +331,15 @@ final class LostUpdateCheck {
               SessionSettings settings = new SessionSettings(other, resource.database().dialect);
               try {
                 settings.applySettings(update.settings());
-                return values.equals(formatValues(update.queryRow(other, columns, "")));
+                return Optional.ofNullable(formatValues(update.queryRow(other, columns, "")));
               } catch (SQLException failure) {
                 LOGGER.debug("The pool's role or schema cannot read the row", failure);
-                return false;
+                return Optional.<List<String>>empty();
               } finally {
                 settings.restoreSettings();
               }
-            });
+            })
+        .orElse(null);
   }
 
   private static @Nullable List<String> formatValues(@Nullable List<@Nullable Object> values) {

@@ -35,6 +35,8 @@ record RowStatement(
   private static final Pattern NAME = Pattern.compile("[A-Za-z_]\\w*+|\"[^\"]++\"|`[^`]++`");
   private static final Pattern CONSTANT = Pattern.compile("\\?|'[^']*+'|-?\\d++(?:\\.\\d++)?");
   private static final Set<String> TRAILING_CLAUSES = Set.of("order", "limit", "fetch", "offset");
+  private static final Set<String> LOCK_CLAUSE_STARTS =
+      Set.of("for update", "for share", "for no", "for key", "lock in");
   private static final Set<String> JOIN_STARTS = Set.of("join", "left", "inner", "cross");
 
   /** With these, a column's value need not be that of a current row. */
@@ -112,7 +114,7 @@ record RowStatement(
           parseConditions(whereIndex + 1, qualifier, isAlone));
     }
 
-    /** Returns null if it adds to a column or compares a version, which the database protects. */
+    /** Has no columns if it adds to one or compares a version, which the database protects. */
     @Nullable RowStatement parseUpdate() {
       int tableEnd = findTableEnd(1);
       if (tableEnd < 0 || !getKeyword(tableEnd).equals("set")) {
@@ -131,10 +133,11 @@ record RowStatement(
       List<String> columns = new ArrayList<>();
       for (int index = tableEnd + 1; index < whereIndex; ) {
         int endIndex = findToken(",", index, whereIndex);
-        if (!isName(index)
-            || !getKeyword(index + 1).equals("=")
-            || mentionCounts.getOrDefault(normalizeName(tokens.get(index)), 0) > 1) {
+        if (!isName(index) || !getKeyword(index + 1).equals("=")) {
           return null;
+        } else if (mentionCounts.getOrDefault(normalizeName(tokens.get(index)), 0) > 1) {
+          columns.clear();
+          break;
         } else if (endIndex == index + 3 && isConstant(index + 2)) {
           columns.add(tokens.get(index));
         }
@@ -196,7 +199,10 @@ record RowStatement(
 
     private boolean endsTable(int index) {
       String keyword = getKeyword(index);
-      return keyword.isEmpty() || keyword.equals("where") || TRAILING_CLAUSES.contains(keyword);
+      return keyword.isEmpty()
+          || keyword.equals("where")
+          || TRAILING_CLAUSES.contains(keyword)
+          || LOCK_CLAUSE_STARTS.contains(keyword + " " + getKeyword(index + 1));
     }
 
     private boolean startsJoin(int index) {

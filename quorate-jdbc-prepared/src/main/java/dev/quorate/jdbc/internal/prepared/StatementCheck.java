@@ -17,6 +17,7 @@ final class StatementCheck {
   private final Map<Integer, DriverCall> parameters = new HashMap<>();
   private final List<BoundStatement> batch = new ArrayList<>(0);
   private @Nullable BoundStatement lastQuery;
+  private LostUpdateCheck.@Nullable Position lastPosition;
 
   StatementCheck(BranchTarget branch, LogicalConnection connection, String preparedSql) {
     this.branch = branch;
@@ -48,18 +49,20 @@ final class StatementCheck {
     if (execution.method().getName().endsWith("Batch")) {
       executions = List.copyOf(batch);
       batch.clear();
-    } else if (effects.access() == StatementEffects.Access.READ
-        || effects.access() == StatementEffects.Access.WRITE) {
+    } else if (effects.access() != StatementEffects.Access.UNKNOWN) {
       executions = bindStatement(execution);
     }
     boolean isQuery = effects.access() == StatementEffects.Access.READ && !executions.isEmpty();
     lastQuery = isQuery ? executions.get(0) : null;
+    lastPosition = branch.lostUpdates.getPosition();
     branch.checkLostUpdates(sql, effects, executions);
   }
 
   /** Returns null unless the latest execution was a recognized query. */
   LostUpdateCheck.@Nullable Recorder createRecorder() {
-    return lastQuery == null ? null : branch.lostUpdates.createRecorder(lastQuery);
+    return lastQuery == null || lastPosition == null
+        ? null
+        : branch.lostUpdates.createRecorder(lastQuery, lastPosition);
   }
 
   private List<BoundStatement> bindStatement(DriverCall call) {

@@ -8,7 +8,10 @@ import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -20,6 +23,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LostUpdateTest extends PreparedEngineTest {
   private static final String QUERY = "SELECT quantity FROM stock WHERE id = 1";
   private static final String UPDATE = "UPDATE stock SET quantity = 5 WHERE id = 1";
+  private static final String REFUND_SQL = "UPDATE stock SET quantity = quantity + 1 WHERE id = 1";
+
+  /** Marks the point at which another transaction commits a debit of row 1. */
+  private static final String CONCURRENT_DEBIT = "concurrent debit";
 
   @Test
   void updateOfStaleValueIsRefused() throws Exception {
@@ -87,6 +94,167 @@ class LostUpdateTest extends PreparedEngineTest {
           });
     }
     assertThat(readQuantities()).containsExactly("10", "19");
+  }
+
+  @Test
+  void ownWriteBeforeIterationIsNoConflict() throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            try (Statement query = connection.createStatement()) {
+              query.execute("SELECT id, quantity FROM stock ORDER BY id");
+              Queries.executeSql(connection, "UPDATE stock SET quantity = quantity + 100");
+              ResultSet rows = query.getResultSet();
+              while (rows.next()) {
+                Queries.executeSql(
+                    connection,
+                    "UPDATE stock SET quantity = %d WHERE id = %d"
+                        .formatted(rows.getInt(2) + 1, rows.getInt(1)));
+              }
+            }
+          });
+      transaction.commit();
+    }
+    assertThat(readQuantities()).containsExactly("11", "21");
+  }
+
+  @Test
+  void ownWriteThatRestoresValueIsNoConflict() throws Exception {
+    assertThat(runStatements(DEBIT_SQL, QUERY, REFUND_SQL, UPDATE)).isNull();
+    assertThat(runStatements(QUERY, DEBIT_SQL, QUERY, REFUND_SQL, QUERY, UPDATE)).isNull();
+    assertThat(
+            runStatements(
+                "UPDATE stock SET quantity = 0",
+                QUERY,
+                "DELETE FROM stock WHERE id = 1",
+                "INSERT INTO stock VALUES (1, 5)",
+                UPDATE))
+        .isNull();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void ownWriteThatRestoresValueThroughViewIsNoConflict() throws Exception {
+    database.execute("CREATE VIEW item AS SELECT id, quantity FROM stock");
+    assertThat(
+            runStatements(
+                DEBIT_SQL.replace("stock", "item"),
+                QUERY,
+                REFUND_SQL.replace("stock", "item"),
+                UPDATE))
+        .isNull();
+  }
+
+  @Test
+  void resultOfRolledBackWriteIsNoConflict() throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            connection.setAutoCommit(false);
+            Savepoint savepoint = connection.setSavepoint();
+            Queries.executeSql(connection, DEBIT_SQL);
+            try (Statement query = connection.createStatement();
+                ResultSet rows = query.executeQuery(QUERY)) {
+              connection.rollback(savepoint);
+              rows.next();
+              assertThat(rows.getInt(1)).isEqualTo(9);
+            }
+            Queries.executeSql(connection, UPDATE);
+            connection.commit();
+          });
+      transaction.commit();
+    }
+    assertThat(readQuantities()).containsExactly("5", "20");
+  }
+
+  @Test
+  void writesOfOtherRowsDoNotDisableCheck() throws Exception {
+    assertConflict(OTHER_DEBIT_SQL, QUERY, CONCURRENT_DEBIT, OTHER_DEBIT_SQL, UPDATE);
+    assertConflict(
+        "INSERT INTO stock (id, quantity) VALUES (3, 0)",
+        QUERY,
+        CONCURRENT_DEBIT,
+        "INSERT INTO stock (id, quantity) VALUES (4, 0)",
+        UPDATE);
+  }
+
+  @Test
+  void otherQueryDoesNotDisableCheck() throws Exception {
+    database.execute("CREATE TABLE stock_limit (id INTEGER PRIMARY KEY, quantity INT)");
+    for (String sql :
+        List.of(
+            "SELECT quantity FROM stock_limit WHERE id = 1 FOR UPDATE",
+            "SELECT count(*) FROM (SELECT id FROM stock) AS ids",
+            "SELECT quantity FROM stock WHERE id = 2 FOR UPDATE",
+            "SELECT id FROM stock WHERE id = 1 FOR UPDATE")) {
+      assertConflict(QUERY, CONCURRENT_DEBIT, sql, UPDATE);
+    }
+  }
+
+  /** An entity keeps the value of the first query. */
+  @Test
+  void repeatedQueryDoesNotDisableCheck() throws Exception {
+    assertConflict(QUERY, CONCURRENT_DEBIT, QUERY, UPDATE);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void savepointRollbackDoesNotDisableCheck() throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            connection.setAutoCommit(false);
+            readRows(connection, QUERY);
+            database.execute(DEBIT_SQL);
+            connection.rollback(connection.setSavepoint());
+            assertThat(catchThrowable(() -> Queries.executeSql(connection, UPDATE)))
+                .hasMessageContaining("would overwrite a row of stock");
+          });
+    }
+  }
+
+  @Test
+  void lockingReadReplacesStaleValue() throws Exception {
+    for (String sql :
+        List.of(
+            "SELECT * FROM stock WHERE id = 1 FOR UPDATE",
+            "SELECT quantity FROM stock WHERE id IN (1, 2) FOR UPDATE",
+            "SELECT o.quantity FROM stock s JOIN stock o ON o.id = 1 WHERE s.id = 2 FOR UPDATE")) {
+      assertThat(runStatements(QUERY, CONCURRENT_DEBIT, sql, UPDATE)).as(sql).isNull();
+    }
+  }
+
+  private void assertConflict(String... statements) throws Exception {
+    assertThat(runStatements(statements))
+        .as("%s", List.of(statements))
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
+  }
+
+  /** Runs {@code statements} in one transaction and reads each result. Returns any failure. */
+  private Throwable runStatements(String... statements) throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      return catchThrowable(
+          () -> {
+            instance.runBound(
+                transaction.getContext(),
+                connection -> {
+                  for (String sql : statements) {
+                    if (sql.equals(CONCURRENT_DEBIT)) {
+                      database.execute(DEBIT_SQL);
+                    } else if (sql.startsWith("SELECT")) {
+                      readRows(connection, sql);
+                    } else {
+                      Queries.executeSql(connection, sql);
+                    }
+                  }
+                });
+            transaction.commit();
+          });
+    }
   }
 
   /** Runs the first statement while another branch's debit is invisible. Returns any failure. */

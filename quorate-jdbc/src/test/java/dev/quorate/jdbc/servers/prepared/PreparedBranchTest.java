@@ -473,6 +473,27 @@ class PreparedBranchTest extends PreparedEngineTest {
   }
 
   @Test
+  void localCommitKeepsUpdateOfResultSet() throws Exception {
+    GlobalTransaction transaction = instance.beginTransaction();
+    instance.runBound(
+        transaction.getContext(),
+        connection -> {
+          connection.setAutoCommit(false);
+          ResultSet rows =
+              connection
+                  .createStatement(ResultSet.TYPE_SCROLL_INSENSITIVE, ResultSet.CONCUR_UPDATABLE)
+                  .executeQuery("SELECT id, quantity FROM stock ORDER BY id");
+          rows.next();
+          rows.updateInt(2, 1);
+          rows.updateRow();
+          connection.commit();
+        });
+    assertThat(readQuantities()).containsExactly("10", "20");
+    transaction.commit();
+    assertThat(readQuantities()).containsExactly("1", "20");
+  }
+
+  @Test
   void localRollbackCoversUpdatableResultSet() throws Exception {
     GlobalTransaction transaction = instance.beginTransaction();
     instance.runBound(
