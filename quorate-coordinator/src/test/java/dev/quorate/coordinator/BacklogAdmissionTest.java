@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ class BacklogAdmissionTest {
   private final TestInstance stock = cluster.connectInstance(1);
   private final List<Arrival> arrivals = new ArrayList<>();
   private @Nullable Call poll;
+  private IntUnaryOperator applyTimeMsByUndoCount = count -> UNDO_TIME_MS * count;
   private long reportTimeMs = -1;
   private int nextRow;
   private int grantCount;
@@ -49,6 +51,16 @@ class BacklogAdmissionTest {
     assertThat(refusalCount).isPositive();
     assertThat(cluster.connectInstance(2).lock(cluster.begin(), 1).getStatus())
         .isEqualTo(Status.OK);
+  }
+
+  @Test
+  void slowCommitsAreNoLagWhilePhaseTwoKeepsUp() {
+    applyTimeMsByUndoCount = _ -> 150;
+
+    runLoad(15_000, 2 * ARRIVALS_PER_STEP, Integer.MAX_VALUE);
+
+    assertThat(refusalCount).isZero();
+    assertThat(grantCount).isGreaterThan(29_000);
   }
 
   @Test
@@ -185,7 +197,7 @@ class BacklogAdmissionTest {
     }
     if (poll.isAnswered()) {
       OrderBatch batch = poll.getReply().getOrders();
-      int applyTimeMs = UNDO_TIME_MS * batch.getUndosCount();
+      int applyTimeMs = applyTimeMsByUndoCount.applyAsInt(batch.getUndosCount());
       if (reportTimeMs < 0) {
         reportTimeMs = cluster.timeMs + applyTimeMs;
       }

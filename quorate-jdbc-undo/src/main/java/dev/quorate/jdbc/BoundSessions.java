@@ -1,10 +1,9 @@
 package dev.quorate.jdbc;
 
+import dev.quorate.jdbc.internal.core.ConnectionLease;
 import dev.quorate.jdbc.internal.core.DatabaseGuard;
-import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import org.slf4j.Logger;
@@ -39,9 +38,7 @@ record BoundSessions(SessionSource sessions, DatabaseGuard guard) {
 
   private static void evictConnection(Session session) {
     try (session) {
-      Connection connection = session.getConnectionForSettings();
-      connection.unwrap(Connection.class).close();
-      Queries.executeSql(connection, "SELECT 1"); // Its failure makes the pool evict it.
+      ConnectionLease.evictConnection(session.getConnectionForSettings());
     } catch (SQLException closed) {
       LOGGER.debug("Evicted a connection to another server than the bound one", closed);
     }

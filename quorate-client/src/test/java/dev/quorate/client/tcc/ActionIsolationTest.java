@@ -28,6 +28,9 @@ import org.junit.jupiter.api.Test;
 class ActionIsolationTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
+  /** A worker that a hung callback holds is free again only after its lease of 30 s. */
+  private static final Duration BELOW_LEASE = Duration.ofSeconds(10);
+
   private final Map<Long, BranchRecord> records = new ConcurrentSkipListMap<>();
   private final CountDownLatch providerResponse = new CountDownLatch(1);
   private final CountingAction slowAction = new CountingAction("slow", providerResponse);
@@ -81,7 +84,7 @@ class ActionIsolationTest {
       deliverUndos(workers, "healthy", LongStream.of(1_000));
 
       try {
-        await().atMost(TIMEOUT).until(() -> healthyAction.cancelCount.get() == 1);
+        await().atMost(BELOW_LEASE).until(() -> healthyAction.cancelCount.get() == 1);
       } finally {
         providerResponse.countDown();
       }
@@ -118,7 +121,7 @@ class ActionIsolationTest {
 
     try (PhaseTwoWorkers ignored = startWorkers(options)) {
       try {
-        await().atMost(TIMEOUT).until(() -> healthyAction.cancelCount.get() == 1);
+        await().atMost(BELOW_LEASE).until(() -> healthyAction.cancelCount.get() == 1);
       } finally {
         providerResponse.countDown();
       }

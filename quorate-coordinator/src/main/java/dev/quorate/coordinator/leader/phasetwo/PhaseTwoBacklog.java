@@ -57,6 +57,9 @@ final class PhaseTwoBacklog {
 
   private static final long SLOW_TIME_US = 1_000L * Timeouts.PROBE_MS;
 
+  /** Slow commits make every batch large, so only the age of its commands shows a lag. */
+  private static final long OLD_AGE_MS = 1_000;
+
   /** New orders leave this fraction of a batch to the retries that are due. */
   private static final int RETRY_SHARE_DIVISOR = 8;
 
@@ -188,9 +191,11 @@ final class PhaseTwoBacklog {
   }
 
   /** Returns whether {@code claim}, which has just completed, shows a lack of capacity. */
-  boolean isLagging(Claim claim, Completion completion, long applyTimeUs) {
+  boolean isLagging(Claim claim, Completion completion, long applyTimeUs, long oldestAgeMs) {
+    boolean isSlow =
+        claim.getCost() >= LARGE_COST && applyTimeUs >= SLOW_TIME_US && oldestAgeMs >= OLD_AGE_MS;
     long failedRetryCount = claim.retryCount() - completion.succeededRetryCount();
-    return (claim.isFull() || (claim.getCost() >= LARGE_COST && applyTimeUs >= SLOW_TIME_US))
+    return (claim.isFull() || isSlow)
         && completion.appliedCost() > 0
         && failedFirstAttemptCount < MIN_FAILING_ORDER_COUNT
         && failedRetryCount <= claim.orders().size() / RETRY_SHARE_DIVISOR;

@@ -336,6 +336,7 @@ public final class PhaseTwoDispatcher {
 
   private void logResults(
       Claim reported, ClientSession session, OrderReport report, long latencyMs) {
+    long oldestAgeMs = context.nowMs - backlog.getOldestArrivalMs(context.nowMs);
     PhaseTwoBacklog.Completion completion = backlog.completeClaim(reported, report);
     PhaseTwoDone result = completion.command();
     // A client of release 0.3 reports no time.
@@ -349,7 +350,7 @@ public final class PhaseTwoDispatcher {
         completion.appliedCost() + (latencyMs <= Timeouts.SILENCE_MS ? completion.failedCost() : 0);
     window.recordReport(reported.isFull(), processedCost, applyTimeUs, context.nowMs);
     drain.recordBatch(
-        backlog.isLagging(reported, completion, applyTimeUs),
+        backlog.isLagging(reported, completion, applyTimeUs, oldestAgeMs),
         backlog.countTransactions(reported),
         backlog.countUnblockedTransactions(),
         latencyMs,

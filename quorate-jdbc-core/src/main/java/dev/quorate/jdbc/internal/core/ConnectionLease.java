@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.core;
 import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -63,6 +64,36 @@ public final class ConnectionLease {
     // Spring's proxies unwrap to themselves, but return the metadata of their target.
     Connection unwrapped = handle.unwrap(Connection.class);
     return requireNonNullElse(unwrapped.getMetaData().getConnection(), unwrapped);
+  }
+
+  /**
+   * Closes the physical connection of {@code handle}, and makes its pool discard it at the return.
+   */
+  public static void evictConnection(Connection handle) {
+    try {
+      Connection physical = findPhysicalConnection(handle);
+      discardTomcatConnection(handle);
+      physical.close();
+      Queries.executeSql(handle, "SELECT 1"); // Its failure makes the other pools evict it.
+    } catch (SQLException expected) {
+      // The pool has seen it.
+    }
+  }
+
+  /** Tomcat's pool ignores failures, and would lend the closed connection again. */
+  private static void discardTomcatConnection(Connection handle) throws SQLException {
+    try {
+      Class<?> type =
+          Class.forName(
+              "org.apache.tomcat.jdbc.pool.PooledConnection",
+              false,
+              handle.getClass().getClassLoader());
+      if (handle instanceof javax.sql.PooledConnection) {
+        type.getMethod("setDiscarded", boolean.class).invoke(handle.unwrap(type), true);
+      }
+    } catch (ReflectiveOperationException otherPool) {
+      // The failure of a statement suffices.
+    }
   }
 
   /**

@@ -289,8 +289,7 @@ public class PhaseTwoConnection<S extends CoreSession> implements AutoCloseable 
           return; // If its pool has reclaimed it, the physical connection may have another
           // borrower.
         } else if (closesConnection) {
-          // The failure of the next call makes the pool evict the connection.
-          connection.unwrap(Connection.class).close();
+          ConnectionLease.evictConnection(connection);
         }
         current.reset.resetSession();
         connection.setNetworkTimeout(Runnable::run, current.poolNetworkTimeoutMs);

@@ -2,7 +2,6 @@ package dev.quorate.jdbc.internal.core;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -152,8 +151,7 @@ public final class ReservingPool extends PoolWrapper {
     try (connection) {
       // If its pool has reclaimed the handle, the physical connection may have another borrower.
       if (!connection.isClosed()) {
-        connection.unwrap(Connection.class).close();
-        Queries.executeSql(connection, "SELECT 1"); // Its failure makes the pool evict it.
+        ConnectionLease.evictConnection(connection);
       }
     } catch (SQLException expected) {
       LOGGER.debug("The connection that was reserved for phase two has ended", expected);

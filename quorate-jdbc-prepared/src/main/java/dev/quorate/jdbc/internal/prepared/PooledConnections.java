@@ -1,7 +1,6 @@
 package dev.quorate.jdbc.internal.prepared;
 
 import dev.quorate.jdbc.internal.core.ConnectionLease;
-import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -11,12 +10,7 @@ final class PooledConnections {
 
   /** Closes the driver's connection. The failure of the next call makes the pool evict it. */
   static void evictConnection(Connection connection) {
-    try {
-      ConnectionLease.findPhysicalConnection(connection).close();
-      Queries.executeSql(connection, "SELECT 1");
-    } catch (SQLException expected) {
-      // The pool has seen it.
-    }
+    ConnectionLease.evictConnection(connection);
   }
 
   /**

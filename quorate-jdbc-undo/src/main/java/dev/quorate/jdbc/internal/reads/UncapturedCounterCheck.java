@@ -17,6 +17,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +38,11 @@ final class UncapturedCounterCheck {
   /** Returns why {@code sql}, which writes {@code table} or a view, must not run; or null. */
   static @Nullable String findRefusal(NameResolver resolver, String sql, Table table)
       throws SQLException {
-    return new UncapturedCounterCheck(resolver, sql).inspectTable(table, /* isBaseTable= */ false);
+    return new UncapturedCounterCheck(resolver, sql).inspectTable(table, List.of());
   }
 
-  /** With {@code isBaseTable}, {@code sql} writes {@code table} through a view. */
-  private @Nullable String inspectTable(Table table, boolean isBaseTable) throws SQLException {
+  /** {@code sql} writes {@code table} through the views whose definitions are {@code viewTexts}. */
+  private @Nullable String inspectTable(Table table, List<String> viewTexts) throws SQLException {
     if (!visitedTables.add(table.getName()) || table.isLocalOnly()) {
       return null;
     } else if (!table.getPolicy().checkedBounds().isEmpty()
@@ -49,7 +51,7 @@ final class UncapturedCounterCheck {
       return null; // An instance of the previous deployment has no other way to write the table.
     }
     for (Map.Entry<Integer, BigDecimal> bound : table.getPolicy().checkedBounds().entrySet()) {
-      String refusal = inspectColumn(table, bound.getKey(), bound.getValue(), isBaseTable);
+      String refusal = inspectColumn(table, bound.getKey(), bound.getValue(), viewTexts);
       if (refusal != null) {
         return refusal;
       }
@@ -59,7 +61,10 @@ final class UncapturedCounterCheck {
       for (RelationName name :
           effects == null ? List.<RelationName>of() : effects.readRelations()) {
         for (Table base : resolver.resolveTables(name, source.schemas())) {
-          String refusal = inspectTable(base, /* isBaseTable= */ true);
+          String refusal =
+              inspectTable(
+                  base,
+                  Stream.concat(viewTexts.stream(), Stream.ofNullable(source.text())).toList());
           if (refusal != null) {
             return refusal;
           }
@@ -70,13 +75,14 @@ final class UncapturedCounterCheck {
   }
 
   private @Nullable String inspectColumn(
-      Table table, int columnIndex, BigDecimal lowerBound, boolean isBaseTable)
+      Table table, int columnIndex, BigDecimal lowerBound, List<String> viewTexts)
       throws SQLException {
     for (SetList list : SetList.findLists(sql, resolver.dialect().getSyntax())) {
       for (Assignment assignment : list.assignments()) {
         int assignedIndex = table.findColumn(assignment.column().name());
-        // A view can rename the column.
-        if (assignedIndex != columnIndex && !(isBaseTable && assignedIndex < 0)) {
+        if (assignedIndex != columnIndex
+            && (assignedIndex >= 0
+                || !mayBeRenamed(table.getColumn(columnIndex).name(), assignment, viewTexts))) {
           continue;
         }
         String problem =
@@ -92,6 +98,31 @@ final class UncapturedCounterCheck {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether a view can give the column {@code counterName} the assigned name. A definition
+   * has an updatable column of a view as a plain reference with an optional alias.
+   */
+  private static boolean mayBeRenamed(
+      String counterName, Assignment assignment, List<String> viewTexts) {
+    if (viewTexts.isEmpty()) {
+      return false;
+    }
+    String text = viewTexts.get(viewTexts.size() - 1).replaceAll("[`\"]", "");
+    String counter = "\\b" + Pattern.quote(counterName) + "\\s*";
+    String assigned = "\\b" + Pattern.quote(assignment.column().name().text()) + "\\b";
+    boolean isOtherColumn =
+        viewTexts.size() == 1
+            && hasMatch(text, assigned)
+            && !hasMatch(text, counter + "AS\\s+" + assigned);
+    return !isOtherColumn && hasMatch(text, counter + "(,|AS\\b|FROM\\b)");
+  }
+
+  private static boolean hasMatch(String text, String regex) {
+    return Pattern.compile(regex, Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS)
+        .matcher(text)
+        .find();
   }
 
   private static boolean keepsBounds(

@@ -246,6 +246,9 @@ final class AdditionFormTest extends UndecidedWriteTest {
         "INSERT INTO overdraft VALUES (1, 0)",
         "CREATE VIEW overdraft_view AS SELECT id, balance FROM overdraft",
         "CREATE VIEW account_view AS SELECT id, balance AS funds, note FROM account",
+        "CREATE VIEW remark_view AS SELECT id, balance, note AS remark FROM account",
+        "CREATE TABLE invoice (id INT PRIMARY KEY, state INT)",
+        "CREATE VIEW funded_invoice AS SELECT id, state FROM invoice WHERE id IN (SELECT id FROM account WHERE balance > 0)",
         chooseSql(
             "CREATE PROCEDURE debit(amount int) LANGUAGE sql AS 'UPDATE account SET balance = balance - amount'",
             "CREATE PROCEDURE debit(amount int) UPDATE account SET balance = balance - amount"));
@@ -266,6 +269,8 @@ final class AdditionFormTest extends UndecidedWriteTest {
             .as(addition)
             .isEqualTo("0A000");
       }
+      executeSql(connection, "UPDATE remark_view SET remark = remark - 60");
+      executeSql(connection, "UPDATE funded_invoice SET state = state - 60");
       executeSql(connection, "UPDATE account_view SET note = 1");
       executeSql(connection, "UPDATE overdraft_view SET balance = balance - 60");
     }

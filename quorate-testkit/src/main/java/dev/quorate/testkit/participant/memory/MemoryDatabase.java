@@ -96,6 +96,21 @@ final class MemoryDatabase implements InMemoryBranchStore.Rows<MemoryUndoRecord>
     return BranchResult.SUCCEEDED;
   }
 
+  /** Like the wrapper, it stores a record without changes for a branch that only locks rows. */
+  synchronized BranchResult commitLockingBranch(BranchCall call, long branchId) {
+    if (store.hasBarrier(call.transactionId(), branchId)) {
+      return BranchResult.FAILED;
+    }
+    BranchWrite write = call.write();
+    store.addRecord(
+        call.transactionId(),
+        new MemoryUndoRecord(
+            branchId,
+            new BranchWrite(
+                write.databaseIndex(), write.tableIndex(), write.statement(), 0, LongList.of())));
+    return BranchResult.SUCCEEDED;
+  }
+
   synchronized PhaseTwoReport applyBatch(PhaseTwoBatch batch) {
     return BatchExecution.applyBatch(store, batch, System::nanoTime);
   }

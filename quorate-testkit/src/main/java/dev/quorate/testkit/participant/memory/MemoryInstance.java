@@ -210,7 +210,7 @@ final class MemoryInstance {
     } else if (faults.isDatabaseUnreachable()) {
       result = BranchResult.FAILED;
     } else if (call.isProbe()) {
-      result = BranchResult.SUCCEEDED;
+      result = database.commitLockingBranch(call, branch.getBranchId());
     } else {
       int position;
       synchronized (database) {
@@ -227,7 +227,7 @@ final class MemoryInstance {
         return;
       }
     }
-    branch.vote(selectVote(call, result));
+    branch.vote(result == BranchResult.SUCCEEDED ? BranchVote.PREPARED : BranchVote.FAILED);
     callback.handleResponse(result, context.createReceipt());
   }
 
@@ -247,13 +247,6 @@ final class MemoryInstance {
               }
               runStep(() -> nextStep.accept(new Grant(grant.amounts, margins), failure));
             });
-  }
-
-  private static BranchVote selectVote(BranchCall call, BranchResult result) {
-    if (result != BranchResult.SUCCEEDED) {
-      return BranchVote.FAILED;
-    }
-    return call.isProbe() ? BranchVote.READ_ONLY : BranchVote.PREPARED;
   }
 
   private CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {

@@ -6,6 +6,16 @@ import java.sql.SQLException;
 
 /** Reads the parse trees of views and SQL functions, whose format PostgreSQL does not document. */
 final class ParseTrees {
+  /** A comment that names the origin of each column of the view in a row of {@code pg_rewrite}. */
+  static final String VIEW_COLUMNS_SQL =
+      """
+      coalesce((SELECT ' /* ' || string_agg(translate(origin.attname || ' AS ' || target.attname, '*/', ''), ', ') || ' */'
+        FROM regexp_matches(CAST(ev_action AS text),
+          ':resno ([0-9]+) :resname [^{]* :resorigtbl ([1-9][0-9]*) :resorigcol ([0-9]+)', 'g') AS entry
+        JOIN pg_catalog.pg_attribute origin ON origin.attrelid = CAST(entry[2] AS oid) AND origin.attnum = CAST(entry[3] AS integer)
+        JOIN pg_catalog.pg_attribute target ON target.attrelid = ev_class AND target.attnum = CAST(entry[1] AS integer)), '')\
+      """;
+
   private ParseTrees() {}
 
   /**

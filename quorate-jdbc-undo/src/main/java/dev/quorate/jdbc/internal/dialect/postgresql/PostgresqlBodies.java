@@ -49,7 +49,7 @@ final class PostgresqlBodies {
         ) AS source (body, validity)
       """
           .formatted(
-              ParseTrees.formatUsedNames("ev_action"),
+              ParseTrees.formatUsedNames("ev_action") + " || " + ParseTrees.VIEW_COLUMNS_SQL,
               formatValidity("pg_rewrite"),
               ParseTrees.formatUsedNames("polqual"),
               formatValidity("pg_policy"));
