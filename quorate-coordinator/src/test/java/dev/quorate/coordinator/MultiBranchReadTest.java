@@ -46,6 +46,18 @@ class MultiBranchReadTest {
     assertThat(reads.validateRead(createRowRead(1))).isEqualTo(READ_VALID);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readOfAnOlderClientIsValidAfterTheCommit(boolean waitsForWriter) {
+    runBranch(Vote.PREPARED, 1);
+    Read.Builder read = reads.createRead(TABLE_PATTERN).clearRejectsIntermediateState();
+    Call wait = waitsForWriter ? reads.checkRead(read, WAIT_MS) : null;
+    runBranch(Vote.PREPARED, 1);
+    cluster.commit(writerId);
+
+    assertThat(wait == null ? reads.validateRead(read) : getReadResult(wait)).isEqualTo(READ_VALID);
+  }
+
   @Test
   void rowsOfDifferentBranchesAreStaleOnlyTogether() {
     runBranch(Vote.PREPARED, 1);

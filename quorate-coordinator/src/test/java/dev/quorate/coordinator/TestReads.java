@@ -21,6 +21,7 @@ record TestReads(TestInstance instance) {
   Read.Builder createRead(long... patterns) {
     return Read.newBuilder()
         .setPosition(instance.group.getAppliedIndex())
+        .setRejectsIntermediateState(true)
         .addAllMarkPatterns(LongList.of(patterns));
   }
 

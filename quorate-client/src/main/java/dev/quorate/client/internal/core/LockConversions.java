@@ -38,6 +38,7 @@ final class LockConversions {
         Read.newBuilder()
             .setPosition(read.position())
             .setCheckpoint(read.replicaCheckpoint())
+            .setRejectsIntermediateState(true)
             .setIsContinuation(read.isContinuation());
     for (ReadKey key : read.keys()) {
       if (key instanceof ReadKey.WriteLock lock) {

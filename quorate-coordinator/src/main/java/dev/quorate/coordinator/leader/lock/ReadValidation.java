@@ -346,6 +346,9 @@ final class ReadValidation {
 
     /** A result of false is final only once the read has no dependency left (V11). */
     boolean mayBeIntermediate() {
+      if (!read.getRejectsIntermediateState()) {
+        return false;
+      }
       MultiBranchHistory history = resource.state.getMultiBranchHistory();
       long position = read.getPosition();
       int branchCount =
