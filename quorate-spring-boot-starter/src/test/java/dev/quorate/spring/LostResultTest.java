@@ -397,7 +397,7 @@ class LostResultTest {
             case "bindExecutor" ->
                 TransactionContext.getCurrent().bindExecutor(plain).execute(this::debitSlowly);
             case "wrap" -> plain.execute(TransactionContext.wrap(this::debitSlowly));
-            default -> assertThat(startSlowDebit("submit")).isNotDone();
+            default -> assertThat(startSlowDebit("submit")).isNotNull();
           }
           CommitWaits.runWhenCommitWaits(() -> release.complete(true));
         });

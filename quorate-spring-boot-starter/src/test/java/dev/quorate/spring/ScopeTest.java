@@ -164,6 +164,12 @@ class ScopeTest {
     }
 
     @GlobalTransactional
+    public void completeResultAsync(CompletableFuture<String> result, Runnable nextStep) {
+      result.completeAsync(() -> "placed", Runnable::run).join();
+      nextStep.run();
+    }
+
+    @GlobalTransactional
     public void completeResult(CompletableFuture<String> result, Runnable lastStep) {
       result.complete("placed");
       assertThat(result.join()).isEqualTo("placed");
@@ -475,6 +481,17 @@ class ScopeTest {
                     result, () -> TransactionContext.getCurrent().markRollbackOnly()))
         .isInstanceOf(TransactionRolledBackException.class);
     entries.completeResult(result, () -> assertThat(result).isNotDone());
+
+    assertThat(result).isCompletedWithValue("placed");
+  }
+
+  @Test
+  void futureArgumentGetsAnAsynchronousValueAtTheCommit() {
+    CompletableFuture<String> result = new CompletableFuture<>();
+
+    application
+        .getBean(Entries.class)
+        .completeResultAsync(result, () -> assertThat(result).isNotDone());
 
     assertThat(result).isCompletedWithValue("placed");
   }

@@ -6,6 +6,7 @@ import feign.Capability;
 import io.micrometer.observation.ObservationRegistry;
 import java.net.http.HttpClient;
 import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -76,6 +77,16 @@ public final class HttpClientAutoConfiguration {
         }
         return bean;
       };
+    }
+  }
+
+  /** A chain of tasks needs the hooks even if the application has no WebClient. */
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(name = "reactor.core.publisher.Hooks")
+  static class ReactorChains {
+    @Bean
+    static BeanFactoryPostProcessor quorateReactorHookInstaller() {
+      return beanFactory -> SubscriberBinding.installHooks();
     }
   }
 

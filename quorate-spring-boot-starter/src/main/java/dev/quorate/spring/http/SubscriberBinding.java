@@ -26,7 +26,8 @@ record SubscriberBinding(
     boolean hasTransaction,
     @Nullable Future<?> future) {
   private static final Function<? super Publisher<Object>, ? extends Publisher<Object>> LIFTER =
-      Operators.<Object, Object>liftPublisher((publisher, subscriber) -> addBinding(subscriber));
+      Operators.<Object, Object>liftPublisher(
+          (publisher, subscriber) -> ChainWork.observeOperator(publisher, addBinding(subscriber)));
 
   /**
    * Reactor skips the hook of the last operator for {@code toStream}, {@code toIterable} and any
@@ -65,7 +66,8 @@ record SubscriberBinding(
     }
     SubscriberBinding binding =
         captureBinding(subscriber instanceof Future<?> result ? result : null);
-    return new ContextSubscriber(subscriber, context.put(SubscriberBinding.class, binding));
+    return ChainWork.observeChain(
+        new ContextSubscriber(subscriber, context.put(SubscriberBinding.class, binding)));
   }
 
   /** Gives the operators above {@code delegate} another context. */

@@ -93,6 +93,7 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
           if (call == null) {
             return next.exchange(addHeaderPolicy(request));
           }
+          ChainWork.findChain(view).ifPresent(chain -> chain.addWork(call.getWork()));
           Future<?> future = subscriber.future();
           if (future != null) {
             call.setFuture(future);

@@ -42,7 +42,10 @@ public final class PendingWork {
   public interface ObservedResult {
     boolean isAbandoned();
 
-    /** Returns false if a consumer can wait without this object's knowledge, as through anyOf. */
+    /**
+     * Returns false if a consumer can wait without this object's knowledge, as through anyOf. If
+     * true, {@link #isAbandoned} also covers failure and cancellation.
+     */
     boolean observesAllWaits();
   }
 
@@ -133,6 +136,7 @@ public final class PendingWork {
       return;
     }
     for (PendingWork work : registry.queue()) {
+      work.checkSubstitution();
       // In this order, because a task ends after the futures that it waits for.
       if (work.hasUnobservedFuture() && !work.hasRunningAncestor() && !work.isFutureDone()) {
         work.recordAbandonment(UNAWAITED_REASON);
@@ -182,6 +186,7 @@ public final class PendingWork {
           stage.whenComplete(
               (value, failure) -> {
                 Thread completer = Thread.currentThread();
+                checkSubstitution();
                 if (!completer.equals(runningThread) && !completer.equals(caller) && !isEnded()) {
                   recordAbandonment(FAILURE_REASON);
                 }
@@ -235,11 +240,26 @@ public final class PendingWork {
     }
   }
 
+  /** A future that is complete while its function still runs has a value from another thread. */
+  private void checkSubstitution() {
+    Thread thread = runningThread;
+    if (thread != null
+        && !thread.equals(Thread.currentThread())
+        && !isEnded()
+        && future instanceof CompletableFuture<?> stage
+        && !(stage instanceof ObservedResult)
+        && stage.isDone()
+        && TaskFutures.isRunningFunction(thread)
+        && !isEnded()) { // Otherwise, the stack may be that of the thread's next task.
+      recordFailure();
+    }
+  }
+
   private void checkFuture() {
     Future<?> result = future;
     if (result != null
         && ((result instanceof ObservedResult observed && observed.isAbandoned())
-            || hasFailed(result))) {
+            || (hasUnobservedFuture() && hasFailed(result)))) {
       recordFailure();
     }
   }

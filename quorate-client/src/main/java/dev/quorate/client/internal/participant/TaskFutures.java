@@ -35,6 +35,34 @@ public final class TaskFutures {
 
   private TaskFutures() {}
 
+  /**
+   * Returns whether the innermost bound task of {@code thread} is a task of {@link
+   * CompletableFuture} that is inside its function, and so has not completed its future. It returns
+   * false if the thread is running dependent stages.
+   */
+  static boolean isRunningFunction(Thread thread) {
+    String futureClassName = CompletableFuture.class.getName();
+    StackTraceElement[] frames = thread.getStackTrace();
+    boolean isInInnermostTask = true;
+    boolean isInFunction = false;
+    for (int index = 0; index < frames.length; index++) {
+      String className = frames[index].getClassName();
+      String methodName = frames[index].getMethodName();
+      if (className.equals(futureClassName)
+          && (methodName.equals("postComplete") || methodName.equals("postFire"))) {
+        return false;
+      }
+      isInInnermostTask &= !className.equals(BoundTask.class.getName());
+      isInFunction |=
+          isInInnermostTask
+              && index > 0
+              && className.startsWith(futureClassName + "$")
+              && (methodName.equals("run") || methodName.equals("tryFire"))
+              && !frames[index - 1].getClassName().startsWith(futureClassName);
+    }
+    return isInFunction;
+  }
+
   /** Returns null if {@code task} has no future, as after {@code Executor.execute}. */
   public static @Nullable Future<?> findFuture(Runnable task) {
     if (!(task instanceof CompletableFuture.AsynchronousCompletionTask)) {

@@ -74,6 +74,11 @@ public final class DecisionListeners {
     return outputRestorers.stream().allMatch(BooleanSupplier::getAsBoolean);
   }
 
+  /** Returns whether the listeners have been notified. */
+  public boolean isDecided() {
+    return decision.isDone();
+  }
+
   /** Returns false after a commit and after an unknown outcome. */
   public boolean isRolledBack() {
     return isRolledBack;

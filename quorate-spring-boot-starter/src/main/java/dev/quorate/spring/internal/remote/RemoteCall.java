@@ -133,6 +133,10 @@ public final class RemoteCall implements AutoCloseable {
     }
   }
 
+  public PendingWork getWork() {
+    return work;
+  }
+
   /** Notes the {@code future} from which the caller gets the result. */
   public void setFuture(Future<?> future) {
     work.setFuture(future);

@@ -3,6 +3,7 @@ package dev.quorate.spring.internal.transaction;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Method;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.BeanUtils;
@@ -44,6 +45,21 @@ final class KeyExpression {
   private final @Nullable String @Nullable [] parameterNames;
   private final SpelNodeImpl root;
 
+  /**
+   * Whether the expression refers to parameters only once, so that nothing else identifies a call.
+   */
+  private final boolean hasSingleReference;
+
+  /** What the absence of an operand's value means. */
+  private enum AbsencePolicy {
+    /** Null removes the key, as in a concatenation. */
+    REMOVE_KEY,
+    /** A property has the text "null". A parameter may be an id or a detail, so it is refused. */
+    FORMAT_NULL,
+    /** The expression supplies a default. */
+    USE_DEFAULT
+  }
+
   /** Ends an evaluation, because the text "null" would be shared by all such calls. */
   private static final class AbsentOperandException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -59,8 +75,9 @@ final class KeyExpression {
     parameterNames = new DefaultParameterNameDiscoverer().getParameterNames(method);
     try {
       SpelNodeImpl parsed = (SpelNodeImpl) new SpelExpressionParser().parseRaw(source).getAST();
+      hasSingleReference = countReferences(parsed) == 1;
       insertChecks(parsed);
-      root = createOperand(parsed);
+      root = createOperand(parsed, AbsencePolicy.REMOVE_KEY);
     } catch (ParseException failure) {
       throw new IllegalArgumentException(failure.getSimpleMessage(), failure);
     }
@@ -87,11 +104,25 @@ final class KeyExpression {
     }
   }
 
+  private int countReferences(SpelNodeImpl node) {
+    int referenceCount = findParameterIndex(node) < 0 ? 0 : 1;
+    for (int index = 0; index < node.getChildCount(); index++) {
+      referenceCount += countReferences((SpelNodeImpl) node.getChild(index));
+    }
+    return referenceCount;
+  }
+
+  private static AbsencePolicy selectPolicy(SpelNodeImpl parent) {
+    if (!(parent instanceof MethodReference call)) {
+      return AbsencePolicy.REMOVE_KEY;
+    }
+    return call.getName().equals("toString") && call.getChildCount() == 2
+        ? AbsencePolicy.USE_DEFAULT
+        : AbsencePolicy.FORMAT_NULL;
+  }
+
   /** SpEL has no hook for a null operand, so the checks become nodes of the parsed tree. */
   private void insertChecks(SpelNodeImpl node) {
-    if (node instanceof VariableReference) {
-      var unused = findParameterIndex(node);
-    }
     if (node instanceof MethodReference call && HASH_METHOD_NAMES.contains(call.getName())) {
       throw new IllegalArgumentException(
           call.getName() + "() may be equal for different requests, and differ for equal ones");
@@ -106,7 +137,7 @@ final class KeyExpression {
       SpelNodeImpl child = children[index];
       insertChecks(child);
       if (formatsChildren && !isConstant(child)) {
-        children[index] = createOperand(child);
+        children[index] = createOperand(child, selectPolicy(node));
       } else if (child instanceof MethodReference call
           && call.getName().equals("toString")
           && call.getChildCount() == 0) {
@@ -124,11 +155,12 @@ final class KeyExpression {
         : node instanceof Literal literal && literal.getLiteralValue().getValue() != null;
   }
 
-  private SpelNodeImpl createOperand(SpelNodeImpl node) {
+  private SpelNodeImpl createOperand(SpelNodeImpl node, AbsencePolicy policy) {
     KeyOperands.checkDeclaredType(findDeclaredType(node));
     int index = findParameterIndex(node);
     return new Operand(
         node,
+        policy,
         index >= 0
             && MergedAnnotations.from(method.getParameterAnnotations()[index])
                 .isPresent(HEADER_ANNOTATION_NAME));
@@ -173,15 +205,17 @@ final class KeyExpression {
   }
 
   /** A value that becomes text. */
-  private static final class Operand extends SpelNodeImpl {
+  private final class Operand extends SpelNodeImpl {
     private final SpelNodeImpl node;
+    private final AbsencePolicy policy;
 
     /** A header without a value is absent too, as with an empty {@code defaultValue}. */
     private final boolean isHeader;
 
-    Operand(SpelNodeImpl node, boolean isHeader) {
+    Operand(SpelNodeImpl node, AbsencePolicy policy, boolean isHeader) {
       super(node.getStartPosition(), node.getEndPosition());
       this.node = node;
+      this.policy = policy;
       this.isHeader = isHeader;
     }
 
@@ -189,12 +223,19 @@ final class KeyExpression {
     public TypedValue getValueInternal(ExpressionState state) {
       TypedValue result = node.getValueInternal(state);
       Object value = KeyOperands.unwrapOptional(result.getValue());
-      if (KeyOperands.isAbsent(value, /* trustsToString= */ false)
-          || (isHeader && "".equals(value))) {
-        throw new AbsentOperandException();
+      boolean isNull = value == null || (isHeader && "".equals(value));
+      boolean isAbsent = isNull || KeyOperands.isAbsent(value, /* trustsToString= */ false);
+      if (isAbsent && policy != AbsencePolicy.USE_DEFAULT) {
+        if (hasSingleReference || (isNull && policy == AbsencePolicy.REMOVE_KEY)) {
+          throw new AbsentOperandException();
+        } else if (findParameterIndex(node) >= 0) {
+          throw new IllegalArgumentException(
+              "%s has no value. Give it a default with ?: to keep the key, or make the expression null for a call without a key"
+                  .formatted(node.toStringAST()));
+        }
       }
       // The declared type can have a format, which the conversion to text applies.
-      return requireNonNull(value).equals(result.getValue()) ? result : new TypedValue(value);
+      return Objects.equals(value, result.getValue()) ? result : new TypedValue(value);
     }
 
     @Override
@@ -204,7 +245,7 @@ final class KeyExpression {
   }
 
   /** A call of {@code toString()}, which checks its receiver. */
-  private static final class ToStringCall extends SpelNodeImpl {
+  private final class ToStringCall extends SpelNodeImpl {
     private final boolean isNullSafe;
 
     ToStringCall(MethodReference call) {
@@ -217,7 +258,8 @@ final class KeyExpression {
       Object receiver = KeyOperands.unwrapOptional(state.getActiveContextObject().getValue());
       if (receiver == null && isNullSafe) {
         return TypedValue.NULL;
-      } else if (KeyOperands.isAbsent(receiver, /* trustsToString= */ true)) {
+      } else if (KeyOperands.isAbsent(receiver, /* trustsToString= */ true)
+          && (receiver == null || hasSingleReference)) {
         throw new AbsentOperandException();
       }
       return new TypedValue(requireNonNull(receiver).toString());

@@ -60,7 +60,7 @@ final class KeyOperands {
   }
 
   /**
-   * Returns whether {@code operand}, or one of its components, is null or an empty optional.
+   * Returns whether {@code operand} is null or an empty optional, or has only such components.
    *
    * @param trustsToString whether the expression calls {@code toString}, and so declares that the
    *     class's own implementation is stable
@@ -75,23 +75,26 @@ final class KeyOperands {
     if (ClassUtils.getMethod(type, "toString").getDeclaringClass() == Object.class) {
       throw createRefusal(type);
     }
-    boolean hasAbsentComponent = false;
+    int componentCount = 0;
+    boolean areComponentsAbsent = true;
     if (value instanceof List<?> elements) {
       for (Object element : elements) {
-        hasAbsentComponent |= isAbsent(element, trustsToString);
+        componentCount++;
+        areComponentsAbsent &= isAbsent(element, trustsToString);
       }
     } else if (type.isRecord() && !(trustsToString && hasExplicitToString(type))) {
       for (RecordComponent component : type.getRecordComponents()) {
         Method accessor = component.getAccessor();
         ReflectionUtils.makeAccessible(accessor);
-        hasAbsentComponent |=
+        componentCount++;
+        areComponentsAbsent &=
             isAbsent(ReflectionUtils.invokeMethod(accessor, value), trustsToString);
       }
     } else if (!isScalar(type)
         && (!trustsToString || value instanceof Collection || value instanceof Map)) {
       throw createRefusal(type);
     }
-    return hasAbsentComponent;
+    return componentCount > 0 && areComponentsAbsent;
   }
 
   private static boolean isScalar(Class<?> type) {

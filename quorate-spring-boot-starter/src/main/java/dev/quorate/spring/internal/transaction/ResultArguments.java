@@ -2,6 +2,8 @@ package dev.quorate.spring.internal.transaction;
 
 import dev.quorate.spring.internal.context.DecisionListeners;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.ProxyMethodInvocation;
 
@@ -23,6 +25,29 @@ final class ResultArguments {
       var unused = failure == null ? super.complete(value) : super.completeExceptionally(failure);
     }
 
+    /** Covers the completions that bypass {@link #complete}, such as {@link #obtrudeValue}. */
+    void forwardResult(@Nullable Object value, @Nullable Throwable failure) {
+      if (failure != null) {
+        original.completeExceptionally(failure);
+      } else {
+        forwardAtCommit(value);
+      }
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Object> completeAsync(
+        Supplier<? extends @Nullable Object> supplier, Executor executor) {
+      return super.completeAsync(
+          () -> {
+            Object value = supplier.get();
+            if (transaction.isDecided()) {
+              original.complete(value); // As with complete, which a rollback no longer affects.
+            }
+            return value;
+          },
+          executor);
+    }
+
     /** A rollback discards the value, and leaves the original to a retry or to a failure. */
     @Override
     public boolean complete(@Nullable Object value) {
@@ -31,13 +56,17 @@ final class ResultArguments {
       } else if (!super.complete(value)) {
         return false;
       }
+      forwardAtCommit(value);
+      return true;
+    }
+
+    private void forwardAtCommit(@Nullable Object value) {
       transaction.addListener(
           isCommitted -> {
             if (isCommitted) {
               original.complete(value);
             }
           });
-      return true;
     }
 
     @Override
@@ -67,6 +96,7 @@ final class ResultArguments {
         Substitute substitute =
             new Substitute((CompletableFuture<@Nullable Object>) future, transaction);
         var unused = future.whenComplete(substitute::relayResult);
+        var unusedForwarding = substitute.whenComplete(substitute::forwardResult);
         arguments[index] = substitute;
       }
     }

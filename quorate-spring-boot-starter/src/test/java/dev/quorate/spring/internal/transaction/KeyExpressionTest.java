@@ -29,6 +29,8 @@ class KeyExpressionTest {
 
   public record Order(OpaqueId id) {}
 
+  public record Purchase(String id, String coupon) {}
+
   public interface Handler {
     void placeOrder(Object value, @RequestHeader String header, Order order);
   }
@@ -67,6 +69,26 @@ class KeyExpressionTest {
     assertThat(evaluateKey("'a/' + #p0.toString()", new PrintableId())).isEqualTo("a/7");
     assertThatThrownBy(() -> evaluateKey("'a/' + #p0", new PrintableId()))
         .hasMessageContaining("call toString()");
+  }
+
+  @Test
+  void nullComponentKeepsTheKey() {
+    Purchase purchase = new Purchase("7", null);
+
+    assertThat(evaluateKey("'a/' + #p0", purchase)).isEqualTo("a/Purchase[id=7, coupon=null]");
+    assertThat(evaluateKey("#p0.toString()", purchase)).isEqualTo("Purchase[id=7, coupon=null]");
+    assertThat(evaluateKey("'a/' + {#p0.id, #p0.coupon}", purchase)).startsWith("a/");
+    assertThat(evaluateKey("'a/%s/%s'.formatted(#p0.id, #p0.coupon)", purchase))
+        .isEqualTo("a/7/null");
+    assertThat(evaluateKey("#p0.id + T(java.util.Objects).toString(#p0.coupon, '/none')", purchase))
+        .isEqualTo("7/none");
+    assertThat(evaluateKey("T(java.util.Objects).toString(#p0, 'none')", null)).isEqualTo("none");
+  }
+
+  @Test
+  void absentParameterBesideAnotherValueIsRefusedInFormat() {
+    assertThatThrownBy(() -> evaluateKey("'a/%s/%s'.formatted(#p0, #p1)", 7))
+        .hasMessageContaining("#p1 has no value");
   }
 
   @Test
