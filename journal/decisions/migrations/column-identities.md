@@ -12,7 +12,11 @@ Status: current.
 | The age of the enum's catalog rows, compared at the undo | Rejected: a conflict report rewrites the record, and with it the age to compare with |
 
 MariaDB, MySQL and SQLite have only the position. There, adding `legacy_price` before `price` gives the same catalog as renaming `price` and adding it again. So both are conflicts, and a column with `AFTER` or `FIRST`
-now waits in the wrapper. A replacement at the same position cannot be noticed without a record of the DDL.
+waits in the wrapper. A replacement at the same position cannot be noticed without a record of the DDL.
+
+The position alone made a conflict of every column that an unguarded `AFTER` had shifted ([upgrade-02](../../bugs/migrations/upgrade-02-added-column-parks-undo.md)). So these products also record hashes of the names of both neighbors.
+A shifted column is accepted if it still lies between them, and no column between the predecessor and it has the recorded type. Comparing only the type at the former position was rejected on paper: an old column of that type
+often moves there, and a column that is dropped and added again leaves none.
 
 A writer must have the current labels, or its record would be a false conflict. So the check of a table with an enum column also reads `pg_enum`, inside the existing statement.
 

@@ -3,16 +3,27 @@ package dev.quorate.jdbc.internal.dialect;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * What distinguishes a column from a later one of the same name, and its enum values from later
  * ones with the same labels. An undo record stores its text, {@code
- * number[/position][:labelCount:labelHash]}.
+ * number[/position][:labelCount:labelHash]} on PostgreSQL. The other products have no stable
+ * number, and store the hashes of the adjacent columns' names: {@code
+ * position/predecessor/successor}.
  */
 public final class ColumnIdentity {
+  private static final int NAME_HASH_RADIX = 36;
+  private static final int NAME_HASH_COUNT = NAME_HASH_RADIX * NAME_HASH_RADIX * NAME_HASH_RADIX;
+
   private final int number;
   private final int position;
   private final List<String> enumLabels;
+
+  /** The names of all columns of the table, in their order. It is empty on PostgreSQL. */
+  private final List<String> columnNames;
+
   private final String text;
 
   /**
@@ -26,17 +37,28 @@ public final class ColumnIdentity {
     this.number = number;
     this.position = position;
     this.enumLabels = List.copyOf(enumLabels);
+    columnNames = List.of();
     text =
         number
             + (number == position ? "" : "/" + position)
             + (enumLabels.isEmpty() ? "" : ":" + formatLabels(enumLabels));
   }
 
+  private ColumnIdentity(List<String> columnNames, int index) {
+    number = index + 1;
+    position = number;
+    enumLabels = List.of();
+    this.columnNames = columnNames;
+    text =
+        position + "/" + hashName(columnNames, index - 1) + "/" + hashName(columnNames, index + 1);
+  }
+
   /** Returns the identities of a table's columns, which {@code names} lists in their order. */
   public static Map<String, ColumnIdentity> numberColumns(List<String> names) {
     Map<String, ColumnIdentity> identities = new HashMap<>();
+    List<String> columnNames = List.copyOf(names);
     for (int index = 0; index < names.size(); index++) {
-      identities.put(names.get(index), new ColumnIdentity(index + 1, index + 1, List.of()));
+      identities.put(names.get(index), new ColumnIdentity(columnNames, index));
     }
     return identities;
   }
@@ -56,7 +78,36 @@ public final class ColumnIdentity {
   public boolean hasPositionOf(String recordedText, boolean tableHasDroppedColumns) {
     String[] numbers = recordedText.split(":", -1)[0].split("/", -1);
     return Integer.parseInt(numbers[0]) == number
-        || (!tableHasDroppedColumns && Integer.parseInt(numbers[numbers.length - 1]) == position);
+        || (columnNames.isEmpty()
+            && !tableHasDroppedColumns
+            && Integer.parseInt(numbers[numbers.length - 1]) == position);
+  }
+
+  /**
+   * Returns whether this is the column of {@code recordedText}, which other columns have shifted.
+   * It must still lie between its recorded neighbors. A renamed column would follow the
+   * predecessor, so no name between that and this column may satisfy {@code hasRecordedType}.
+   */
+  public boolean isShiftedFrom(String recordedText, Predicate<String> hasRecordedType) {
+    String[] parts = recordedText.split("/", -1);
+    if (columnNames.isEmpty() || parts.length != 3) {
+      return false;
+    }
+    for (int index = position - 2; !hashName(columnNames, index).equals(parts[1]); index--) {
+      if (index < 0 || hasRecordedType.test(columnNames.get(index))) {
+        return false;
+      }
+    }
+    return IntStream.rangeClosed(position, columnNames.size())
+        .anyMatch(index -> hashName(columnNames, index).equals(parts[2]));
+  }
+
+  /** Returns an empty text for an {@code index} outside {@code names}. */
+  private static String hashName(List<String> names, int index) {
+    return index < 0 || index >= names.size()
+        ? ""
+        : Integer.toString(
+            Math.floorMod(names.get(index).hashCode(), NAME_HASH_COUNT), NAME_HASH_RADIX);
   }
 
   /** Returns whether the enum values of {@code recordedText} still have their labels. */

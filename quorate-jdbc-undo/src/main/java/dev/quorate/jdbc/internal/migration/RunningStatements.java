@@ -1,14 +1,18 @@
 package dev.quorate.jdbc.internal.migration;
 
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.product.Queries;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.regex.Pattern;
 import javax.sql.DataSource;
 
 /**
@@ -34,10 +38,20 @@ record RunningStatements(DataSource database, Dialect dialect) {
   /** Without the PROCESS privilege, an account sees only its own sessions. */
   private static final String MYSQL_SQL =
       """
-      SELECT id, id, info NOT LIKE 'SELECT%' FROM information_schema.processlist
+      SELECT id, id, info FROM information_schema.processlist
       WHERE info IS NOT NULL AND command IN ('Query', 'Execute', 'Killed') AND id <> CONNECTION_ID()
         AND (db = DATABASE() OR INSTR(info, DATABASE()) > 0)
       """;
+
+  /** The comments and parentheses before a statement's first word, except executable comments. */
+  private static final Pattern MYSQL_PREFIX =
+      Pattern.compile("(?s)(?:[\\s(]++|/\\*(?!M?!).*?\\*/|(?:--\\s|#)[^\\n]*+)*+");
+
+  private static final Pattern MYSQL_QUERY = Pattern.compile("(?i)(SELECT|SHOW|TABLE|VALUES)\\b");
+
+  /** The clauses that can precede a query or a write. */
+  private static final Pattern MYSQL_LEADING_CLAUSE =
+      Pattern.compile("(?i)(WITH|SET\\s+STATEMENT)\\b");
 
   private static final long POLL_INTERVAL_MS = 20;
 
@@ -89,10 +103,21 @@ record RunningStatements(DataSource database, Dialect dialect) {
       Queries.queryRows(
               connection,
               sql,
-              row ->
-                  Map.entry(row.getString(1), new Statement(row.getString(2), row.getBoolean(3))))
+              row -> Map.entry(row.getString(1), new Statement(row.getString(2), mayWrite(row))))
           .forEach(entry -> statements.put(entry.getKey(), entry.getValue()));
     }
     return statements;
+  }
+
+  private boolean mayWrite(ResultSet row) throws SQLException {
+    if (dialect.getConstraintControl() == ConstraintControl.POSTGRESQL) {
+      return row.getBoolean(3);
+    }
+    // The lexer refuses a truncated text, and the executable comment in a query of mysqldump.
+    String sql = MYSQL_PREFIX.matcher(row.getString(3)).replaceFirst("");
+    return MYSQL_LEADING_CLAUSE.matcher(sql).lookingAt()
+        ? MigrationEffects.findEffects(row.getString(3), dialect.getSyntax()).kind()
+            != MigrationEffects.Kind.QUERY
+        : !MYSQL_QUERY.matcher(sql).lookingAt();
   }
 }

@@ -64,7 +64,12 @@ final class AdditiveActions {
   }
 
   private Addition createAddition(RelationName table) {
-    return new Addition(table, addsColumn, List.copyOf(columnTypes), List.copyOf(indexedColumns));
+    return new Addition(
+        table,
+        addsColumn,
+        List.copyOf(columnTypes),
+        List.copyOf(indexedColumns),
+        /* isConcurrent= */ false);
   }
 
   private boolean tryAddAction(Tokens action) throws SQLException {

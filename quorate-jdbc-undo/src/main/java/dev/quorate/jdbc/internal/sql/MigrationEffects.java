@@ -77,12 +77,18 @@ public record MigrationEffects(
    * New columns or plain indexes of {@code table}.
    *
    * @param columnTypes the unqualified names of the new columns' types
+   * @param isConcurrent whether it is an index build that cannot run in a transaction
    */
   public record Addition(
       RelationName table,
       boolean addsColumn,
       List<Identifier> columnTypes,
-      List<Identifier> indexedColumns) {}
+      List<Identifier> indexedColumns,
+      boolean isConcurrent) {
+    private Addition markConcurrent() {
+      return new Addition(table, addsColumn, columnTypes, indexedColumns, /* isConcurrent= */ true);
+    }
+  }
 
   private MigrationEffects(Kind kind, List<RelationName> relations) {
     this(kind, relations, List.of());
@@ -104,6 +110,20 @@ public record MigrationEffects(
         additions,
         routines,
         UndoHazard.ANY_CHANGE);
+  }
+
+  /** Returns these effects together with those of {@code addition}, which is not harmless. */
+  public MigrationEffects addHazardousAddition(Addition addition) {
+    MigrationEffects changed = addDefinitionChange(addition.table());
+    return addition.isConcurrent()
+        ? new MigrationEffects(
+            Collections.max(List.of(kind, Kind.CONCURRENT)),
+            changed.relations,
+            calls,
+            additions,
+            routines,
+            kind == Kind.NONE ? UndoHazard.REMOVED_LARGE_VALUE : UndoHazard.ANY_CHANGE)
+        : changed;
   }
 
   /** Returns these effects together with a change that may concern any table. */
@@ -221,7 +241,8 @@ public record MigrationEffects(
             AdditiveActions.parseIndex(
                 names.get(0), tokens.sliceFrom(TableParser.skipName(tokens, tableIndex)), syntax);
         if (index != null) {
-          return createAddition(index);
+          return createAddition(
+              tokens.isKeyword(typeIndex + 1, "CONCURRENTLY") ? index.markConcurrent() : index);
         }
       }
       // On PostgreSQL an index is a relation.

@@ -13,6 +13,11 @@ public enum UndoHazard {
   /** For {@code CREATE UNIQUE INDEX CONCURRENTLY}: a change that removes a value of the index. */
   REMOVED_UNIQUE_VALUE,
   /**
+   * For a plain {@code CREATE INDEX CONCURRENTLY} while a record has a value that may exceed an
+   * index entry: an earlier update or delete. The build delays no branch.
+   */
+  REMOVED_LARGE_VALUE,
+  /**
    * For {@code VALIDATE CONSTRAINT}: a change that removes an orphan. No branch may change a row
    * that violates any other constraint that is not validated.
    */

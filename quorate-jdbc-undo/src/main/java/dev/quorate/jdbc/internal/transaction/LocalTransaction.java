@@ -17,7 +17,9 @@ import dev.quorate.jdbc.internal.undo.UndoRecord;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransactionRollbackException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * One local transaction of a logical connection. It becomes a branch when it first locks or writes
@@ -432,7 +434,9 @@ public final class LocalTransaction {
 
   /** Rolls back. If the transaction is a branch that tried to write, the global one rolls back. */
   public void rollback() throws SQLException {
-    if (state != State.ENDED) {
+    if (state != State.ENDED && needsLockRecord()) {
+      commitLockRecord();
+    } else if (state != State.ENDED) {
       try {
         try {
           if (!hasAttemptedWrite) {
@@ -446,6 +450,46 @@ public final class LocalTransaction {
       }
       holder.recordTransactionEnd();
       reads.validateLateReads();
+    }
+  }
+
+  /** The global locks outlast a local rollback, and a migration sees only undo records. */
+  private boolean needsLockRecord() {
+    if (branch == null || hasAttemptedWrite || branch.listUnrecordedTables().isEmpty()) {
+      return false;
+    }
+    TransactionContext context = TransactionContext.getCurrent();
+    return context != null
+        && context.hasSameTransaction(branch.getContext())
+        && !context.isRollbackOnly();
+  }
+
+  /**
+   * Ends a transaction that rolls back by committing only its lock marks. If that fails, the global
+   * transaction rolls back. See journal/decisions/migrations/lock-records.md.
+   */
+  private void commitLockRecord() {
+    // A query may have changed the state of a modified session.
+    boolean retainsQueries = !holder.isSessionModified();
+    Predicate<Step> isRetained =
+        step ->
+            !(step instanceof FailedStep)
+                && (step.getAccess() != Access.READ || (retainsQueries && step.getRead() != null));
+    try {
+      if (!retainsQueries || !log.hasOnlySteps(isRetained)) {
+        // The replay fails if a migration changes a locked row after this rollback.
+        holder.prepareReplay();
+        holder.rollBackSession();
+        log.retainSteps(isRetained);
+        setSuspended(log.isRecording());
+      }
+      commit();
+    } catch (SQLException failure) {
+      abort(failure);
+      LoggerFactory.getLogger(LocalTransaction.class)
+          .warn(
+              "The global transaction rolls back, because the record of its row locks was not committed after a local rollback",
+              failure);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a local transaction, kept so that it can release its database locks and resume. */
@@ -119,6 +120,17 @@ public final class ReplayLog {
   /** Returns whether a rollback certainly has the same effect as a commit. */
   public boolean hasOnlyPureQueries() {
     return isRecording() && steps.size() == pureQueryCount;
+  }
+
+  /** Returns whether every step is known, and satisfies {@code predicate}. */
+  boolean hasOnlySteps(Predicate<Step> predicate) {
+    return isRecording() && steps.stream().allMatch(predicate);
+  }
+
+  /** Follows a rollback for good, and leaves only the steps of {@code predicate} to a replay. */
+  void retainSteps(Predicate<Step> predicate) {
+    steps.removeIf(predicate.negate());
+    savedVariables.clear();
   }
 
   /** Forgets {@code step}, if it is the last one. The application has not received its result. */

@@ -99,7 +99,7 @@ public final class CatalogEffects {
     MigrationEffects resolved = effects;
     for (Addition addition : effects.additions()) {
       if (!catalog.isHarmless(addition)) {
-        resolved = resolved.addDefinitionChange(addition.table());
+        resolved = resolved.addHazardousAddition(addition);
       }
     }
     for (Identifier routine : effects.routines()) {

@@ -45,6 +45,7 @@ public final class HazardousChanges {
   static boolean isHazard(UndoHazard hazard, Change change, TableMetadata table) {
     return switch (hazard) {
       case ANY_CHANGE -> true;
+      case REMOVED_LARGE_VALUE -> change instanceof Change.RowChange row && row.before() != null;
       case REMOVED_ORPHAN -> change instanceof Change.OrphanedValue;
       case REMOVED_UNIQUE_VALUE -> {
         for (List<String> key : table.uniqueKeys()) {

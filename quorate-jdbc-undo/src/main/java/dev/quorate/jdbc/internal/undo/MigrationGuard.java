@@ -202,6 +202,7 @@ public final class MigrationGuard {
       case KEY_CHANGE -> "every global write to " + names + ", briefly";
       case REMOVED_UNIQUE_VALUE ->
           "global writes to " + names + " that delete a row or change an indexed column";
+      case REMOVED_LARGE_VALUE -> null;
       case REMOVED_ORPHAN -> "global writes that repair an orphan in " + names;
     };
   }
@@ -260,6 +261,8 @@ public final class MigrationGuard {
       case POSTGRESQL -> {
         if (hazard == UndoHazard.REMOVED_UNIQUE_VALUE && tryBuildIndexOnline(statement)) {
           return;
+        } else if (hazard == UndoHazard.REMOVED_LARGE_VALUE) {
+          statement.runStatement(); // A lock would delay all writers for the whole build.
         } else if (isEmpty()
             || Dialects.findProvider(lockConnection.getMetaData())
                 .getServerInspector()

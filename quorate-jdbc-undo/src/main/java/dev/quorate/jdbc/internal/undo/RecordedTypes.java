@@ -213,18 +213,23 @@ public final class RecordedTypes {
     for (int position = 0; position < recorded.key().size(); position++) {
       String column = recorded.layout().columns().get(position);
       String oldType = String.valueOf(recorded.key().getValue(position));
-      String newType = table.getMetadata().typeNames().getOrDefault(column, oldType);
-      if (!oldType.equals(newType)
-          && COMPATIBLE_TYPES.stream()
-              .noneMatch(
-                  types -> types.matcher(oldType).matches() && types.matcher(newType).matches())) {
+      if (!hasCompatibleType(table, column, oldType)) {
         descriptions.add(
             "The type of %s in %s changed from %s to %s"
-                .formatted(column, table, oldType, newType));
+                .formatted(column, table, oldType, table.getMetadata().typeNames().get(column)));
       }
     }
     addChangedIdentities(descriptions, recorded, table);
     return descriptions;
+  }
+
+  /** Returns true also if the type of {@code column} is unknown. */
+  private static boolean hasCompatibleType(Table table, String column, String oldType) {
+    String newType = table.getMetadata().typeNames().getOrDefault(column, oldType);
+    return oldType.equals(newType)
+        || COMPATIBLE_TYPES.stream()
+            .anyMatch(
+                types -> types.matcher(oldType).matches() && types.matcher(newType).matches());
   }
 
   private static void addChangedIdentities(
@@ -243,7 +248,10 @@ public final class RecordedTypes {
       if (identity == null || texts[index].isEmpty()) {
         continue; // The binding of the layout reports a dropped column.
       }
-      if (!identity.hasPositionOf(texts[index], hasDroppedColumns)) {
+      String recordedType = String.valueOf(recorded.key().getValue(index));
+      if (!identity.hasPositionOf(texts[index], hasDroppedColumns)
+          && !identity.isShiftedFrom(
+              texts[index], name -> hasCompatibleType(table, name, recordedType))) {
         descriptions.add(
             "Column %s of %s has another position, so it may have replaced the recorded column"
                 .formatted(names.get(index), table));

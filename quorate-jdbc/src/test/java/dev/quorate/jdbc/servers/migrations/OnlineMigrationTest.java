@@ -87,6 +87,46 @@ final class OnlineMigrationTest {
   }
 
   @Test
+  void plainIndexWaitsForALargeValueAndDelaysNoBranch() throws Exception {
+    String indexSql = "CREATE INDEX CONCURRENTLY by_code ON purchase (code)";
+    try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, SHORT_TIMEOUT);
+        Connection reader = DriverManager.getConnection(wrapped.getDatabase().getUrl())) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute(
+          "ALTER TABLE purchase ALTER code TYPE TEXT",
+          "UPDATE purchase SET code = repeat('a', 3000) WHERE id = 1");
+      GlobalTransaction removal = wrapped.beginTransaction();
+      wrapped.execute(removal, "UPDATE purchase SET code = 'x' WHERE id = 1");
+      assertThatThrownBy(() -> runMigration(wrapped, indexSql, SHORT_TIMEOUT))
+          .hasMessageContaining("could invalidate the undo");
+
+      reader.setAutoCommit(false);
+      reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      Queries.executeSql(reader, "SELECT 1"); // The build waits for this snapshot.
+      FutureTask<Boolean> build =
+          new FutureTask<>(
+              () -> {
+                runMigration(wrapped, indexSql, TestCluster.TIMEOUT);
+                return true;
+              });
+      Thread thread = new Thread(build);
+      thread.start();
+      createWait()
+          .until(
+              () ->
+                  List.of(thread.getStackTrace()).stream()
+                      .anyMatch(frame -> frame.getMethodName().equals("awaitCurrentWriters")));
+      wrapped.rollBack(removal);
+      createWait().until(() -> build.isDone() || !database.queryRows(INDEX_STATE_SQL).isEmpty());
+      wrapped.assertUndone("purchase", "UPDATE purchase SET code = 'y' WHERE id = 2");
+      reader.rollback();
+      build.get();
+
+      assertThat(database.queryRows(INDEX_STATE_SQL)).containsExactly("true");
+    }
+  }
+
+  @Test
   void uniqueIndexIsNotBuiltOverAHiddenDuplicate() throws Exception {
     try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, SHORT_TIMEOUT)) {
       wrapped.getDatabase().execute("INSERT INTO purchase VALUES (3, 'a', 0)");

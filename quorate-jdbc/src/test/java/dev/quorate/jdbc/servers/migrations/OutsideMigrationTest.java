@@ -185,6 +185,62 @@ final class OutsideMigrationTest extends EngineTest {
   }
 
   @Test
+  void migrationWaitsForALockHolderAfterALocalRollback() throws Exception {
+    String lockSql = "SELECT quantity FROM stock WHERE id = 1 FOR UPDATE";
+    List<ConnectionAction> lockActions =
+        List.of(
+            connection -> Queries.queryString(connection, lockSql), // The close rolls back.
+            connection -> {
+              Queries.queryString(connection, "SELECT quantity FROM stock WHERE id = 2");
+              connection.unwrap(QuorateConnection.class).lockRows(List.of(RowKey.of("stock", 1)));
+              connection.rollback();
+            },
+            connection -> {
+              Queries.queryString(connection, lockSql);
+              assertThatThrownBy(() -> Queries.queryString(connection, "SELECT missing FROM stock"))
+                  .isInstanceOf(SQLException.class);
+              connection.rollback();
+            });
+    for (ConnectionAction lockAction : lockActions) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.runInTransaction(
+          transaction,
+          connection -> {
+            connection.setAutoCommit(false);
+            lockAction.runAction(connection);
+          });
+
+      assertThatThrownBy(
+              () -> runMigration(Duration.ofMillis(100), () -> fail("The migration ran")))
+          .hasMessageContaining("could invalidate the undo");
+
+      wrapped.execute(transaction, UPDATE_SQL);
+      transaction.commit();
+      wrapped.waitUntilSettled();
+    }
+  }
+
+  @Test
+  void localRollbackOfALockHolderRevertsItsSettings() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has transactional settings");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, "SET application_name = 'reverted'");
+          Queries.queryString(connection, "SELECT id FROM stock WHERE id = 1 FOR UPDATE");
+          connection.rollback();
+          assertThat(Queries.queryString(connection, "SHOW application_name"))
+              .isNotEqualTo("reverted");
+        });
+
+    assertThatThrownBy(() -> runMigration(Duration.ofMillis(100), () -> fail("The migration ran")))
+        .hasMessageContaining("could invalidate the undo");
+    transaction.commit();
+  }
+
+  @Test
   void laterCallOfATransactionWithARecordPassesTheWaitingMigration() throws Exception {
     assumeTrue(engine != Engine.SQLITE, "SQLite has no advisory locks");
     GlobalTransaction transaction = wrapped.beginTransaction();
@@ -257,6 +313,56 @@ final class OutsideMigrationTest extends EngineTest {
     backfill.get();
     runMigration(TestCluster.TIMEOUT, () -> {});
     wrapped.assertUndone("stock", UPDATE_SQL);
+  }
+
+  @Test
+  void runningQueryDoesNotKeepTheFence() throws Exception {
+    assumeTrue(engine.isMysqlFamily(), "Only there the text of a statement decides");
+    String querySql = "SELECT SLEEP(60) FROM stock";
+    for (String sql :
+        List.of(
+            "/* quorate:provisional */ " + querySql,
+            "-- report\n(" + querySql + ")",
+            "WITH unused AS (SELECT 1) " + querySql,
+            "SELECT /*!40001 SQL_NO_CACHE */ SLEEP(60) FROM stock")) {
+      runMigrationWithRunningStatement(sql);
+    }
+    wrapped.assertUndone("stock", UPDATE_SQL);
+  }
+
+  @Test
+  void runningWriteWithAPrefixKeepsTheFence() throws Exception {
+    assumeTrue(engine.isMysqlFamily(), "Only there the text of a statement decides");
+    String writeSql = "UPDATE stock SET depot = SLEEP(60)";
+    String prefix = engine == Engine.MYSQL ? "WITH unused AS (SELECT 1) " : "/* SELECT */ ";
+
+    assertThatThrownBy(() -> runMigrationWithRunningStatement(prefix + writeSql))
+        .isInstanceOf(CancellationException.class);
+
+    runMigration(TestCluster.TIMEOUT, () -> {});
+  }
+
+  /** Runs a migration whose program returns while the server executes {@code sql}. */
+  private void runMigrationWithRunningStatement(String sql) throws Exception {
+    try (Connection connection = DriverManager.getConnection(database.getUrl())) {
+      String sessionId = Queries.queryString(connection, "SELECT CONNECTION_ID()");
+      String runningSql =
+          "SELECT 1 FROM information_schema.processlist WHERE state = 'User sleep' AND id = "
+              + sessionId;
+      FutureTask<Boolean> statement =
+          new FutureTask<>(() -> connection.createStatement().execute(sql));
+      try {
+        runMigration(
+            Duration.ofMillis(200),
+            () -> {
+              new Thread(statement).start();
+              createWait().until(() -> !database.queryRows(runningSql).isEmpty());
+            });
+      } finally {
+        database.execute("KILL QUERY " + sessionId);
+        createWait().until(statement::isDone);
+      }
+    }
   }
 
   private int countActiveConnections() {

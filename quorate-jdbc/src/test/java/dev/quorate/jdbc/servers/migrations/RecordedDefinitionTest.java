@@ -1,14 +1,17 @@
 package dev.quorate.jdbc.servers.migrations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.EngineTest;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * After unguarded DDL, an undo restores no value into another column and is not retried forever.
@@ -26,6 +29,62 @@ final class RecordedDefinitionTest extends EngineTest {
 
     assertThat(wrapped.waitForConflict()).contains("may have replaced the recorded column");
     assertThat(database.queryRows("SELECT id FROM stock WHERE id = 1")).isEmpty();
+  }
+
+  @Test
+  void columnInsertedBeforeARecordedOneIsCompatible() throws SQLException {
+    assumeTrue(engine.isMysqlFamily(), "Only MariaDB and MySQL have AFTER and FIRST");
+    createStock();
+    String rowsSql = "SELECT id, quantity, depot FROM stock ORDER BY id";
+    List<String> expectedRows = database.queryRows(rowsSql);
+
+    rollBackAfterDdl(
+        "UPDATE stock SET depot = 77 WHERE id = 1", "ALTER TABLE stock ADD note TEXT AFTER id");
+    wrapped.waitUntilSettled();
+    rollBackAfterDdl(
+        "DELETE FROM stock WHERE id = 2",
+        "ALTER TABLE stock ADD weight INT AFTER id, ADD sold_on DATE FIRST");
+    wrapped.waitUntilSettled();
+
+    assertThat(database.queryRows(rowsSql)).isEqualTo(expectedRows);
+  }
+
+  /** The catalog equals that after a rename of {@code quantity} and a new column of that name. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void columnOfTheSameTypeDirectlyBeforeARecordedOneIsCompatible() throws SQLException {
+    assumeTrue(engine == Engine.MARIADB, "One server with AFTER suffices");
+    createStock();
+
+    rollBackAfterDdl("DELETE FROM stock WHERE id = 1", "ALTER TABLE stock ADD weight INT AFTER id");
+
+    assertThatCode(wrapped::waitUntilSettled).doesNotThrowAnyException();
+  }
+
+  @Test
+  void droppedAndAddedColumnIsAConflict() throws SQLException {
+    database.execute(
+        "CREATE TABLE product (id INT PRIMARY KEY, price INT, name TEXT)",
+        "INSERT INTO product VALUES (1, 5, 'lamp')");
+
+    rollBackAfterDdl(
+        "DELETE FROM product WHERE id = 1",
+        "ALTER TABLE product DROP COLUMN price",
+        "ALTER TABLE product ADD COLUMN price INT");
+
+    assertThat(wrapped.waitForConflict()).contains("may have replaced the recorded column");
+  }
+
+  @Test
+  void renamedAndAddedLastColumnIsAConflict() throws SQLException {
+    createStock();
+
+    rollBackAfterDdl(
+        "DELETE FROM stock WHERE id = 1",
+        "ALTER TABLE stock RENAME COLUMN depot TO former_depot",
+        "ALTER TABLE stock ADD COLUMN depot INT");
+
+    assertThat(wrapped.waitForConflict()).contains("may have replaced the recorded column");
   }
 
   @Test
