@@ -21,17 +21,21 @@ MUTATIONS = {
     "check no_covered": "a covered branch is ignored",
     "check shared_only": "only a key of several branches counts",
     "check no_continuation": "each request of a snapshot is validated on its own",
+    "check early_bound": "the bound of the grants precedes the snapshot",
+    "check last_grant": "the bound is compared with the writer's last grant",
     "check replica instance_position": "the position does not come from the read replica",
     "outage no_checkpoint": "records are deleted before a new checkpoint is stored",
 }
+
+FIRST_GRANT_INDEX = 1
 
 # step_count: 1 and 3 are the grants, 2 and 4 the local commits. Database has the committed branches.
 Database = namedtuple("Database", "branch_count has_records checkpoint", defaults=(0, False, 0))
 State = namedtuple(
     "State",
     "branches is_covered requests step_count outcome log_index grant_index release_index primary replica"
-    " position seen_count request_index is_waiting violation",
-    defaults=(0, None, 0, 0, 0, Database(), Database(), None, None, 0, False, None))
+    " position seen_count request_index is_waiting max_grant_index violation",
+    defaults=(0, None, 0, 0, 0, Database(), Database(), None, None, 0, False, None, None))
 
 
 def create_initial_states(variant):
@@ -85,6 +89,9 @@ def may_be_intermediate(state, flags, keys):
     index = state.grant_index if "grant_index" in flags else state.release_index
     if state.outcome != "commit" or index <= state.position or "undo_only" in flags:
         return False
+    compared_index = state.grant_index if "last_grant" in flags else FIRST_GRANT_INDEX
+    if state.max_grant_index is not None and compared_index > state.max_grant_index:
+        return False
     if state.is_covered and "no_covered" in flags:
         return False
     first, second = map(set, state.branches)
@@ -120,6 +127,9 @@ def list_reader_steps(state, flags):
     elif state.request_index < len(state.requests):
         keys = set(state.requests[state.request_index])
         matches_writer = bool(keys & list_granted_keys(state))
+        if state.max_grant_index is None and "outage" not in flags:
+            bound = state.position if "early_bound" in flags else state.log_index
+            yield f"a check bounds the grants at {bound}", state._replace(max_grant_index=bound)
         if "outage" in flags:
             recorded_keys = set("".join(state.branches[: state.step_count // 2]))
             if database.checkpoint == state.position and not (database.has_records and keys & recorded_keys):

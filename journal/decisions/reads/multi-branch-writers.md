@@ -37,6 +37,8 @@ A related key is not awaited, and counts only beside a match of the read's own k
 
 The history decides no logged result, so it needs no format version.
 
+A read now asks for the rule, [because a 0.4 client cannot pause](../../bugs/reads/retest-06-older-client-starves.md), and can exclude [the writers that began after its snapshot](../../bugs/reads/retest-05-writer-after-snapshot.md).
+
 ## Cost
 
 - A writer sends nothing more. Every replica stores one entry for each lock and mark of a commit with several branches in one database.

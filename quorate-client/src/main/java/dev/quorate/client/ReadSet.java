@@ -13,20 +13,29 @@ import java.util.List;
  * @param relatedKeys other keys of the same snapshot, which may match another branch of a writer
  *     (V11)
  * @param isContinuation whether the snapshot has further such keys
+ * @param maxGrantIndex if not 0, the {@link CheckResult#logIndex} of a check that began after the
+ *     database had taken the snapshots of all these reads (V11)
  */
 public record ReadSet(
     long position,
     long replicaCheckpoint,
     Collection<ReadKey> keys,
     List<ReadKey> relatedKeys,
-    boolean isContinuation) {
+    boolean isContinuation,
+    long maxGrantIndex) {
   public ReadSet {
     keys = List.copyOf(keys);
   }
 
   /** Describes all reads of one snapshot. */
   public ReadSet(long position, long replicaCheckpoint, Collection<ReadKey> keys) {
-    this(position, replicaCheckpoint, keys, List.of(), /* isContinuation= */ false);
+    this(
+        position,
+        replicaCheckpoint,
+        keys,
+        List.of(),
+        /* isContinuation= */ false,
+        /* maxGrantIndex= */ 0);
   }
 
   /** Describes reads of the primary. */

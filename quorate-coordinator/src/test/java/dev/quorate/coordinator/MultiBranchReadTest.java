@@ -58,6 +58,47 @@ class MultiBranchReadTest {
     assertThat(wait == null ? reads.validateRead(read) : getReadResult(wait)).isEqualTo(READ_VALID);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writerCountsOnlyFromItsFirstGrant(boolean waitsForWriter) {
+    Read.Builder earlierRead = createRowRead(1).setMaxGrantIndex(stock.group.getAppliedIndex());
+    long branchId = createBranchId();
+    acquireRows(branchId, 1);
+    Read.Builder overlappingRead =
+        earlierRead.clone().setMaxGrantIndex(stock.group.getAppliedIndex());
+    sendVote(branchId, Vote.PREPARED);
+    Call wait = waitsForWriter ? reads.checkRead(earlierRead, WAIT_MS) : null;
+    runBranch(Vote.PREPARED, 1);
+    cluster.commit(writerId);
+
+    assertThat(wait == null ? reads.validateRead(earlierRead) : getReadResult(wait))
+        .isEqualTo(READ_VALID);
+    assertThat(reads.validateRead(overlappingRead)).isEqualTo(READ_STALE);
+  }
+
+  @Test
+  void evictedCommitCountsForABoundedRead() {
+    runBranch(Vote.PREPARED, 1);
+    Read.Builder read = createRowRead(1).setMaxGrantIndex(stock.group.getAppliedIndex());
+    runBranch(Vote.PREPARED, IntStream.range(1, 99_000).toArray());
+    cluster.commit(writerId);
+
+    assertThat(reads.validateRead(read)).isEqualTo(READ_STALE);
+  }
+
+  @Test
+  void newLeaderCountsAnEarlierGrantForABoundedRead() throws IOException {
+    runBranch(Vote.PREPARED, 1);
+    cluster.replaceLeader(1);
+    stock = cluster.connectInstance(1);
+    reads = new TestReads(stock);
+    Read.Builder read = createRowRead(1, 2).setMaxGrantIndex(stock.group.getAppliedIndex());
+    runBranch(Vote.PREPARED, 2);
+    cluster.commit(writerId);
+
+    assertThat(reads.validateRead(read)).isEqualTo(READ_STALE);
+  }
+
   @Test
   void rowsOfDifferentBranchesAreStaleOnlyTogether() {
     runBranch(Vote.PREPARED, 1);

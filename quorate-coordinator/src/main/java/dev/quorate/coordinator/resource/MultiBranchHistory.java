@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.resource;
 
+import dev.quorate.coordinator.resource.RecentCommits.Commit;
 import dev.quorate.protocol.MarkHashes;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -7,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.List;
 
 /**
  * The log index at which a transaction with several prepared branches in one resource last
@@ -31,13 +33,28 @@ public final class MultiBranchHistory {
   private final Long2ObjectOpenHashMap<LongSet> sharedKeysByTransactionId =
       new Long2ObjectOpenHashMap<>(0);
 
+  private final RecentCommits recentCommits = new RecentCommits();
   private MarkIndex markIndex = new MarkIndex();
   private long keyFloorIndex;
   private long tableFloorIndex;
   private long lastCommitIndex;
 
   public int getKeyCount() {
-    return logIndexByKey.size() + logIndexByTableMark.size();
+    return logIndexByKey.size() + logIndexByTableMark.size() + recentCommits.getEntryCount();
+  }
+
+  /**
+   * Returns a history for reads at {@code position} without the transactions whose first grant
+   * followed {@code maxGrantIndex}. It is this one if they cannot be identified.
+   */
+  public MultiBranchHistory excludeLaterWriters(long position, long maxGrantIndex) {
+    List<Commit> commits = recentCommits.findCommits(position, maxGrantIndex);
+    if (commits == null) {
+      return this;
+    }
+    MultiBranchHistory history = new MultiBranchHistory();
+    commits.reversed().forEach(history::addEntries);
+    return history;
   }
 
   public boolean hasCommitAfter(long position) {
@@ -74,7 +91,9 @@ public final class MultiBranchHistory {
   /** Returns the number of evicted keys. */
   public int evictOlderHalf() {
     int previousCount = getKeyCount();
-    if (logIndexByTableMark.size() > logIndexByKey.size()) {
+    if (recentCommits.getEntryCount() > previousCount / 3) {
+      recentCommits.limitEntryCount(recentCommits.getEntryCount() / 2);
+    } else if (logIndexByTableMark.size() > logIndexByKey.size()) {
       evictTableMarks();
     } else {
       for (int count = Math.ceilDiv(logIndexByKey.size(), 2); count > 0; count--) {
@@ -121,7 +140,6 @@ public final class MultiBranchHistory {
 
   /** {@code preparedBranchIds} has several elements. */
   void recordCommit(Participation.Open holder, long[] preparedBranchIds, long logIndex) {
-    lastCommitIndex = logIndex;
     LongSet sharedKeys =
         sharedKeysByTransactionId.getOrDefault(holder.transactionId(), LongSets.EMPTY_SET);
     // A covered branch has sent no request, so it may have written under any key but a debit's
@@ -129,12 +147,39 @@ public final class MultiBranchHistory {
     boolean sharesAllKeys =
         LongArraySets.intersect(preparedBranchIds, holder.grantedBranchIds()).length
             < preparedBranchIds.length;
+    Commit commit =
+        new Commit(
+            findFirstGrantIndex(holder),
+            logIndex,
+            holder.writeKeys(),
+            holder.marks(),
+            sharedKeys,
+            sharesAllKeys);
+    recentCommits.addCommit(commit);
+    addEntries(commit);
+  }
 
-    for (long key : holder.writeKeys()) {
+  /** Returns 0 if {@code holder} has keys from a snapshot, whose grants are unknown. */
+  private static long findFirstGrantIndex(Participation.Open holder) {
+    Grant grant = holder.lastGrant();
+    while (grant != null && grant.previous() != null) {
+      grant = grant.previous();
+    }
+    return grant == null || grant.writeCount() + grant.reservationCount() + grant.markCount() > 0
+        ? 0
+        : grant.index();
+  }
+
+  private void addEntries(Commit commit) {
+    long logIndex = commit.logIndex();
+    LongSet sharedKeys = commit.sharedKeys();
+    boolean sharesAllKeys = commit.sharesAllKeys();
+    lastCommitIndex = logIndex;
+    for (long key : commit.writeKeys()) {
       boolean isShared = sharesAllKeys || sharedKeys.contains(key);
       logIndexByKey.putAndMoveToLast(isShared ? key ^ SHARED_KEY_MASK : key, logIndex);
     }
-    for (long mark : holder.marks()) {
+    for (long mark : commit.marks()) {
       boolean isShared =
           (sharesAllKeys && !MarkHashes.isCounter(mark)) || sharedKeys.contains(mark);
       long entryKey = isShared ? mark ^ SHARED_KEY_MASK : mark;

@@ -104,7 +104,9 @@ final class CheckLocksCall<T> extends FutureCall<T> {
             reply.getLockedKeyIndexesList().stream()
                 .map(index -> new LockKey(request.getKeys(index)))
                 .collect(toUnmodifiableSet()),
-            LockConversions.convertReadResults(reply, request.getReadsCount())),
+            LockConversions.convertReadResults(reply, request.getReadsCount()),
+            // The reply's own frame has set it. A later frame of a replaced leader could lower it.
+            dispatcher.getAppliedIndex(resource.groupId())),
         reply.getStatus() == Status.LOCK_CONFLICT);
   }
 }

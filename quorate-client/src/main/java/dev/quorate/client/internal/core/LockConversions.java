@@ -39,6 +39,7 @@ final class LockConversions {
             .setPosition(read.position())
             .setCheckpoint(read.replicaCheckpoint())
             .setRejectsIntermediateState(true)
+            .setMaxGrantIndex(read.maxGrantIndex())
             .setIsContinuation(read.isContinuation());
     for (ReadKey key : read.keys()) {
       if (key instanceof ReadKey.WriteLock lock) {

@@ -350,6 +350,13 @@ final class ReadValidation {
         return false;
       }
       MultiBranchHistory history = resource.state.getMultiBranchHistory();
+      return matchesSeveralBranches(history)
+          && (read.getMaxGrantIndex() <= 0
+              || matchesSeveralBranches(
+                  history.excludeLaterWriters(read.getPosition(), read.getMaxGrantIndex())));
+    }
+
+    private boolean matchesSeveralBranches(MultiBranchHistory history) {
       long position = read.getPosition();
       int branchCount =
           history.hasCommitAfter(position)

@@ -211,6 +211,9 @@ final class DecidedQuery {
   private ReadStatus validateRun(QueryRun run) throws SQLException {
     RecordedRead read = run.getRead();
     Set<ReadKey> keys = run.getKeys().keys();
+    if (readsTransactionSnapshot() && holder.isSnapshotOf(read)) {
+      holder.getSnapshotValidation().applyMaxGrantIndex(read);
+    }
     ReadStatus status = isValidInSnapshot(keys) ? ReadStatus.VALID : wait.checkKeys(read, keys);
     if (status != ReadStatus.VALID
         && fetch == Fetch.AS_REQUESTED
@@ -296,11 +299,14 @@ final class DecidedQuery {
   }
 
   private void recordValidKeys(QueryRun run) throws SQLException {
-    if (sharesSnapshot() && !wait.hasIgnoredWriter() && holder.isSnapshotOf(run.getRead())) {
+    if (readsTransactionSnapshot() && holder.isSnapshotOf(run.getRead())) {
       if (!locksBeyondSnapshot() || run.hasReadTableRow()) {
         holder.getSnapshotValidation().recordSnapshot();
       }
-      holder.getSnapshotValidation().recordValidKeys(run.getKeys().keys());
+      holder.getSnapshotValidation().recordMaxGrantIndex(run.getRead());
+      if (sharesSnapshot() && !wait.hasIgnoredWriter()) {
+        holder.getSnapshotValidation().recordValidKeys(run.getKeys().keys());
+      }
     }
   }
 
@@ -318,8 +324,11 @@ final class DecidedQuery {
 
   /** The check of a global transaction ignores its own writes, so its result is not kept. */
   private boolean sharesSnapshot() {
+    return !isGlobal && readsTransactionSnapshot();
+  }
+
+  private boolean readsTransactionSnapshot() {
     return !connection.isAutoCommit()
-        && !isGlobal
         && !holdsLocks()
         && holder.hasRepeatableReads()
         && readsOnlySnapshot();

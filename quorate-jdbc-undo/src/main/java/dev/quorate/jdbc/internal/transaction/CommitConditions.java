@@ -202,7 +202,7 @@ final class CommitConditions {
     List<ReadSet> sets = new ArrayList<>(requests.size());
     int keyCount = 0;
     for (Request request : requests) {
-      sets.add(request.snapshot().createReadSet(request.keys()));
+      sets.add(request.snapshot().createReadSet(request.keys(), request.maxGrantIndex()));
       keyCount += request.keys().size();
     }
     if (sets.isEmpty()
@@ -217,7 +217,8 @@ final class CommitConditions {
             /* replicaCheckpoint= */ 0,
             keys.size() <= maxKeyCount ? keys : replaceLockKeys(keys),
             List.of(),
-            sets.stream().anyMatch(set -> set.isContinuation() || !set.relatedKeys().isEmpty())));
+            sets.stream().anyMatch(set -> set.isContinuation() || !set.relatedKeys().isEmpty()),
+            /* maxGrantIndex= */ 0));
   }
 
   /** The holder of a write lock has a table mark if it has written. A debit has neither. */

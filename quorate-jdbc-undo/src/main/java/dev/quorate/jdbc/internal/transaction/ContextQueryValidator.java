@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.CheckResult;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.LockRequest;
 import dev.quorate.client.QuorateException;
@@ -31,13 +32,14 @@ record ContextQueryValidator(
    *     such a wait takes part in deadlock detection
    */
   ReadStatus validateQuery(
-      Snapshot snapshot, List<ReadKey> keys, Duration maxWait, boolean isLastWait)
+      RecordedRead read, List<ReadKey> keys, Duration maxWait, boolean isLastWait)
       throws SQLException {
+    Snapshot snapshot = read.getSnapshot();
     List<ReadKey> unheldKeys = keys.stream().filter(key -> !wasHeld(key, snapshot)).toList();
     if (unheldKeys.isEmpty()) {
       return ReadStatus.VALID;
     }
-    List<ReadSet> reads = List.of(snapshot.createReadSet(unheldKeys));
+    List<ReadSet> reads = List.of(snapshot.createReadSet(unheldKeys, read.getMaxGrantIndex()));
     if (branch != null) {
       branch.recordReads(reads);
     }
@@ -45,7 +47,7 @@ record ContextQueryValidator(
       ReadStatus status =
           isLastWait && !context.isRollbackOnly()
               ? awaitAsMember(reads, maxWait)
-              : participant.resource().checkReads(context, reads, maxWait).getReadStatus();
+              : checkReads(read, reads, maxWait);
       return status == ReadStatus.STALE_AFTER_OTHER_BRANCH ? ReadStatus.STALE : status;
     } catch (QuorateException refusal) {
       if (refusal.getCode() == ErrorCode.LOCK_WAIT_TIMEOUT) {
@@ -55,6 +57,12 @@ record ContextQueryValidator(
       }
       throw CoordinatorErrors.translateRefusal(refusal);
     }
+  }
+
+  private ReadStatus checkReads(RecordedRead read, List<ReadSet> reads, Duration maxWait) {
+    CheckResult result = participant.resource().checkReads(context, reads, maxWait);
+    read.limitGrantIndex(result.logIndex());
+    return result.getReadStatus();
   }
 
   private boolean wasHeld(ReadKey key, Snapshot snapshot) {

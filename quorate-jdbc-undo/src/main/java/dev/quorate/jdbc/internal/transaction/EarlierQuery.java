@@ -127,6 +127,12 @@ final class EarlierQuery {
     return snapshot;
   }
 
+  /** See {@link RecordedRead#getMaxGrantIndex()}. */
+  long findMaxGrantIndex() {
+    RecordedRead read = execution == null ? null : execution.read.get();
+    return read == null ? 0 : read.findMaxGrantIndex(snapshot);
+  }
+
   TransactionState getState() {
     return requireNonNull(state.get());
   }

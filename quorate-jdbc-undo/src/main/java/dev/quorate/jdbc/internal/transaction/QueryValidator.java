@@ -261,7 +261,9 @@ public final class QueryValidator {
                       ? CHECK_TIMEOUT_NANOS
                       : computeRemainingNanos() + REPLY_TIMEOUT_NANOS);
         }
-        return FutureWaits.getResult(check, checkTimeoutNanos, NANOSECONDS).getReadStatus();
+        CheckResult result = FutureWaits.getResult(check, checkTimeoutNanos, NANOSECONDS);
+        read.limitGrantIndex(result.logIndex());
+        return result.getReadStatus();
       } catch (TimeoutException timeout) {
         return null;
       } catch (ExecutionException failure) {
@@ -278,7 +280,7 @@ public final class QueryValidator {
     private CompletableFuture<CheckResult> sendCheck() {
       return resource.checkAsync(
           List.of(),
-          List.of(snapshot.createReadSet(keys)),
+          List.of(snapshot.createReadSet(keys, read.getMaxGrantIndex())),
           maxWait.isZero()
               ? Duration.ZERO
               : Duration.ofMillis(NANOSECONDS.toMillis(computeRemainingNanos()) + 1));

@@ -252,7 +252,7 @@ public final class QueryWait {
                   .queryValidator()
                   .validateQuery(holder, read, keys, maxWait, isRepeatable)
               : contextValidator.validateQuery(
-                  snapshot,
+                  read,
                   keys,
                   maxWait,
                   !isPolling && !maxWait.isZero() && maxWait.toNanos() >= getRemainingNanos());

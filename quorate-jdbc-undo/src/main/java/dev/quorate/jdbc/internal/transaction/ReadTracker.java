@@ -174,6 +174,7 @@ public final class ReadTracker {
               query.getSnapshot(),
               query.computeRowKeys(holder, unlockedRows),
               query::hasSameResult);
+      read.limitGrantIndex(query.findMaxGrantIndex());
       threadReads.addRead(read);
       rejectionActions.put(read, rejectionAction);
     }
@@ -224,6 +225,7 @@ public final class ReadTracker {
       RecordedRead read =
           RecordedRead.createForKeys(
               query.getEarliestPlan(), query.getSnapshot(), keys, query::hasSameResult);
+      read.limitGrantIndex(query.findMaxGrantIndex());
       scopeReads.put(query, new ScopeRead(keys, read));
       threadReads.addRead(read);
       rejectionActions.put(read, query::markRejected);

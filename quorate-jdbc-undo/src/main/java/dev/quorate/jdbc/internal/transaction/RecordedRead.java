@@ -47,7 +47,12 @@ public final class RecordedRead {
   }
 
   /** The keys that await validation, as of the read's {@code changeCount}. */
-  record Request(RecordedRead read, Snapshot snapshot, Set<ReadKey> keys, int changeCount) {}
+  record Request(
+      RecordedRead read,
+      Snapshot snapshot,
+      long maxGrantIndex,
+      Set<ReadKey> keys,
+      int changeCount) {}
 
   private record Execution(ReadPlan plan, Parameters parameters, StatementRead read) {
     void addKeysTo(ReadKeys keys, SessionSupplier sessions) throws SQLException {
@@ -87,6 +92,7 @@ public final class RecordedRead {
   private boolean awaitsCredits;
   private boolean isDecided;
   private boolean isValidatedByQuery;
+  private long maxGrantIndex;
   private int creditWaitCount;
   private int changeCount;
 
@@ -142,6 +148,23 @@ public final class RecordedRead {
     return snapshot;
   }
 
+  /** Returns a log index above which the run has seen no granted write, or 0 if none is known. */
+  synchronized long getMaxGrantIndex() {
+    return mayHaveFurtherResults ? 0 : maxGrantIndex;
+  }
+
+  /** Returns {@link #getMaxGrantIndex()} if the latest run has {@code runSnapshot}, or else 0. */
+  synchronized long findMaxGrantIndex(Snapshot runSnapshot) {
+    return snapshot.equals(runSnapshot) ? getMaxGrantIndex() : 0;
+  }
+
+  /** {@code logIndex} is 0, or that of a check that followed the database's snapshot of the run. */
+  synchronized void limitGrantIndex(long logIndex) {
+    if (logIndex != 0 && (maxGrantIndex == 0 || logIndex < maxGrantIndex)) {
+      maxGrantIndex = logIndex;
+    }
+  }
+
   /** Returns whether a new run on {@code holder} certainly gives the application's result. */
   synchronized boolean repeatQuery(SessionHolder holder) throws SQLException {
     return repetition != null && repetition.hasSameResult(holder);
@@ -159,6 +182,7 @@ public final class RecordedRead {
     StatementRead read = plan.beginRead(parameters);
     executions.add(new Execution(plan, parameters, read));
     recordPlan(plan);
+    maxGrantIndex = 0;
     openResult = read.needsRows() ? read : null;
     if (plan.usesStoredCode() && !unverifiedPlans.contains(plan)) {
       unverifiedPlans.add(plan);
@@ -378,6 +402,7 @@ public final class RecordedRead {
   /** Forgets a run of which the application has received nothing. */
   public synchronized void discardKeys() {
     executions.clear();
+    maxGrantIndex = 0;
     earliestPlan = null;
     unverifiedPlans.clear();
     mayLoseValidation = false;
@@ -422,7 +447,9 @@ public final class RecordedRead {
     keys.removeIf(key -> validatedKeys.contains(key) || wasHeld.test(key, snapshot));
     requestedKeys = keys;
     status = keys.isEmpty() ? ReadStatus.VALID : ReadStatus.UNDECIDED;
-    return keys.isEmpty() ? null : new Request(this, snapshot, keys, changeCount);
+    return keys.isEmpty()
+        ? null
+        : new Request(this, snapshot, getMaxGrantIndex(), keys, changeCount);
   }
 
   /** Records the coordinator's answer, unless another thread has repeated the read meanwhile. */
@@ -461,6 +488,7 @@ public final class RecordedRead {
       other.skipRows();
       addKeys(other.computeKeys(sessions));
       recordPlan(other.earliestPlan);
+      maxGrantIndex = 0;
       snapshot = snapshot.selectEarlier(other.snapshot);
       status = ReadStatus.findMostSevere(List.of(status, other.status));
     }

@@ -40,6 +40,11 @@ record Snapshot(
   }
 
   ReadSet createReadSet(Collection<ReadKey> keys) {
-    return usedKeys.createReadSet(position, replicaCheckpoint, keys);
+    return createReadSet(keys, /* maxGrantIndex= */ 0);
+  }
+
+  /** {@code maxGrantIndex} belongs to one read, because a locking read sees later writes. */
+  ReadSet createReadSet(Collection<ReadKey> keys, long maxGrantIndex) {
+    return usedKeys.createReadSet(position, replicaCheckpoint, maxGrantIndex, keys);
   }
 }

@@ -33,7 +33,8 @@ final class SnapshotKeys {
     }
   }
 
-  synchronized ReadSet createReadSet(long position, long checkpoint, Collection<ReadKey> part) {
+  synchronized ReadSet createReadSet(
+      long position, long checkpoint, long maxGrantIndex, Collection<ReadKey> part) {
     List<ReadKey> ownKeys = List.copyOf(part);
     List<ReadKey> relatedKeys = List.of();
     if (!keys.isEmpty()) {
@@ -43,6 +44,6 @@ final class SnapshotKeys {
     }
     boolean isContinuation = hasFurtherKeys || !(largePart.isEmpty() || largePart.equals(ownKeys));
     addKeys(ownKeys);
-    return new ReadSet(position, checkpoint, ownKeys, relatedKeys, isContinuation);
+    return new ReadSet(position, checkpoint, ownKeys, relatedKeys, isContinuation, maxGrantIndex);
   }
 }

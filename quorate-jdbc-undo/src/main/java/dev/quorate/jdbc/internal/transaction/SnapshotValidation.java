@@ -26,6 +26,9 @@ public final class SnapshotValidation {
   /** The snapshot that {@link #validKeys} belong to, and that the database has certainly taken. */
   private @Nullable Snapshot takenSnapshot;
 
+  /** The log index of the first check that certainly followed {@link #takenSnapshot}, or 0. */
+  private long maxGrantIndex;
+
   SnapshotValidation(SessionHolder holder) {
     this.holder = holder;
   }
@@ -96,6 +99,21 @@ public final class SnapshotValidation {
     if (holder.hasRepeatableReads() && !isSnapshotOpen()) {
       takenSnapshot = holder.getSnapshot();
       validKeys = new HashSet<>();
+      maxGrantIndex = 0;
+    }
+  }
+
+  /** Follows the validation of {@code read}, a query that has read only the open snapshot. */
+  public void recordMaxGrantIndex(RecordedRead read) {
+    if (maxGrantIndex == 0 && isSnapshotOpen()) {
+      maxGrantIndex = read.getMaxGrantIndex();
+    }
+  }
+
+  /** Precedes the validation of {@code read}, a query that has read only the open snapshot. */
+  public void applyMaxGrantIndex(RecordedRead read) {
+    if (isSnapshotOpen()) {
+      read.limitGrantIndex(maxGrantIndex);
     }
   }
 
