@@ -1,6 +1,7 @@
 package dev.quorate.testdatabases;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -164,6 +165,14 @@ public final class DatabaseServer implements AutoCloseable {
 
   /** Sends SIGKILL to every process of the server, as in a crash. */
   public synchronized void kill() {
+    if (process != null && process.isAlive()) {
+      // A backend that is forked after the listing would survive, and prevent the restart.
+      try {
+        sendSignal("STOP", List.of(process.toHandle()));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
     listProcesses().forEach(ProcessHandle::destroyForcibly);
     if (process != null) {
       process.onExit().join();
@@ -178,8 +187,12 @@ public final class DatabaseServer implements AutoCloseable {
 
   /** Sends {@code signal}, such as {@code STOP} or {@code CONT}, to every process of the server. */
   public synchronized void sendSignal(String signal) throws IOException {
+    sendSignal(signal, listProcesses());
+  }
+
+  private static void sendSignal(String signal, List<ProcessHandle> processes) throws IOException {
     List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$@\"", "sh", signal));
-    listProcesses().forEach(handle -> command.add(Long.toString(handle.pid())));
+    processes.forEach(handle -> command.add(Long.toString(handle.pid())));
     // The exit code is ignored because a backend may exit between the listing and the signal.
     new ProcessBuilder(command).redirectError(Redirect.DISCARD).start().onExit().join();
   }
