@@ -8,4 +8,4 @@
 
 **Fix.** It also has the marks and amounts that its grant will hold.
 
-**Test.** `ResourceMoveTest.amountsOfWaitingRequestsCountAgainstTheLimitOfAMove`.
+**Test.** `ResourceMoveTest.amountsOfWaitingRequestsCountAgainstTheLimitOfAMove`. The script of input/04 passes. That of input/02 never reached its move on the machine of the fix, also with release 0.4, because the node closed the sender's connection first.

@@ -1,0 +1,25 @@
+# What the first fixes of release 0.5 cost
+
+## The Spring checkout
+
+`scripts/bench-checkout --repeats 1 --modes quorate --parts rate,counts --seed 501`, alternately at 56d60d96 and 830af81b, on 32 cores with fsync on and loopback.
+The host took much of the processors in four of the six runs, so only the counts and the third pair compare. The higher rates of the first two pairs are no gain.
+
+| | 56d60d96, runs 1; 2; 3 | 830af81b, runs 1; 2; 3 |
+|---|---|---|
+| Time that the processors waited for the host (s) | 1,095; 548; 51 | 259; 872; 1 |
+| Database round trips in phase one | 20.5; 20.5; 20.5 | 20.5; 20.5; 20.4 |
+| Blocking waits for the coordinator | 6.95; 6.85; 6.26 | 6.34; 6.34; 6.34 |
+| Highest rate (/s) | 660; 1,160; 1,920 | 2,170; 1,830; 2,290 |
+| CPU of the services (ms) | 8.13; 6.84; 4.66 | 4.80; 5.48; 4.34 |
+
+Deciding every query inside a global transaction therefore adds no measurable wait or round trip to this checkout. Code that reads rows which its transaction does not hold pays one check for each query.
+Prepared mode, page reads and the SQLite peak were not measured.
+
+## Single runs on an idle machine
+
+| Check | Result |
+|---|---|
+| The rolling upgrade from 56d60d96 at 100/s | 8,221 of 8,221 checkouts committed, and the longest gap was 389 ms. At a load average above 100, 17,219 of 17,775 did, with failures also while only release 0.4 ran |
+| `verification/open-bugs/sale`, at a load average of about 20 | It passed. It failed all six runs at load averages of 60 to 175, so it stays listed |
+| The 198 scripts of earlier bugs, at f1ca4e95 | 195 hold. The other three expect behaviour of earlier releases |
