@@ -146,7 +146,15 @@ final class Recording implements AutoCloseable {
       throws SQLException, InterruptedException {
     waitUntilDrained(hasPendingActions);
     queryOutcomes();
+    long recordCount = 0;
+    for (Database database : databases) {
+      recordCount += database.countUndoRecords();
+    }
     probeLocks();
+    // The probes' row locks commit undo records too. The records of the load get no more time.
+    if (recordCount == 0) {
+      waitUntilDrained(() -> false);
+    }
   }
 
   @Override
