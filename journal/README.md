@@ -144,6 +144,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [A query returns its connection before its check](decisions/reads/early-release.md)
 - [Reads between two branches of one transaction](decisions/reads/multi-branch-writers.md)
 - [Local queries without the coordinator](decisions/reads/outage-reads.md)
+- [A page of several queries on a busy table](decisions/reads/predicted-reads.md)
 - [Read keys](decisions/reads/read-keys.md)
 - [Read validation in the wrapper](decisions/reads/read-validation-in-the-wrapper.md) (partly superseded)
 

@@ -19,12 +19,7 @@
 
 **Cost.** No request and no wait. Each replica keeps up to 0.9 MB of commits per resource, within the existing limit of the history, so its other keys are evicted up to a sixth earlier with one busy resource. A stale read with a bound scans up to 5,500 commits.
 
-## Open
+## Overlapping writers
 
-Both cases fail with 40001, return no wrong value, and have an `@ExpectedToFail` test in `SnapshotBoundTest`.
-
-**A writer overlaps the snapshot.** The first guess was that later writers caused the failures under load. They explain only a part. On MariaDB, a page of a product and the latest orders still failed 11 of 19 times beside 16 checkout threads, and 4 of 188 times beside one (single runs of 6 s, load average about 130; an earlier run with 16 threads had 107 of 133). With that many writers, a snapshot nearly always overlaps one and may contain its `NEW` order, which release 0.4 returned. The replay on a new snapshot then finds another quantity of the product.
-
-No validation can accept such a snapshot, so the orders' writers must be paused before the first query, when the wrapper does not know the second. The design: after such a failure, remember the failed query's tables under the plan of the transaction's first query, for a few seconds. The next transaction with that plan pauses those tables, takes and validates its snapshot as `DecidedQuery.prepareSnapshot` does, and records the tables as valid. It is not built: unrelated transactions with the same first query would wait for pauses, and that cost needs a measurement.
-
-**InnoDB's first query does not prove a snapshot.** That is an empty result or an aggregate, except for a scan outside a global transaction. The bound then starts at a later query. `tryTakeSnapshot` after such a query and before its check would close the gap, for one more round trip in each of these transactions.
+The first guess was that later writers caused the failures under load. They explain only a part: a page still failed 11 of 19 times beside 16 checkout threads, because its snapshot nearly always overlaps a writer. On InnoDB, an empty or aggregate first query also set no bound.
+[Predicted reads](../../decisions/reads/predicted-reads.md) fixes both. The tests are `SnapshotBoundTest#onlyTheFirstPageFailsBesideOverlappingWriters`, `#laterQueryReturnsTheSnapshotOfAnAggregate` and `#laterQueryIgnoresALaterWriterThatIsUndone`.

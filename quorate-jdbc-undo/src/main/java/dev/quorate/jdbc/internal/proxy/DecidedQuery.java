@@ -12,6 +12,7 @@ import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.Participant;
+import dev.quorate.jdbc.internal.transaction.PredictedReads;
 import dev.quorate.jdbc.internal.transaction.QueryWait;
 import dev.quorate.jdbc.internal.transaction.ReadPause;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
@@ -57,6 +58,7 @@ final class DecidedQuery {
 
   private final QueryWait wait;
   private final ReadPause pause;
+  private QueryKeys parameterKeys = QueryKeys.NONE;
   private Fetch fetch = Fetch.AS_REQUESTED;
   private int waitCount;
   private int runCount;
@@ -140,10 +142,11 @@ final class DecidedQuery {
 
   /** With {@code mayDetach}, the first run returns its connection before its validation. */
   private QueryRun repeatUntilDecided(boolean mayDetach) throws SQLException {
-    QueryKeys parameterKeys = QueryKeys.computeForParameters(plan, command.parameters(), holder);
+    parameterKeys = QueryKeys.computeForParameters(plan, command.parameters(), holder);
     for (boolean isFirstRun = true; ; isFirstRun = false) {
       Fetch previousFetch = fetch;
       transaction.resumeTransaction();
+      applyPredictions();
       prepareSnapshot(parameterKeys);
       ValidatedStep step = stepFactory.get();
       QueryRun run =
@@ -235,13 +238,46 @@ final class DecidedQuery {
         status = wait.tryAwaitWithConnection(read, keys, keepsSnapshot());
       }
     }
-    if (status == ReadStatus.VALID) {
-      return status;
-    } else if (status == ReadStatus.UNDECIDED) {
+    if (status == ReadStatus.VALID || (status == ReadStatus.STALE && isSnapshotDecided(run))) {
+      return ReadStatus.VALID;
+    }
+    recordLostSnapshot();
+    if (status == ReadStatus.UNDECIDED) {
       return awaitWithoutConnection(run) ? ReadStatus.VALID : status;
     }
     discardRun(run);
     return status;
+  }
+
+  /** Scans the undo records only where a new snapshot could change an earlier result. */
+  private boolean isSnapshotDecided(QueryRun run) throws SQLException {
+    return !isFirstStatement
+        && readsTransactionSnapshot()
+        && !run.getStep().getStatement().isStreaming()
+        && wait.isSnapshotDecided(run.getRead(), run.getKeys().keys());
+  }
+
+  private void applyPredictions() throws SQLException {
+    if (!readsTransactionSnapshot()) {
+      return;
+    }
+    PredictedReads predictedReads = transaction.getReads().findPredictedReads();
+    if (isFirstStatement) {
+      if (predictedReads == null) {
+        predictedReads = new PredictedReads(connection.getParticipant(), command.sql(), isGlobal);
+        transaction.getReads().setPredictedReads(predictedReads);
+      }
+      predictedReads.prepareSnapshot(holder, transaction, wait, plan, parameterKeys);
+    } else if (predictedReads != null) {
+      predictedReads.recordQuery(plan, parameterKeys);
+    }
+  }
+
+  private void recordLostSnapshot() {
+    PredictedReads predictedReads = transaction.getReads().findPredictedReads();
+    if (!isFirstStatement && predictedReads != null && readsTransactionSnapshot()) {
+      predictedReads.recordLostSnapshot(plan, parameterKeys);
+    }
   }
 
   /** Lets a scan share its validation, and lets a pause end before a slow query has run. */
@@ -319,7 +355,8 @@ final class DecidedQuery {
     SnapshotValidation validation = holder.getSnapshotValidation();
     return validation.areKeysValid(keys)
         || (!keys.contains(ReadKey.EVERY_WRITER)
-            && validation.areKeysValid(QueryKeys.computeForTables(plan).keys()));
+            && (validation.areKeysValid(parameterKeys.keys())
+                || validation.areKeysValid(QueryKeys.computeForTables(plan).keys())));
   }
 
   /** The check of a global transaction ignores its own writes, so its result is not kept. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record QueryKeys(
     Set<ReadKey> keys, Set<ReadKey> debitKeys, boolean omitsDebits, boolean needsRows) {
+  public static final QueryKeys NONE = new QueryKeys(Set.of(), Set.of(), false, false);
+
   /** Returns the keys that {@code parameters} determine. It precedes the query. */
   public static QueryKeys computeForParameters(
       ReadPlan plan, Parameters parameters, SessionSupplier sessions) throws SQLException {
@@ -66,6 +68,17 @@ public record QueryKeys(
     Set<ReadKey> extended = new HashSet<>(keys);
     extended.addAll(addedKeys);
     return new QueryKeys(extended, debitKeys, omitsDebits, needsRows);
+  }
+
+  /** Returns the keys of both queries. */
+  public QueryKeys withKeysOf(QueryKeys other) {
+    Set<ReadKey> allDebitKeys = new HashSet<>(debitKeys);
+    allDebitKeys.addAll(other.debitKeys);
+    return new QueryKeys(
+        withKeys(other.keys).keys,
+        allDebitKeys,
+        omitsDebits || other.omitsDebits,
+        needsRows || other.needsRows);
   }
 
   private static QueryKeys computeKeys(

@@ -24,6 +24,7 @@ public final class ReadAnalyzer {
 
   private final Dialect dialect;
   private final Catalog catalog;
+  private final ReadPredictions predictions;
   private final SqlCache<Entry> entries = new SqlCache<>();
 
   /** By the statement without its literals. */
@@ -32,6 +33,11 @@ public final class ReadAnalyzer {
   public ReadAnalyzer(Dialect dialect, Catalog catalog) {
     this.dialect = dialect;
     this.catalog = catalog;
+    predictions = new ReadPredictions(dialect.getSyntax());
+  }
+
+  public ReadPredictions getPredictions() {
+    return predictions;
   }
 
   /** Plans any statement. Unless its plan is cached, that may query the catalog. */

@@ -54,10 +54,7 @@ final class DatabaseValidator {
         status = compareScan(sharedScans.awaitScan().orElse(null), server, snapshot, keys);
       }
       if (status == ReadStatus.STALE && holder.isSnapshotOpen(snapshot)) {
-        // That snapshot contains the record of each write that it contains.
-        return scanInSession(holder.getSession()).matchesAnyKey(keys)
-            ? ReadStatus.UNDECIDED
-            : ReadStatus.VALID;
+        return hasMatchingRecord(holder, snapshot, keys) ? ReadStatus.UNDECIDED : ReadStatus.VALID;
       }
       if (sharedScans != null || server == null) {
         return status;
@@ -77,6 +74,16 @@ final class DatabaseValidator {
       LOGGER.debug("Scanning quorate_undo failed, so the query awaits the coordinator", failure);
       return ReadStatus.UNDECIDED;
     }
+  }
+
+  /**
+   * Scans the open {@code snapshot}, which contains the record of each undecided write that it
+   * contains. A writer that matches an earlier read may write {@code keys} in a later branch (V11).
+   */
+  boolean hasMatchingRecord(SessionHolder holder, Snapshot snapshot, Collection<ReadKey> keys)
+      throws SQLException {
+    Scan scan = scanInSession(holder.getSession());
+    return scan.matchesAnyKey(keys) || scan.matchesAnyKey(snapshot.usedKeys().listCheckedKeys());
   }
 
   private Scan scanInSession(Session session) throws SQLException {

@@ -159,6 +159,18 @@ public final class QueryValidator {
     }
   }
 
+  /** Returns whether the open snapshot of {@code read} has no write that may be undecided. */
+  boolean isSnapshotDecided(SessionHolder holder, RecordedRead read, Collection<ReadKey> keys) {
+    try {
+      Session session = holder.getSession();
+      session.getDiagnostics().saveFoundRowCount(session.getConnection());
+      return !database.hasMatchingRecord(
+          holder, read.getSnapshot(), read.addUndeclaredReservationKeys(keys));
+    } catch (SQLException failure) {
+      return false; // The caller rolls back, as it would without this scan.
+    }
+  }
+
   /** One call of {@link #validateQuery}. */
   private final class Validation {
     private final SessionHolder holder;

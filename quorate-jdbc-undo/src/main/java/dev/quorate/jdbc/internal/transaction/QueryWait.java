@@ -76,6 +76,15 @@ public final class QueryWait {
     return checkKeys(read, keys.keys());
   }
 
+  /**
+   * Returns whether a stale {@code read} is valid after all, because its writers followed its open
+   * snapshot. Otherwise the caller must roll back.
+   */
+  public boolean isSnapshotDecided(RecordedRead read, Set<ReadKey> keys) {
+    return holder.isSnapshotOf(read)
+        && participant.queryValidator().isSnapshotDecided(holder, read, keys);
+  }
+
   /** Waits until the timeout. The caller has released its connection. */
   public ReadStatus awaitWriters(RecordedRead read, Set<ReadKey> keys) throws SQLException {
     return validateKeys(read, keys, timeout);
@@ -137,6 +146,10 @@ public final class QueryWait {
 
   public boolean isExpired() {
     return getRemainingNanos() <= 0;
+  }
+
+  boolean isHalfExpired() {
+    return getRemainingNanos() <= timeout.toNanos() / 2;
   }
 
   private ReadStatus awaitWithoutPermit(RecordedRead read, Set<ReadKey> keys) throws SQLException {

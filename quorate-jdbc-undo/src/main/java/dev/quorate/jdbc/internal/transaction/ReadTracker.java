@@ -60,6 +60,7 @@ public final class ReadTracker {
   private final StatementHistory history = new StatementHistory();
   private List<ReadScope> scopes = List.of();
   private List<WriteStep.Command> nextCommands = List.of();
+  private @Nullable PredictedReads predictedReads;
   private boolean needsScopeReads;
   private boolean hasRollbackError;
   private final List<Runnable> commitActions = new ArrayList<>(0);
@@ -546,8 +547,20 @@ public final class ReadTracker {
   }
 
   /** Leaves the remaining reads to the context, if there is one. */
+  /** Returns null unless the transaction began with a decided query under REPEATABLE READ. */
+  public @Nullable PredictedReads findPredictedReads() {
+    return predictedReads;
+  }
+
+  public void setPredictedReads(PredictedReads predictedReads) {
+    this.predictedReads = predictedReads;
+  }
+
   void endTransaction() {
     isEnded = true;
+    if (predictedReads != null) {
+      predictedReads.recordTransactionEnd();
+    }
     commitActions.clear();
     if (hasRollbackError) {
       state.set(TransactionState.EXEMPT);

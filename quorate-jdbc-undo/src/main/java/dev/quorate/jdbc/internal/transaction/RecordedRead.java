@@ -336,7 +336,7 @@ public final class RecordedRead {
    * them.
    */
   public synchronized void addRelatedKeys(Set<ReadKey> keys) {
-    snapshot.usedKeys().addKeys(keys);
+    snapshot.usedKeys().addRelatedKeys(keys);
   }
 
   /** Returns the keys of the latest {@link #createRequest}. */

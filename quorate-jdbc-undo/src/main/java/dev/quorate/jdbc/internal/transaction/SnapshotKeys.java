@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The keys that were read from one snapshot, which can be validated in parts (V11). Thread-safe.
@@ -20,8 +21,30 @@ final class SnapshotKeys {
 
   private boolean hasFurtherKeys;
 
-  /** Adds keys that the snapshot's reads depend on, whether or not they are validated. */
-  synchronized void addKeys(Collection<ReadKey> part) {
+  /** The part of {@link #keys} that no read has sent as its own. */
+  private Set<ReadKey> uncheckedKeys = Set.of();
+
+  /** Adds keys that the snapshot's reads depend on, but do not validate. */
+  synchronized void addRelatedKeys(Collection<ReadKey> part) {
+    for (ReadKey key : part) {
+      if (!keys.contains(key)) {
+        uncheckedKeys = uncheckedKeys.isEmpty() ? new CompactSet<>() : uncheckedKeys;
+        uncheckedKeys.add(key);
+      }
+    }
+    addKeys(part);
+  }
+
+  /** Returns keys that match every writer for which a read of the snapshot may have waited. */
+  synchronized List<ReadKey> listCheckedKeys() {
+    return hasFurtherKeys
+        ? List.of(ReadKey.EVERY_WRITER)
+        : Stream.concat(keys.stream(), largePart.stream())
+            .filter(key -> !uncheckedKeys.contains(key))
+            .toList();
+  }
+
+  private void addKeys(Collection<ReadKey> part) {
     if (keys.containsAll(part)) {
       return;
     } else if (keys.size() + part.size() <= Limits.MAX_RELATED_KEY_COUNT) {
@@ -44,6 +67,9 @@ final class SnapshotKeys {
     }
     boolean isContinuation = hasFurtherKeys || !(largePart.isEmpty() || largePart.equals(ownKeys));
     addKeys(ownKeys);
+    if (!uncheckedKeys.isEmpty()) {
+      ownKeys.forEach(uncheckedKeys::remove);
+    }
     return new ReadSet(position, checkpoint, ownKeys, relatedKeys, isContinuation, maxGrantIndex);
   }
 }

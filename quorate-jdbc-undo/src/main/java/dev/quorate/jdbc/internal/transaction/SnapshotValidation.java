@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.ReadKey;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
@@ -22,6 +23,9 @@ public final class SnapshotValidation {
 
   private final SessionHolder holder;
   private Set<ReadKey> validKeys = Set.of();
+
+  /** The global transaction whose writes the checks of {@link #validKeys} have ignored, if any. */
+  private @Nullable TransactionContext ignoredWriter;
 
   /** The snapshot that {@link #validKeys} belong to, and that the database has certainly taken. */
   private @Nullable Snapshot takenSnapshot;
@@ -99,6 +103,7 @@ public final class SnapshotValidation {
     if (holder.hasRepeatableReads() && !isSnapshotOpen()) {
       takenSnapshot = holder.getSnapshot();
       validKeys = new HashSet<>();
+      ignoredWriter = null;
       maxGrantIndex = 0;
     }
   }
@@ -117,19 +122,28 @@ public final class SnapshotValidation {
     }
   }
 
-  /** Follows the validation of {@code keys} for the open snapshot, without ignored writers. */
+  /**
+   * Follows the validation of {@code keys} for the open snapshot, without ignored suspended
+   * transactions.
+   */
   public void recordValidKeys(Set<ReadKey> keys) {
-    if (isSnapshotOpen() && validKeys.size() < MAX_KEY_COUNT) {
+    if (isSnapshotOpen() && validKeys.size() < MAX_KEY_COUNT && isIgnoredWriterCurrent()) {
       validKeys.addAll(keys);
+      ignoredWriter = TransactionContext.getCurrent();
     }
   }
 
   public boolean hasValidKeys() {
-    return !validKeys.isEmpty() && isSnapshotOpen();
+    return !validKeys.isEmpty() && isSnapshotOpen() && isIgnoredWriterCurrent();
   }
 
   public boolean areKeysValid(Set<ReadKey> keys) {
     return hasValidKeys() && validKeys.containsAll(keys);
+  }
+
+  private boolean isIgnoredWriterCurrent() {
+    TransactionContext context = TransactionContext.getCurrent();
+    return ignoredWriter == null || (context != null && context.hasSameTransaction(ignoredWriter));
   }
 
   private boolean isSnapshotOpen() {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,7 +111,10 @@ final class SnapshotBoundTest extends UndecidedWriteTest {
     assertThat(database.queryRows(CART_QUERY)).containsExactlyInAnyOrder("98", "99");
   }
 
-  /** The snapshot has an intermediate row, and a new one has another result of the first query. */
+  /**
+   * The snapshot has an intermediate row, and a new one has another result of the first query. No
+   * earlier transaction has shown which query follows the first.
+   */
   @Test
   @ExpectedToFail(withExceptions = CompletionException.class)
   void laterQuerySurvivesAnOverlappingWriterThatChangesAnEarlierResult() throws SQLException {
@@ -126,7 +130,6 @@ final class SnapshotBoundTest extends UndecidedWriteTest {
 
   /** An aggregate does not prove that InnoDB has taken the snapshot, so it sets no bound. */
   @Test
-  @ExpectedToFail(withExceptions = CompletionException.class)
   void laterQueryReturnsTheSnapshotOfAnAggregate() {
     assumeTrue(engine.isMysqlFamily());
     runRepeatableRead(
@@ -136,6 +139,99 @@ final class SnapshotBoundTest extends UndecidedWriteTest {
           runOnOtherThread(() -> commitWriter(beginWriter(INSERT, PRICE_UPDATE, PAYMENT)));
           assertThat(queryValues(connection, STATE_QUERY)).containsExactly("PAID");
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void laterQueryIgnoresALaterWriterThatIsUndone(Scope scope) {
+    runRepeatableRead(
+        scope,
+        connection -> {
+          queryValues(connection, PRICE_QUERY);
+          runOnOtherThread(
+              () -> {
+                wrapped.rollBack(beginWriter(INSERT));
+                commitWriter(beginWriter(PRICE_UPDATE));
+              });
+          assertThat(queryValues(connection, STATE_QUERY)).containsExactly("PAID");
+        });
+  }
+
+  /** The snapshot has the writer's price, and the record of that branch, but not its purchase. */
+  @Test
+  void laterQueryRejectsASnapshotWithoutTheLaterBranchOfAnEarlierResult() throws SQLException {
+    assumeTrue(!"sqlite".equals(engine.getDialectName()), "SQLite has no REPEATABLE READ");
+    GlobalTransaction writer = beginWriter(PRICE_UPDATE);
+    CompletableFuture<Void> reader =
+        startWaiter(
+            Scope.LOCAL,
+            connection -> {
+              connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+              connection.setAutoCommit(false);
+              queryValues(connection, "SELECT price FROM product WHERE id = 2");
+              assertThat(queryValues(connection, PRICE_QUERY)).containsExactly("6");
+              assertThat(queryValues(connection, STATE_QUERY)).containsExactly("PAID", "NEW");
+              connection.commit();
+            });
+    commitWriter(writer, INSERT);
+    reader.join();
+  }
+
+  /** Each page overlaps a writer with two branches, and the price changes between its queries. */
+  @ParameterizedTest
+  @EnumSource
+  void onlyTheFirstPageFailsBesideOverlappingWriters(Scope scope) throws SQLException {
+    assumeTrue(!"sqlite".equals(engine.getDialectName()), "SQLite has no REPEATABLE READ");
+    assertSerializationFailure(() -> runPageBesideWriter(scope, 2));
+    for (int purchaseId = 3; purchaseId < 6; purchaseId++) {
+      runPageBesideWriter(scope, purchaseId);
+    }
+  }
+
+  @Test
+  void otherUserOfTheFirstQueryWaitsForThePredictedWritersOnlyOnce() throws SQLException {
+    assumeTrue(!"sqlite".equals(engine.getDialectName()), "SQLite has no REPEATABLE READ");
+    assertSerializationFailure(() -> runPageBesideWriter(Scope.LOCAL, 2));
+    ConnectionAction priceReader = connection -> queryValues(connection, PRICE_QUERY);
+    runRepeatableRead(Scope.LOCAL, priceReader);
+    GlobalTransaction writer = beginWriter("INSERT INTO purchase VALUES (3, 'PAID')");
+    List<String> calls = new CopyOnWriteArrayList<>();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (DecidedReadTest.isQueryCheck(method) || method.getName().equals("pauseWriters")) {
+                calls.add(method.getName());
+              }
+              return invocation.call();
+            });
+
+    runRepeatableRead(Scope.LOCAL, priceReader);
+
+    assertThat(calls).hasSize(1);
+    commitWriter(writer);
+    runPageBesideWriter(Scope.LOCAL, 4);
+  }
+
+  /** The writer pays and commits as soon as the page waits for it. */
+  private void runPageBesideWriter(Scope scope, int purchaseId) throws SQLException {
+    GlobalTransaction writer = beginWriter(INSERT.replace("2", "" + purchaseId));
+    CompletableFuture<Void> page =
+        startWaiter(
+            scope,
+            connection -> {
+              connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+              connection.setAutoCommit(false);
+              List<String> price = queryValues(connection, PRICE_QUERY);
+              database.execute("UPDATE product SET price = price + 1");
+              assertThat(queryValues(connection, STATE_QUERY))
+                  .hasSize(purchaseId)
+                  .containsOnly("PAID");
+              assertThat(queryValues(connection, PRICE_QUERY)).isEqualTo(price);
+              connection.commit();
+            });
+    commitWriter(writer, PAYMENT.replace("2", "" + purchaseId));
+    page.join();
   }
 
   private interface WriterAction {
