@@ -546,7 +546,6 @@ public final class ReadTracker {
     holder.rollBackForRetry();
   }
 
-  /** Leaves the remaining reads to the context, if there is one. */
   /** Returns null unless the transaction began with a decided query under REPEATABLE READ. */
   public @Nullable PredictedReads findPredictedReads() {
     return predictedReads;
@@ -556,6 +555,7 @@ public final class ReadTracker {
     this.predictedReads = predictedReads;
   }
 
+  /** Leaves the remaining reads to the context, if there is one. */
   void endTransaction() {
     isEnded = true;
     if (predictedReads != null) {
