@@ -42,6 +42,18 @@ public interface GroupRuntime {
     sendToGroup(groupId, message);
   }
 
+  /** Returns whether {@link #sendToGroupAtCommit} can currently reach {@code groupId}. */
+  default boolean canSendAtCommit(int groupId) {
+    return false;
+  }
+
+  /**
+   * Like {@link #sendToGroup}, but {@code message} arrives only if this leader's entry at {@code
+   * index} is committed, and possibly before this leader knows that. No call may have a lower
+   * {@code index} than an earlier one of the term.
+   */
+  default void sendToGroupAtCommit(int groupId, long index, byte[] message) {}
+
   /**
    * Returns the format version whose switch is complete in all groups, as far as the node knows.
    * Clients see this version. A group whose log lacks it, because it is new or was recovered by

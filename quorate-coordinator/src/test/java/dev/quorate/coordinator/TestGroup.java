@@ -1,5 +1,7 @@
 package dev.quorate.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.format.CommandBatch;
@@ -23,6 +25,10 @@ final class TestGroup implements GroupRuntime {
   /** While set, no turn ends, so requests accumulate in one batch. */
   boolean isPaused;
 
+  /** While set, the group uses {@link #sendToGroupAtCommit}. */
+  boolean sendsAtCommit;
+
+  private final List<Runnable> sendsAtNextCommit = new ArrayList<>();
   private final TestCluster cluster;
   private LoopAdmission admission = new LoopAdmission(() -> 0, /* loopCount= */ 1);
   private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
@@ -44,6 +50,7 @@ final class TestGroup implements GroupRuntime {
   void electLeader() {
     coordinator.stopLeading();
     uncommitted.clear();
+    sendsAtNextCommit.clear();
     barriers.clear();
     isQuorumLost = false;
     coordinator.apply(++appliedIndex, ++term, getTimeMs(), new byte[0]);
@@ -92,11 +99,18 @@ final class TestGroup implements GroupRuntime {
     if (isQuorumLost || (uncommitted.isEmpty() && barriers.isEmpty())) {
       return false;
     }
+    commitWithoutApplying();
     for (Entry entry = uncommitted.poll(); entry != null; entry = uncommitted.poll()) {
       coordinator.apply(++appliedIndex, term, entry.timeMs(), entry.payload());
     }
     passPendingReads();
     return true;
+  }
+
+  /** Acts as a follower that knows of the commit of all appended entries before the leader. */
+  void commitWithoutApplying() {
+    sendsAtNextCommit.forEach(Runnable::run);
+    sendsAtNextCommit.clear();
   }
 
   /**
@@ -162,5 +176,16 @@ final class TestGroup implements GroupRuntime {
   @Override
   public void sendToGroup(int groupId, byte[] message) {
     cluster.send(groupId, message);
+  }
+
+  @Override
+  public boolean canSendAtCommit(int groupId) {
+    return sendsAtCommit;
+  }
+
+  @Override
+  public void sendToGroupAtCommit(int groupId, long index, byte[] message) {
+    assertThat(index).isEqualTo(appliedIndex + uncommitted.size());
+    sendsAtNextCommit.add(() -> cluster.send(groupId, message));
   }
 }

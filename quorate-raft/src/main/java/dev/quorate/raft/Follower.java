@@ -50,6 +50,10 @@ final class Follower {
     return hasReachedLeader;
   }
 
+  long getAcknowledgedIndex() {
+    return acknowledgedIndex;
+  }
+
   long getReleasableIndex() {
     return releasableIndex;
   }

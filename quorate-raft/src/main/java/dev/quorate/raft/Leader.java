@@ -8,6 +8,7 @@ import dev.quorate.raft.message.MessageBody.SnapshotResponse;
 import dev.quorate.raft.storage.LogEntry;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Leads one term: appends entries, decides what is committed and confirms reads. */
 final class Leader {
@@ -131,6 +132,25 @@ final class Leader {
     if (index >= firstIndex && index > log.getCommitIndex()) {
       log.advanceCommitIndex(index);
     }
+  }
+
+  /** Returns the replicator of {@code nodeId} if that voter and this leader are a quorum. */
+  @Nullable Replicator findQuorumPartner(int nodeId) {
+    Replicator replicator = replicators.findReplicator(nodeId);
+    return replicator != null
+            && replicator.isVoter()
+            && log.isMembershipCommitted()
+            && log.getMembership().getQuorumSize() == 2
+        ? replicator
+        : null;
+  }
+
+  /** The condition is the response with which {@link #advanceCommitIndex} would reach the index. */
+  @Nullable CommitCondition createCommitCondition(int nodeId, long index) {
+    Replicator partner = findQuorumPartner(nodeId);
+    return partner != null && index >= firstIndex && index <= log.getDurableIndex()
+        ? new CommitCondition(context.getTerm(), index, partner.getIncarnation())
+        : null;
   }
 
   void startServingIfReady() {

@@ -143,6 +143,31 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public long getDurableIndex() {
+    return log.getDurableIndex();
+  }
+
+  @Override
+  public boolean formsQuorumWith(int nodeId) {
+    return roles.getLeader() instanceof Leader leader && leader.findQuorumPartner(nodeId) != null;
+  }
+
+  @Override
+  public @Nullable CommitCondition createCommitCondition(int nodeId, long index) {
+    return roles.getLeader() instanceof Leader leader
+        ? leader.createCommitCondition(nodeId, index)
+        : null;
+  }
+
+  @Override
+  public boolean meetsCommitCondition(CommitCondition condition) {
+    return roles.getFollower() instanceof Follower follower
+        && follower.getAcknowledgedIndex() >= condition.index()
+        && getTerm() == condition.term()
+        && hardState.getIncarnation() == condition.incarnation();
+  }
+
+  @Override
   public long getTimeMs() {
     return context.groupClock().getTimeMs();
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.quorate.raft.message.Message;
 import dev.quorate.raft.storage.LogChannel;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's replica of one Raft group. It is confined to one event loop, whose turn is:
@@ -83,6 +84,21 @@ public interface Replica {
    * Requires {@link #isLeading}.
    */
   void runLinearizableRead(Runnable action);
+
+  /** Returns the index of the last entry that this replica has synced. */
+  long getDurableIndex();
+
+  /** Returns whether this replica leads, and forms a quorum with the voter {@code nodeId} alone. */
+  boolean formsQuorumWith(int nodeId);
+
+  /**
+   * Returns what {@code nodeId} must meet to commit the entry of this leader at {@code index}. That
+   * is null unless the entry is synced here and {@link #formsQuorumWith} holds.
+   */
+  @Nullable CommitCondition createCommitCondition(int nodeId, long index);
+
+  /** Returns whether this follower has met {@code condition}, as of its last {@link #flush}. */
+  boolean meetsCommitCondition(CommitCondition condition);
 
   /** Returns the group time, which never decreases. Requires {@link #isLeading}. */
   long getTimeMs();

@@ -229,6 +229,20 @@ public final class TransactionTable {
   }
 
   /**
+   * Returns a time before which {@link #enlistBranch} accepts the new branch, provided that no
+   * other command has changed its transaction. That is 0 if there is no such time.
+   */
+  public long findAcceptanceDeadlineMs(long transactionId, long branchId) {
+    return transactions.find(transactionId) instanceof Transaction transaction
+            && transaction.getPhase() == Phase.OPEN
+            && transaction.hasAllMembers()
+            && transaction.getMemberCount() < Limits.MAX_BRANCH_COUNT
+            && transaction.findMember(branchId) < 0
+        ? transaction.getDeadlineMs()
+        : 0;
+  }
+
+  /**
    * Counts a vote. Returns true if it is late: a rollback may have been decided without it, so the
    * branch may have a barrier that can now be deleted (R3).
    */

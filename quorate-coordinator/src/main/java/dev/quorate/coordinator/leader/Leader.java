@@ -152,6 +152,10 @@ public final class Leader {
     }
     int sourceGroupId = message.getSourceGroupId();
     GroupChannel channel = context.channels.get(sourceGroupId);
+    if (message.hasEarlyAcceptance()) {
+      channel.handleEarlyAcceptance(message.getEarlyAcceptance());
+      return;
+    }
     for (int index = 0; index < message.getAcknowledgementsCount(); index++) {
       channel.handleAcknowledgement(message.getAcknowledgements(index), context.nowMs);
     }
@@ -197,6 +201,7 @@ public final class Leader {
         || resource.isAnyRequestWaiting()) {
       context.proposals.flush();
     }
+    deliveries.flush();
     context.channels.flush(context.nowMs, home.getAdmission().computeTargetDelayMs());
     context.contention.removeExpiredTransactions();
     sessions.flush();

@@ -5,6 +5,7 @@ import dev.quorate.coordinator.MemoryBudget;
 import dev.quorate.coordinator.admission.LoopAdmission;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.replica.GroupCoordinator;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.wire.Topology;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Replica;
@@ -42,6 +43,7 @@ public final class HostedGroup {
   private final GroupCoordinator coordinator;
   private final Replica replica;
   private final GroupClients clients;
+  private final ConditionalMessages conditionalMessages;
 
   private final GroupLoad load;
   private final OutcomeMeter outcomes;
@@ -90,6 +92,7 @@ public final class HostedGroup {
             raftCalls,
             random);
     clients = new GroupClients(nodeId, replica, coordinator, router);
+    conditionalMessages = new ConditionalMessages(groupId, nodeId, replica, router);
   }
 
   public int getGroupId() {
@@ -109,6 +112,11 @@ public final class HostedGroup {
   GroupClients getClients() {
     hasInput = true;
     return clients;
+  }
+
+  ConditionalMessages getConditionalMessages() {
+    hasInput = true;
+    return conditionalMessages;
   }
 
   boolean isObsolete() {
@@ -163,6 +171,7 @@ public final class HostedGroup {
       isFlushing = false;
     }
     hasDueEntries = replica.flush();
+    conditionalMessages.flush();
     hasInput |= hasDueEntries;
     return hasDueEntries && clients.isLeader();
   }
@@ -262,6 +271,17 @@ public final class HostedGroup {
     @Override
     public void sendDeferrableToGroup(int targetGroupId, byte[] message) {
       router.sendDeferrableToLeader(targetGroupId, message);
+    }
+
+    @Override
+    public boolean canSendAtCommit(int targetGroupId) {
+      return getClusterFormatVersion() >= FormatVersions.V5
+          && conditionalMessages.canSendTo(targetGroupId);
+    }
+
+    @Override
+    public void sendToGroupAtCommit(int targetGroupId, long index, byte[] message) {
+      conditionalMessages.addUnsent(targetGroupId, index, message);
     }
   }
 

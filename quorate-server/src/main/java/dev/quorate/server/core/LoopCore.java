@@ -162,6 +162,12 @@ public final class LoopCore {
         }
       }
       case PeerMessage.Relay relay -> router.forwardToLeader(relay.message());
+      case PeerMessage.Conditional conditional -> {
+        if (acceptOrForward(conditional.groupId(), message)
+            && groupsById[conditional.groupId()] instanceof HostedGroup group) {
+          group.getConditionalMessages().addReceived(conditional);
+        }
+      }
       case PeerMessage.Gossip gossip -> handleGossip(gossip);
     }
   }

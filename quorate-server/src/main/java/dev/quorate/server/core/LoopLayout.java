@@ -33,6 +33,7 @@ public record LoopLayout(int groupCount, int loopCount, int nodeCount) {
           case PeerMessage.Raft raft -> raft.message().groupId();
           case PeerMessage.ToLeader toLeader -> toLeader.groupId();
           case PeerMessage.Relay relay -> relay.message().groupId();
+          case PeerMessage.Conditional conditional -> conditional.groupId();
           case PeerMessage.Gossip _ -> 0;
         };
     return containsGroup(groupId) ? getLoopIndex(groupId) : 0;

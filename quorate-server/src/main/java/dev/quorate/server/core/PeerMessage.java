@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.raft.CommitCondition;
 import dev.quorate.raft.message.Message;
 import dev.quorate.raft.message.MessageBody;
 import dev.quorate.server.wire.Directory;
@@ -27,6 +28,18 @@ public sealed interface PeerMessage {
 
   /** Asks the recipient to forward {@code message} to a leader that its sender cannot reach. */
   record Relay(ToLeader message) implements PeerMessage {
+    @Override
+    public int senderNodeId() {
+      return message.senderNodeId();
+    }
+  }
+
+  /**
+   * Asks the recipient to forward {@code message} once its replica of {@code groupId} meets {@code
+   * condition}.
+   */
+  record Conditional(int groupId, CommitCondition condition, ToLeader message)
+      implements PeerMessage {
     @Override
     public int senderNodeId() {
       return message.senderNodeId();

@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.raft.CommitCondition;
 import dev.quorate.raft.message.Message;
 import dev.quorate.raft.message.MessageCodec;
 import dev.quorate.server.wire.Directory;
@@ -16,6 +17,9 @@ public final class PeerMessageCodec {
   private static final byte GOSSIP = 3;
   private static final byte RELAY = 4;
 
+  /** From format version 5 on. */
+  private static final byte CONDITIONAL = 5;
+
   private PeerMessageCodec() {}
 
   public static int getEncodedSize(PeerMessage message) {
@@ -24,6 +28,8 @@ public final class PeerMessageCodec {
           case PeerMessage.Raft raft -> MessageCodec.getEncodedSize(raft.message());
           case PeerMessage.ToLeader toLeader -> Integer.BYTES + toLeader.payload().length;
           case PeerMessage.Relay relay -> Integer.BYTES + relay.message().payload().length;
+          case PeerMessage.Conditional conditional ->
+              2 * Integer.BYTES + 3 * Long.BYTES + conditional.message().payload().length;
           case PeerMessage.Gossip gossip -> gossip.directory().getSerializedSize();
         };
   }
@@ -36,6 +42,15 @@ public final class PeerMessageCodec {
           output.put(TO_LEADER).putInt(toLeader.groupId()).put(toLeader.payload());
       case PeerMessage.Relay relay ->
           output.put(RELAY).putInt(relay.message().groupId()).put(relay.message().payload());
+      case PeerMessage.Conditional conditional ->
+          output
+              .put(CONDITIONAL)
+              .putInt(conditional.groupId())
+              .putLong(conditional.condition().term())
+              .putLong(conditional.condition().index())
+              .putLong(conditional.condition().incarnation())
+              .putInt(conditional.message().groupId())
+              .put(conditional.message().payload());
       case PeerMessage.Gossip gossip -> output.put(GOSSIP).put(gossip.directory().toByteArray());
     }
   }
@@ -49,6 +64,11 @@ public final class PeerMessageCodec {
         case TO_LEADER -> new PeerMessage.ToLeader(senderNodeId, frame.getInt(), readRest(frame));
         case RELAY ->
             new PeerMessage.Relay(
+                new PeerMessage.ToLeader(senderNodeId, frame.getInt(), readRest(frame)));
+        case CONDITIONAL ->
+            new PeerMessage.Conditional(
+                frame.getInt(),
+                new CommitCondition(frame.getLong(), frame.getLong(), frame.getLong()),
                 new PeerMessage.ToLeader(senderNodeId, frame.getInt(), readRest(frame)));
         case GOSSIP -> new PeerMessage.Gossip(senderNodeId, Directory.parseFrom(frame));
         default -> throw new IOException("Peer message has the unknown type " + type);

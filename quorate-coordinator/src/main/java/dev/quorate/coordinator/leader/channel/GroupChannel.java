@@ -12,6 +12,7 @@ import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Acknowledgement;
 import dev.quorate.coordinator.format.CongestionReport;
 import dev.quorate.coordinator.format.Delivery;
+import dev.quorate.coordinator.format.EarlyAcceptance;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.RedirectedResolve;
 import dev.quorate.coordinator.home.EnlistmentResult;
@@ -234,6 +235,22 @@ public final class GroupChannel {
       repeatRedirectedResolves(answered, acknowledgement);
     }
     runCallbacks(answered.batch, acknowledgement);
+  }
+
+  /** The delivery stays in flight until its acknowledgement, which has the other results. */
+  public void handleEarlyAcceptance(EarlyAcceptance acceptance) {
+    Sealed answered = acceptance.getDeliveryTerm() == term ? oldest : null;
+    while (answered != null && answered.sequence != acceptance.getDeliverySequence()) {
+      answered = answered.next;
+    }
+    if (answered == null) {
+      return;
+    }
+    List<Consumer<EnlistmentResult>> callbacks = answered.batch.enlistmentCallbacks;
+    prefetchChecksum = Prefetchable.prefetchAll(callbacks);
+    for (long mask = acceptance.getEnlistmentMask(); mask != 0; mask &= mask - 1) {
+      callbacks.set(Long.numberOfTrailingZeros(mask), _ -> {}).accept(EnlistmentResult.ACCEPTED);
+    }
   }
 
   /** Sends what is due. Returns true if the channel is now idle and needs no further flush. */

@@ -63,7 +63,9 @@ public final class LeaderContext {
     this.state = state;
     this.proposals =
         new Proposals(
-            runtime, Math.max(state.getFormatVersion(), runtime.getClusterFormatVersion()));
+            groupId,
+            runtime,
+            Math.max(state.getFormatVersion(), runtime.getClusterFormatVersion()));
     this.channels = new GroupChannels(groupId, groupCount, term, runtime);
     this.memory = new MemoryAdmission(this, runtime.getMemoryBudget());
     this.nowMs = runtime.getTimeMs();

@@ -3,7 +3,10 @@ package dev.quorate.coordinator.leader.context;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Amount;
+import dev.quorate.coordinator.command.BranchVote;
+import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.command.MemberList;
+import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Branch;
 import dev.quorate.coordinator.format.CommandBatch;
@@ -14,6 +17,7 @@ import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.AcquireOutcome;
 import dev.quorate.coordinator.state.CommandCallbacks;
 import dev.quorate.protocol.Batching;
+import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.BusinessKeyHash;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayDeque;
@@ -33,7 +37,9 @@ public final class Proposals {
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
+  private final int groupId;
   private final GroupRuntime runtime;
+  private final UnappliedTransactions unappliedTransactions = new UnappliedTransactions();
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
   private final WordWriter acquires = new WordWriter();
   private final WordWriter memberLists = new WordWriter();
@@ -49,7 +55,8 @@ public final class Proposals {
   public record Entry(
       long index, CommandBatch commands, CommandCallbacks callbacks, int sizeBytes) {}
 
-  Proposals(GroupRuntime runtime, int formatVersion) {
+  Proposals(int groupId, GroupRuntime runtime, int formatVersion) {
+    this.groupId = groupId;
     this.runtime = runtime;
     this.formatVersion = formatVersion;
   }
@@ -99,13 +106,28 @@ public final class Proposals {
             < Batching.computeDeferralNanos(runtime.getRoundTripUs());
   }
 
-  public void addDelivery(Delivery delivery) {
+  /**
+   * Returns a bit for each of the first 64 enlistments of {@code delivery}. It is set only if no
+   * earlier command can change the transaction before that enlistment is applied, apart from its
+   * deadline and its member list.
+   */
+  public long addDelivery(Delivery delivery) {
     if (!delivery.getResolves().isEmpty()) {
       flushAcquires();
     }
     int sizeBytes = delivery.getSerializedSize();
     (delivery.getEnlistments().isEmpty() ? addDeferrable(sizeBytes) : add(sizeBytes))
         .addDeliveries(delivery);
+    long firstCommandMask = 0;
+    WordReader enlistments = new WordReader(delivery.getEnlistments());
+    for (long bit = 1; enlistments.hasNext(); bit <<= 1) {
+      long transactionId = Enlistment.readFrom(enlistments).transactionId();
+      firstCommandMask |= unappliedTransactions.addCommand(transactionId) ? bit : 0;
+    }
+    for (WordReader votes = new WordReader(delivery.getVotes()); votes.hasNext(); ) {
+      unappliedTransactions.addCommand(BranchVote.readFrom(votes).transactionId());
+    }
+    return firstCommandMask;
   }
 
   public void addDiscardedBranch(Branch branch) {
@@ -145,6 +167,7 @@ public final class Proposals {
             + (decide.getReceiptedExecutionKeysCount() + decide.getCoveredBranchesCount())
                 * Long.BYTES)
         .addDecides(decide);
+    unappliedTransactions.addCommand(decide.getTransactionId());
     callbacks.decides().add(onResult);
   }
 
@@ -167,6 +190,9 @@ public final class Proposals {
             + Amount.WORD_COUNT * acquire.amounts().size();
     reserveBytes(SMALL_COMMAND_BYTES + keyCount * Long.BYTES);
     acquire.writeTo(acquires);
+    if (TransactionIds.getGroupId(acquire.transactionId()) == groupId) {
+      unappliedTransactions.addCommand(acquire.transactionId());
+    }
     callbacks.acquires().add(onResult);
   }
 
@@ -188,6 +214,7 @@ public final class Proposals {
     byte[] payload = batch.toByteArray();
     unapplied.add(new Entry(runtime.append(payload), batch, callbacks, payload.length));
     unappliedBytes += payload.length;
+    unappliedTransactions.recordAppendedEntry();
     lastAppendMs = runtime.getTimeMs();
     if (batch.getDecidesCount() > 0) {
       lastDecideIndex = unapplied.getLast().index();
@@ -205,7 +232,13 @@ public final class Proposals {
       throw new IllegalStateException("This leader did not append entry " + index + " next");
     }
     unappliedBytes -= entry.sizeBytes();
+    unappliedTransactions.recordAppliedEntry();
     return entry;
+  }
+
+  /** Returns the index of the last appended entry, which must be unapplied. */
+  public long getLastIndex() {
+    return unapplied.getLast().index();
   }
 
   /** Returns the size of the commands that were added and are not applied yet. */

@@ -16,12 +16,17 @@ import java.util.List;
 /** Appends other groups' deliveries, and answers each when it is applied (M1). */
 public final class DeliveryReceiver implements DeliveryObserver {
   private final LeaderContext context;
+  private final EarlyAcceptances earlyAcceptances;
 
   /** The answer to the delivery that is being applied. */
   private final Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
 
+  /** Its first 64 enlistments that are not accepted. */
+  private long refusedMask;
+
   public DeliveryReceiver(LeaderContext context) {
     this.context = context;
+    earlyAcceptances = new EarlyAcceptances(context);
   }
 
   public void handleDelivery(Delivery delivery) {
@@ -29,7 +34,7 @@ public final class DeliveryReceiver implements DeliveryObserver {
       return;
     }
     if (delivery.getResolves().isEmpty()) {
-      context.proposals.addDelivery(delivery);
+      proposeDelivery(delivery);
       return;
     }
     List<Resolve> outcomes = new ArrayList<>();
@@ -49,18 +54,24 @@ public final class DeliveryReceiver implements DeliveryObserver {
       }
     }
     if (includedVotes.isEmpty()) {
-      context.proposals.addDelivery(delivery);
+      proposeDelivery(delivery);
       return;
     }
     WordWriter resolves = new WordWriter();
     outcomes.forEach(outcome -> outcome.writeTo(resolves));
-    context.proposals.addDelivery(delivery.toBuilder().setResolves(resolves.takeWords()).build());
+    proposeDelivery(delivery.toBuilder().setResolves(resolves.takeWords()).build());
     context.proposals.runAfterApply(
         () -> includedVotes.forEach(vote -> vote.session().addDeferredSuccess(vote.id())));
   }
 
+  /** Follows the append of the turn's entry. */
+  public void flush() {
+    earlyAcceptances.flush();
+  }
+
   @Override
   public void onEnlistmentNotAccepted(int enlistmentIndex, EnlistmentResult result) {
+    refusedMask |= enlistmentIndex < Long.SIZE ? 1L << enlistmentIndex : 0;
     if (result == EnlistmentResult.NOT_MEMBER) {
       acknowledgement.addNonMemberEnlistmentIndexes(enlistmentIndex);
     } else if (result == EnlistmentResult.OVER_LIMIT) {
@@ -83,6 +94,8 @@ public final class DeliveryReceiver implements DeliveryObserver {
 
   @Override
   public void onDeliveryApplied(Delivery delivery) {
+    earlyAcceptances.checkRefusedEnlistments(delivery, refusedMask);
+    refusedMask = 0;
     acknowledgement
         .setDeliveryTerm(delivery.getSourceTerm())
         .setDeliverySequence(delivery.getSequence());
@@ -91,6 +104,10 @@ public final class DeliveryReceiver implements DeliveryObserver {
         .get(delivery.getSourceGroupId())
         .sendAcknowledgement(delivery, acknowledgement.build());
     acknowledgement.clear();
+  }
+
+  private void proposeDelivery(Delivery delivery) {
+    earlyAcceptances.addDelivery(delivery, context.proposals.addDelivery(delivery));
   }
 
   private void prefetchBranches(List<Resolve> outcomes) {

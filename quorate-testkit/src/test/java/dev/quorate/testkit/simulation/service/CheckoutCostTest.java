@@ -1,5 +1,6 @@
 package dev.quorate.testkit.simulation.service;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +28,7 @@ import dev.quorate.raft.message.MessageBody;
 import dev.quorate.raft.storage.LogEntry;
 import dev.quorate.testkit.simulation.cluster.LimitChoice;
 import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
+import dev.quorate.testkit.simulation.cluster.SimulatedNode;
 import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.runtime.Network;
@@ -53,13 +55,8 @@ class CheckoutCostTest {
 
   private final Scheduler scheduler = new Scheduler(1);
   private final History history = new History(scheduler, null);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          scheduler,
-          new Network(scheduler, 10, 100_000),
-          history,
-          new SimulatedCluster.Size(3, 3, GROUP_COUNT, 1),
-          LimitChoice.DEFAULTS);
+  private Network network = new Network(scheduler, 10, 100_000);
+  private SimulatedCluster cluster = createCluster();
   private final Map<String, Integer> requestCounts = new TreeMap<>();
   private final Map<String, Integer> recordCounts = new TreeMap<>();
   private final Set<List<Long>> countedEntries = new HashSet<>();
@@ -99,6 +96,52 @@ class CheckoutCostTest {
     assertThat(leaderMessageCount).isEqualTo(8);
   }
 
+  /** Both take two round trips. Waiting for the home leader's apply would add a third (M6). */
+  @Test
+  void enlistmentAddsNoRoundTripToAnAcquire() {
+    network = new Network(scheduler, 10, /* baseLatencyNanos= */ 3_000_000);
+    cluster = createCluster();
+    List<ServiceInstance.Session> sessions = startServices();
+    long[] durationsNanos = new long[GROUP_COUNT];
+
+    for (int count = 0; count < 30; count++) {
+      GlobalTransaction transaction =
+          awaitResult(
+              sessions.getFirst(),
+              () -> sessions.getFirst().client().beginAsync(Duration.ofSeconds(30)));
+      history.recordObservation(new Observation.Began(transaction.getId(), 30_000));
+      for (int index = 0; index < GROUP_COUNT; index++) {
+        Branch branch = sessions.get(index).resource().openBranch(transaction.getContext());
+        long startNanos = scheduler.getTimeNanos();
+        durationsNanos[index] +=
+            awaitResult(
+                sessions.get(index),
+                () ->
+                    branch
+                        .acquireAsync(List.of(), List.of())
+                        .thenApply(_ -> scheduler.getTimeNanos() - startNanos));
+      }
+    }
+
+    assertThat(Math.max(durationsNanos[1], durationsNanos[2]))
+        .isLessThan(durationsNanos[0] * 5 / 4);
+  }
+
+  /** The other two nodes commit the acquire, but only the resource leader's gets the enlistment. */
+  @Test
+  void grantWaitsUntilAQuorumHasSyncedTheEnlistment() {
+    List<ServiceInstance.Session> sessions = startServices();
+    GlobalTransaction transaction = beginWithBranch(sessions.getFirst());
+    int homeNodeId = findLeaderNode(0).getId();
+    network.blockLink(homeNodeId, findLeaderNode(2).getId());
+    findLeaderNode(1).getDisk().addLatency(MILLISECONDS.toNanos(80));
+    long startNanos = scheduler.getTimeNanos();
+
+    runBranch(sessions.get(1), transaction.getContext(), /* acquireCount= */ 1);
+
+    assertThat(scheduler.getTimeNanos() - startNanos).isGreaterThan(MILLISECONDS.toNanos(80));
+  }
+
   @Test
   void closingClientDeliversACommitWithACoveredBranch() {
     ServiceInstance.Session order = startServices().getFirst();
@@ -135,6 +178,20 @@ class CheckoutCostTest {
 
     assertThat(order.resource().openBranch(TransactionContext.fromHeader(header)).tryCover())
         .isFalse();
+  }
+
+  private SimulatedCluster createCluster() {
+    return new SimulatedCluster(
+        scheduler,
+        network,
+        history,
+        new SimulatedCluster.Size(3, 3, GROUP_COUNT, 1),
+        LimitChoice.DEFAULTS);
+  }
+
+  private SimulatedNode findLeaderNode(int databaseIndex) {
+    int groupId = new ResourceName("database-" + databaseIndex).computeGroupId(GROUP_COUNT);
+    return cluster.findLeader(groupId).orElseThrow();
   }
 
   /** Names that end in consecutive numbers have different groups. */
