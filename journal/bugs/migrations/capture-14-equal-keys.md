@@ -8,4 +8,4 @@
 
 **Test.** `UncommonSqlTest#equalArraysShareALock`.
 
-**Cost.** The lock keys of those types differ from those of 0.4, so instances of both releases do not exclude each other on them.
+**Cost.** The first fix replaced the lock keys of 0.4, which [caused another bug](lock-keys-differ-between-releases.md). A write now takes both keys.

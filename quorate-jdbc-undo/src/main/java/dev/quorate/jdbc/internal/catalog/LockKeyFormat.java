@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  *       referenced value, and a reservation for creating or removing a reference to it. Children of
  *       one parent therefore do not wait for each other, nor for an ordinary update of the parent.
  * </ul>
+ *
+ * <p>A key with a column that has an {@linkplain ValueCodec#getEqualityCodec equality codec} has a
+ * second form, which a change takes too if it creates, frees or references that key.
  */
 public final class LockKeyFormat {
   private record Component(int columnIndex, int slot, ValueCodec codec, boolean isNullLocked) {
@@ -81,6 +84,8 @@ public final class LockKeyFormat {
   private final KeyShape rowShape;
   private final List<KeyShape> valueShapes;
   private final List<Reference> references = new ArrayList<>();
+  private final List<KeyShape> equalityShapes = new ArrayList<>(0);
+  private final List<KeyShape> equalityReferences = new ArrayList<>(0);
 
   /** Adds the slots for comparison keys to {@code imageFormat}. */
   LockKeyFormat(
@@ -95,7 +100,14 @@ public final class LockKeyFormat {
             metadata.name().toString(),
             keyColumns.isEmpty()
                 ? listValueComponents()
-                : keyColumns.stream().map(name -> createComponent(name, metadata, name)).toList());
+                : createRowComponents(keyColumns, /* usesEquality= */ false));
+    if (!keyColumns.isEmpty()) {
+      addIfDifferent(
+          equalityShapes,
+          new KeyShape(
+              rowShape.namespace, createRowComponents(keyColumns, /* usesEquality= */ true)),
+          rowShape);
+    }
     Map<List<String>, KeyShape> shapes = new LinkedHashMap<>();
     List<List<String>> valueKeys = new ArrayList<>(metadata.uniqueKeys());
     for (ForeignKey foreignKey : metadata.foreignKeys()) {
@@ -115,7 +127,8 @@ public final class LockKeyFormat {
     }
     for (List<String> columns : valueKeys) {
       shapes.computeIfAbsent(
-          columns.stream().sorted().toList(), names -> createValueShape(names, metadata, names));
+          columns.stream().sorted().toList(),
+          names -> createValueShape(names, metadata, names, equalityShapes));
     }
     valueShapes = List.copyOf(shapes.values());
   }
@@ -139,6 +152,12 @@ public final class LockKeyFormat {
     }
     for (Reference reference : references) {
       addChangedKeys(reference.value, before, after, locks::addReservationKey);
+    }
+    for (KeyShape shape : equalityShapes) {
+      addChangedKeys(shape, before, after, locks::addWriteKey);
+    }
+    for (KeyShape shape : equalityReferences) {
+      addChangedKeys(shape, before, after, locks::addReservationKey);
     }
   }
 
@@ -201,7 +220,8 @@ public final class LockKeyFormat {
 
   private Reference createReference(ForeignKey foreignKey, TableMetadata parent) {
     KeyShape value =
-        createValueShape(foreignKey.childColumns(), parent, foreignKey.parentColumns());
+        createValueShape(
+            foreignKey.childColumns(), parent, foreignKey.parentColumns(), equalityReferences);
     List<String> names = foreignKey.parentColumns().stream().sorted().toList();
     if (!names.equals(parent.primaryKey().stream().sorted().toList())) {
       return new Reference(value, null);
@@ -213,15 +233,44 @@ public final class LockKeyFormat {
     return new Reference(value, new KeyShape(parent.name().toString(), components));
   }
 
-  /** Orders the components by the owner's column names, on which a parent and its child agree. */
+  /** Also adds the key's second form, if it has one, to {@code secondForms}. */
   private KeyShape createValueShape(
-      List<String> columns, TableMetadata owner, List<String> ownerColumns) {
+      List<String> columns,
+      TableMetadata owner,
+      List<String> ownerColumns,
+      List<KeyShape> secondForms) {
+    KeyShape shape = createValueForm(columns, owner, ownerColumns, /* usesEquality= */ false);
+    addIfDifferent(
+        secondForms,
+        createValueForm(columns, owner, ownerColumns, /* usesEquality= */ true),
+        shape);
+    return shape;
+  }
+
+  private static void addIfDifferent(List<KeyShape> shapes, KeyShape added, KeyShape original) {
+    if (!added.equals(original)) {
+      shapes.add(added);
+    }
+  }
+
+  private List<Component> createRowComponents(List<String> keyColumns, boolean usesEquality) {
+    return keyColumns.stream()
+        .map(name -> createComponent(name, metadata, name, usesEquality))
+        .toList();
+  }
+
+  /** Orders the components by the owner's column names, on which a parent and its child agree. */
+  private KeyShape createValueForm(
+      List<String> columns, TableMetadata owner, List<String> ownerColumns, boolean usesEquality) {
     return new KeyShape(
         formatValueNamespace(owner.name(), ownerColumns),
         IntStream.range(0, columns.size())
             .boxed()
             .sorted(Comparator.comparing(ownerColumns::get))
-            .map(index -> createComponent(columns.get(index), owner, ownerColumns.get(index)))
+            .map(
+                index ->
+                    createComponent(
+                        columns.get(index), owner, ownerColumns.get(index), usesEquality))
             .toList());
   }
 
@@ -234,18 +283,24 @@ public final class LockKeyFormat {
         .toList();
   }
 
-  private Component createComponent(String columnName, TableMetadata owner, String ownerName) {
+  private Component createComponent(
+      String columnName, TableMetadata owner, String ownerName, boolean usesEquality) {
     int columnIndex = Table.findCatalogColumn(metadata, columnName);
     Column ownerColumn = owner.columns().get(Table.findCatalogColumn(owner, ownerName));
     boolean isNullLocked = ownerColumn.hasTrait(Trait.NULLS_NOT_DISTINCT);
-    ValueCodec lockCodec = ownerColumn.codec().getLockCodec();
+    ValueCodec ownerCodec =
+        usesEquality
+            ? Objects.requireNonNullElse(
+                ownerColumn.codec().getEqualityCodec(), ownerColumn.codec())
+            : ownerColumn.codec();
+    ValueCodec lockCodec = ownerCodec.getLockCodec();
     if (ownerColumn.codec().needsConvertedReference(metadata.columns().get(columnIndex).codec())) {
-      ValueCodec codec = Objects.requireNonNullElse(lockCodec, ownerColumn.codec());
+      ValueCodec codec = Objects.requireNonNullElse(lockCodec, ownerCodec);
       int slot = imageFormat.addConvertedSlot(columnIndex, ownerColumn.conversion(), codec);
       return new Component(columnIndex, slot, codec, isNullLocked);
     }
     return lockCodec == null
-        ? new Component(columnIndex, columnIndex, ownerColumn.codec(), isNullLocked)
+        ? new Component(columnIndex, columnIndex, ownerCodec, isNullLocked)
         : new Component(
             columnIndex,
             imageFormat.addSelectedSlot(columnIndex, lockCodec),

@@ -94,6 +94,14 @@ public interface ValueCodec {
     return null;
   }
 
+  /**
+   * Returns a codec whose lock keys are equal for equal values, if those of this one can differ. A
+   * write then takes both keys, because instances of release 0.4 know only this codec's.
+   */
+  default @Nullable ValueCodec getEqualityCodec() {
+    return null;
+  }
+
   /** Returns a condition for the differences that {@link #formatExactComparison} misses, if any. */
   default @Nullable String formatRemainingDifference(String columnSql, Object value) {
     return null;

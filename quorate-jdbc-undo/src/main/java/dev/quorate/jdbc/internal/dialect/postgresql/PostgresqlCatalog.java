@@ -87,7 +87,8 @@ final class PostgresqlCatalog {
         t.typname, format('%I.%I', n.nspname, t.typname) AS type_sql, t.typtype, r.modifier,
         declared.typtype = 'd' AS has_domain,
         format_type(t.oid, r.modifier) AS modified_type_sql,
-        element_base.typname AS element_name, element_base.typtype AS element_kind, CASE WHEN NOT l.collisdeterministic THEN CAST(l.collnamespace AS regnamespace) || '.'
+        element_base.typname AS element_name, element_base.typtype AS element_kind,
+        element.typname AS declared_element_name, CASE WHEN NOT l.collisdeterministic THEN CAST(l.collnamespace AS regnamespace) || '.'
           || quote_ident(l.collname) END AS nondeterministic_collation
       FROM resolved r
       JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'
@@ -428,6 +429,7 @@ final class PostgresqlCatalog {
             Objects.requireNonNullElse(row.getString("element_kind"), "b").charAt(0),
             row.getInt("modifier"),
             row.getString("element_name"),
+            row.getString("declared_element_name"),
             row.getString("nondeterministic_collation"));
     ValueCodec codec = codecs.createCodec(type);
     String castType = row.getString(row.getInt("modifier") < 0 ? "type_sql" : "modified_type_sql");

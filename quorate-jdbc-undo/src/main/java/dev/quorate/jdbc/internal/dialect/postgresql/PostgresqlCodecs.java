@@ -106,29 +106,44 @@ final class PostgresqlCodecs {
   }
 
   private ValueCodec createOtherCodec(PostgresqlType type) {
-    String baseName = Objects.requireNonNullElse(type.elementName(), type.name());
-    ValueCodec hashCodec = null;
-    if (UNHASHABLE_TYPES.contains(baseName)) {
-      hashCodec = CONSTANT_CODEC;
-    } else if (!type.hasDeterministicCollation()
-        || type.isContainer()
-        || NON_CANONICAL_TYPES.contains(baseName)) {
-      hashCodec = createHashCodec(type.nondeterministicCollation());
-    }
+    // Instances of different releases exclude each other only while this condition is the same.
+    boolean needsHash =
+        !type.hasDeterministicCollation()
+            || type.isContainer()
+            || NON_CANONICAL_TYPES.contains(
+                Objects.requireNonNullElse(type.declaredElementName(), type.name()));
     return new PostgresqlTextCodec(
         STABLE_TEXT_TYPES.contains(type.name()) ? CAST_TO_TEXT : formatValue,
         formatPlaceholder(type),
         ParameterConverter.NONE,
-        hashCodec,
+        needsHash ? createHashCodec("{}", type.nondeterministicCollation()) : null,
+        findEqualityHashCodec(type, needsHash),
         type.nondeterministicCollation());
   }
 
+  /** Returns null if equal values have the same text, or the same hash if {@code isHashed}. */
+  private static @Nullable ValueCodec findEqualityHashCodec(PostgresqlType type, boolean isHashed) {
+    String baseName = Objects.requireNonNullElse(type.elementName(), type.name());
+    if (UNHASHABLE_TYPES.contains(baseName)) {
+      return CONSTANT_CODEC;
+    } else if (baseName.equals("name") && !type.hasDeterministicCollation()) {
+      // The hash function of that type ignores the collation.
+      return createHashCodec(
+          type.elementName() == null ? "CAST({} AS text)" : "CAST({} AS text[])",
+          type.nondeterministicCollation());
+    }
+    return !isHashed && (type.hasContainerElements() || NON_CANONICAL_TYPES.contains(baseName))
+        ? HASH_CODEC
+        : null;
+  }
+
   /** A child's value is hashed under the collation of its parent, by which it is matched. */
-  private static ValueCodec createHashCodec(@Nullable String collation) {
+  private static ValueCodec createHashCodec(String valueSql, @Nullable String collation) {
     return collation == null
         ? HASH_CODEC
         : IntegerCodec.createSigned(
-            new SqlTemplate(HASH_CODEC.formatSelection("({}) COLLATE " + collation)), Long.SIZE);
+            new SqlTemplate(HASH_CODEC.formatSelection("(" + valueSql + ") COLLATE " + collation)),
+            Long.SIZE);
   }
 
   private static ValueCodec createTextCodec(

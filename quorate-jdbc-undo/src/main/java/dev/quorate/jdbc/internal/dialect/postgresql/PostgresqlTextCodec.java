@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A column whose image value is the text that its type's input function accepts.
  *
  * @param lockCodec non-null if equal values can differ in their text
+ * @param equalityHashCodec non-null if equal values can differ in the result of {@code lockCodec}
  * @param collation null unless the column's collation is nondeterministic
  */
 record PostgresqlTextCodec(
@@ -23,6 +24,7 @@ record PostgresqlTextCodec(
     String placeholder,
     ParameterConverter converter,
     @Nullable ValueCodec lockCodec,
+    @Nullable ValueCodec equalityHashCodec,
     @Nullable String collation)
     implements ValueCodec {
   PostgresqlTextCodec(
@@ -30,7 +32,7 @@ record PostgresqlTextCodec(
       String placeholder,
       ParameterConverter converter,
       @Nullable ValueCodec lockCodec) {
-    this(selection, placeholder, converter, lockCodec, null);
+    this(selection, placeholder, converter, lockCodec, null, null);
   }
 
   /** A foreign key compares with the collation of its parent column. */
@@ -84,6 +86,14 @@ record PostgresqlTextCodec(
   @Override
   public @Nullable ValueCodec getLockCodec() {
     return lockCodec;
+  }
+
+  @Override
+  public @Nullable ValueCodec getEqualityCodec() {
+    return equalityHashCodec == null
+        ? null
+        : new PostgresqlTextCodec(
+            selection, placeholder, converter, equalityHashCodec, null, collation);
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param elementKind the {@code typtype} of {@code elementName}, or {@code b}
  * @param modifier {@code atttypmod}; negative if the type has no length or precision
  * @param elementName the name of an array's element type, with domains resolved
+ * @param declaredElementName likewise, without resolving a domain
  * @param nondeterministicCollation the quoted and qualified name of such a collation
  */
 record PostgresqlType(
@@ -21,6 +22,7 @@ record PostgresqlType(
     char elementKind,
     int modifier,
     @Nullable String elementName,
+    @Nullable String declaredElementName,
     @Nullable String nondeterministicCollation) {
   /** A modifier is offset by the header size of a variable-length value. */
   private static final int MODIFIER_OFFSET = 4;
@@ -33,9 +35,13 @@ record PostgresqlType(
     return kind == 'e';
   }
 
-  /** Returns whether this is a composite, range or multirange type, or an array of one. */
+  /** Returns whether this is a composite, range or multirange type. */
   boolean isContainer() {
-    return "crm".indexOf(kind) >= 0 || "crm".indexOf(elementKind) >= 0;
+    return "crm".indexOf(kind) >= 0;
+  }
+
+  boolean hasContainerElements() {
+    return "crm".indexOf(elementKind) >= 0;
   }
 
   int getMaxLength() {

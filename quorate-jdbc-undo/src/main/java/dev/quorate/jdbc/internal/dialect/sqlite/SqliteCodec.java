@@ -106,6 +106,7 @@ record SqliteCodec(Affinity affinity, boolean isCaseFolded, boolean isRightTrimm
             || (parameter instanceof Long
                 && (affinity == Affinity.NUMERIC || affinity == Affinity.BLOB))
             || (parameter instanceof String text
+                && !(isCaseFolded && text.indexOf(0) >= 0) // It can match another text.
                 && (affinity == Affinity.TEXT || affinity == Affinity.BLOB)
                 && text.codePoints()
                     .noneMatch(point -> Character.getType(point) == Character.SURROGATE));
@@ -126,6 +127,11 @@ record SqliteCodec(Affinity affinity, boolean isCaseFolded, boolean isRightTrimm
     } else {
       addNumericText(key, value.toString());
     }
+  }
+
+  @Override
+  public @Nullable ValueCodec getEqualityCodec() {
+    return isCaseFolded ? new NocaseCodec(this) : null;
   }
 
   private void addNumericText(LockKey.Builder key, String text) {
