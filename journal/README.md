@@ -58,6 +58,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Deadlocks and lock thrashing](decisions/coordinator/deadlocks.md)
 - [The begin travels with the first acquire](decisions/coordinator/deferred-begin.md)
 - [Retransmitted deliveries kept a cluster overloaded](decisions/coordinator/delivery-retransmission.md)
+- [Accepting an enlistment through a follower](decisions/coordinator/early-acceptance.md)
 - [Adding groups and moving resources](decisions/coordinator/elastic-groups.md)
 - [The first signed reply verifies a header](decisions/coordinator/header-verification.md)
 - [The lock-first branch protocol](decisions/coordinator/lock-first-protocol.md)

@@ -1,0 +1,44 @@
+# Accepting an enlistment through a follower
+
+Status: current.
+
+**Problem.** A branch's first acquire took three round trips: one from the client, one between the resource leader and the home leader, and one of the home group's quorum. The resource group's own quorum ran beside the
+last two. On a 1 ms link, the enlistment added 1.75 ms to each acquire. At full size, a leader had applied the acquire after 12.0 ms, and had the acceptance after 20.6.
+
+**Roofline.** Two quorums must have synced before a grant, and they can do so in parallel. That is two round trips and one sync, or 13 round trips instead of 17 for a checkout with four branches.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Grant without the acceptance, and check at the commit | Unsafe. A proxy repeats a call, the second execution finds the work done, and its receipt is empty. Only the enlistment reveals the first execution, and the callee may remember the work outside its database |
+| The same, but a commit waits for a later message of every group | One unreachable group would block all commits |
+| Accept from the home leader's memory | That was release 0.2. Its scan after a failover [blocked healthy groups](../../bugs/coordinator/K30-scan-blocks-commits.md) |
+| The client enlists in parallel | Every instance needs a connection to every group, and each enlistment about a frame of its own, on links that are short of packets. An outcome could also precede the acquire in the resource's log (R1) |
+| The follower learns the commit early, applies the entry and answers | It needs no prediction. But followers apply [every 25 ms](../../measurements/state-machine-cpu.md#second-round), which saves much of their CPU, and nearly every entry has an enlistment. Not built |
+| **The leader predicts the result, and the follower passes it on** | Chosen: rule M6 |
+
+In a cluster of three nodes, the resource leader's node has a follower of the home group. The home leader's sync and that follower's are a quorum. So the leader sends the acceptance after its own sync, which ends while the entry
+is still on its way. The follower hands it to the resource leader once it has synced too. The hops from the follower to the leader and back leave the series. No log entry changes, and the ordinary answer remains the fallback.
+
+**The prediction must be exact,** because a granted branch that is no member is discarded without an undo. So it covers only a new branch of an open transaction that no unapplied command names. A table of 1,024 entry numbers, indexed by
+sequence number, finds those without any removal; a collision only costs the round trip. The deadline is compared after the append, since a pause can precede it. When the leader applies the entry, it compares the result, and stops if it differs.
+
+**What it does not cover:** groups of five, a resource leader whose node has no voter of the home group, and the second of two concurrent enlistments of one transaction. Those take three round trips, as before.
+
+A deadlock probe can now reach the home leader just before that has applied the member. The probe is then lost, and repeated after 20 ms.
+
+## Checks
+
+`verification/enlistment-model` has 203,876 states and no violation. Each removed condition gives a counterexample there. The simulator ran 300 seeds from 48000001 for three of them.
+
+| Removed condition | Simulator | Test that covers it |
+|---|---|---|
+| No unapplied command of the transaction | 111 seeds fail | `EarlyAcceptanceTest` |
+| The deadline follows the append | 75 seeds fail | `EarlyAcceptanceTest` |
+| The follower has synced | **None fails**: it needs a power loss within that sync | `CheckoutCostTest.grantWaitsUntilAQuorumHasSyncedTheEnlistment`, which fails without it |
+| The leader has synced; the term; the incarnation | Not run | `CommitConditionTest` |
+
+## Result
+
+On a 1 ms link at 10,000/s, the median acquire took 3.7 ms longer than a begin, and now takes 0 to 1.2 ms longer.
