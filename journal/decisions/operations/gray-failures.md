@@ -32,6 +32,18 @@ which the process cannot count. So a return is an experiment that costs about tw
 
 Every node judges by itself, and all honor the union of the verdicts. Otherwise a restarted peer would return the groups.
 
+## A quarantine beside a restarted node
+
+At full size, a node was in quarantine in most runs. When a second node then lost power 9 s after the third had restarted, all 12 groups moved to the restarted one. Its compilers took 2.4 cores, the quarantined node
+was half idle, and the longest begin took 4.7 s.
+
+| Option | Verdict |
+|---|---|
+| Count an unreachable member in the avoided minority | Not built. Two nodes cannot tell whose link is slow, so a node with too little bandwidth would lead half of the groups for the whole outage |
+| **Suspend the quarantine of a recovered node while it is the only warm member** | Chosen. A member is warm if it reports and has run for 30 s, so a wrong return lasts no longer |
+
+In `GrayFailureTest`, that sequence left the recovered node none of 9 groups, and now leaves it at least 3. It was not repeated at full size.
+
 ## The move
 
 A transfer needs a round trip and then one more message through the congested link. In the first real run none had completed after 250 ms, and the followers' election moved all four groups. With packet loss, the transfers took 60 to 170 ms.

@@ -25,12 +25,16 @@ final class LatencyMonitor {
    */
   static final int AVOIDED_NODE_DELAY_US = 1_000_000;
 
+  /** A node's code counts as cold for this long after its last report of a start. */
+  private static final long COLD_MS = 20_000;
+
   private final int nodeId;
   private final ClusterDirectory directory;
   private final MessageRouter router;
   private final LoopRuntime runtime;
   private final SlowNodeDetector detector = new SlowNodeDetector();
   private final Map<Integer, PeerLatency> peers = new TreeMap<>();
+  private final Map<Integer, Long> warmTimesMsByNodeId = new HashMap<>();
   private final TickDelayGauge tickDelay;
   private long nextReportMs;
   private boolean hasPublishedSlowNode;
@@ -88,7 +92,7 @@ final class LatencyMonitor {
     detector.recordInterval(memberLists, reports, nowMs);
     LatencyReport judgedReport = ownReport.putAllSlowAgesMs(detector.listSlowAgesMs(nowMs)).build();
     reports.put(nodeId, judgedReport);
-    SlowNodes slowNodes = mergeVerdicts(reports);
+    SlowNodes slowNodes = suspendQuarantines(mergeVerdicts(reports), memberLists, reports, nowMs);
     boolean isAvoided =
         memberLists.stream().anyMatch(ids -> slowNodes.listAvoidedMembers(ids).contains(nodeId));
     sendReports(
@@ -115,6 +119,35 @@ final class LatencyMonitor {
     Map<Integer, Integer> agesMs = new HashMap<>();
     for (LatencyReport report : reports.values()) {
       report.getSlowAgesMsMap().forEach((id, ageMs) -> agesMs.merge(id, ageMs, Math::min));
+    }
+    return new SlowNodes(agesMs);
+  }
+
+  /**
+   * Omits a recovered node while it is the only warm member of a group. A member that has just
+   * restarted would otherwise get every group. See journal/decisions/operations/gray-failures.md.
+   */
+  private SlowNodes suspendQuarantines(
+      SlowNodes verdicts,
+      List<List<Integer>> memberLists,
+      Map<Integer, LatencyReport> reports,
+      long nowMs) {
+    reports.forEach(
+        (id, report) -> {
+          if (report.getIsStarting()) {
+            warmTimesMsByNodeId.put(id, nowMs + COLD_MS);
+          }
+        });
+    warmTimesMsByNodeId.values().removeIf(warmTimeMs -> warmTimeMs <= nowMs);
+    Map<Integer, Integer> agesMs = new HashMap<>(verdicts.agesMs());
+    for (List<Integer> memberIds : memberLists) {
+      List<Integer> warmIds =
+          memberIds.stream()
+              .filter(id -> reports.containsKey(id) && !warmTimesMsByNodeId.containsKey(id))
+              .toList();
+      if (warmIds.size() == 1 && !verdicts.isSlow(warmIds.getFirst())) {
+        agesMs.remove(warmIds.getFirst());
+      }
     }
     return new SlowNodes(agesMs);
   }

@@ -61,6 +61,28 @@ class GrayFailureTest {
     assertThat(trial.listTerms()).isEqualTo(terms);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void recoveredNodeSharesTheGroupsWithARestartedOneUntilThatIsWarm(long seed) {
+    CheckoutTrial trial = startTrial(seed, 3);
+    trial.scheduler.runFor(20_000);
+    trial.network.setRetransmissionProbability(1, 0.2);
+    trial.offerLoad(RATE_PER_S, 4_000);
+    trial.network.setRetransmissionProbability(1, 0);
+    trial.cluster.getNodes().get(2).crash(/* isPowerLoss= */ false);
+    trial.scheduler.runFor(2_000);
+    trial.cluster.getNodes().get(2).start();
+    trial.scheduler.runFor(9_000);
+    assertThat(countLedGroups(trial, 1)).isZero();
+
+    trial.cluster.getNodes().get(1).crash(/* isPowerLoss= */ true);
+    trial.scheduler.runFor(3_000);
+    assertThat(countLedGroups(trial, 1)).isGreaterThanOrEqualTo(GROUP_COUNT / 3);
+
+    trial.scheduler.runFor(22_000);
+    assertThat(countLedGroups(trial, 3)).isEqualTo(GROUP_COUNT);
+  }
+
   /** With the second pair of sets, a sender reaches members that cannot reach their leader. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -93,6 +115,12 @@ class GrayFailureTest {
     assertThat(computeP99Ms(late)).isLessThanOrEqualTo(2 * computeP99Ms(healthy));
     assertThat(IntStream.range(0, GROUP_COUNT).mapToObj(trial.cluster::findLeader))
         .allMatch(leader -> leader.orElseThrow().getId() != 1);
+  }
+
+  private static long countLedGroups(CheckoutTrial trial, int nodeId) {
+    return IntStream.range(0, GROUP_COUNT)
+        .filter(groupId -> trial.cluster.findLeader(groupId).orElseThrow().getId() == nodeId)
+        .count();
   }
 
   private static long computeP99Ms(List<Checkout> checkouts) {
