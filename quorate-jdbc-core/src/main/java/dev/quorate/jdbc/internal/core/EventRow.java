@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record EventRow(List<@Nullable Object> values, int sizeBytes) {
   public static final String TABLE_NAME = "quorate_outbox";
+
+  /** What both modes refuse, because PostgreSQL cannot restore that value. */
+  public static final String LAST_VALUE_CONSTRUCT =
+      "lastval() after an event, whose sequence number it would return; use currval or generated keys";
+
   public static final List<String> COLUMNS =
       List.of(
           "destination_hash",

@@ -5,6 +5,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.internal.core.EventRow;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.SqlStates;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -40,6 +41,9 @@ public final class LogicalConnection implements InvocationHandler {
   private boolean isReadOnly;
   private int isolation;
   private volatile boolean isClosed;
+
+  /** Whether an event has replaced PostgreSQL's {@code lastval()}, which cannot be restored. */
+  private boolean hasEventValue;
 
   /** Whose driver connection the application has unwrapped, and may use at any time. */
   private @Nullable Target exposedTarget;
@@ -128,6 +132,11 @@ public final class LogicalConnection implements InvocationHandler {
       throw SqlStates.createRefusal(
           "a savepoint, commit or rollback as SQL, or a statement that commits implicitly, in a local transaction that has published an event; publish it afterwards");
     }
+    if (hasEventValue
+        && scanSql(sql).readsDiagnostics()
+        && sql.toLowerCase(Locale.ROOT).contains("lastval")) {
+      throw SqlStates.createRefusal(EventRow.LAST_VALUE_CONSTRUCT);
+    }
     String savepoint = TransactionStatements.findRollbackSavepoint(sql);
     if (savepoint != null && !savepoint.equals(TransactionStatements.findNewSavepoint(sql))) {
       target.checkSavepointRollback(transaction, savepoint);
@@ -183,6 +192,7 @@ public final class LogicalConnection implements InvocationHandler {
       transaction = isAutoCommit ? null : current;
     }
     current.isImplicit = false;
+    hasEventValue &= !effects.access().mayWrite();
     try {
       return target.executeStatement(current, effects, statement, execution);
     } catch (SQLException failure) {
@@ -307,8 +317,15 @@ public final class LogicalConnection implements InvocationHandler {
     String tableSql = new PreparedOutboxDatabase(resource).quoteTable(EventRow.TABLE_NAME);
     TransactionContext context = TransactionContext.getCurrent();
     boolean announces = hiddenEvents.usesLocks() && context != null;
+    boolean isPostgresql = resource.database().dialect.abortsOnFailure();
+    // Unlike LAST_INSERT_ID(), this is not refused after a statement of another connection.
+    String savedKey = isPostgresql ? null : Queries.queryString(proxy, "SELECT @@last_insert_id");
     hiddenEvents.announceEvents(
         proxy, events.insertEvents(proxy, tableSql, findTransactionId(context), announces));
+    if (savedKey != null) {
+      Queries.executeSql(proxy, "DO LAST_INSERT_ID(" + savedKey + ")");
+    }
+    hasEventValue = isPostgresql;
   }
 
   /**

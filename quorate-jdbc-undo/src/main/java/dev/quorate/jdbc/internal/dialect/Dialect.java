@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.dialect;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.TableName;
+import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
@@ -57,6 +58,11 @@ public interface Dialect extends CoreDialect {
   /** Returns a query that gives 0 for an erased key; null if a read of one fails by itself. */
   default @Nullable String getGeneratedKeyQuery() {
     return null;
+  }
+
+  /** Makes {@code key} the result of {@link #getGeneratedKeyQuery}, which must exist. */
+  default void assignGeneratedKey(Connection connection, BigInteger key) throws SQLException {
+    throw new UnsupportedOperationException("The last generated key cannot be assigned");
   }
 
   /** Restores a result of {@link #readNamespace}, in autocommit mode. */

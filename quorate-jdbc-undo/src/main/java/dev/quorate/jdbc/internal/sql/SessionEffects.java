@@ -32,6 +32,8 @@ public record SessionEffects(
     CHANGES_STATE_IRREVERSIBLY,
     GENERATES_KEY,
     READS_GENERATED_KEY,
+    /** It calls PostgreSQL's {@code lastval()}, which names no sequence. */
+    READS_LAST_SEQUENCE,
     TAKES_ADVISORY_LOCK,
     LOCKS_ROWS,
     /** It calls a routine whose text does not tell its effects. */
@@ -170,6 +172,9 @@ public record SessionEffects(
         && !tokens.isSymbol(TableParser.skipName(tokens, nameIndex), "(")) {
       String name = foldWord(tokens, TableParser.skipName(tokens, nameIndex) - 1);
       (advances || advancedSequences.contains(name) ? advancedSequences : readSequences).add(name);
+    }
+    if (function.equals("lastval") && tokens.isSymbol(index + 2, ")") && !isBody) {
+      kinds.add(Kind.READS_LAST_SEQUENCE);
     }
     boolean isLastKey = function.equals("last_insert_id") || function.equals("last_insert_rowid");
     if (isInsert || advances || (isLastKey && !tokens.isSymbol(index + 2, ")"))) {

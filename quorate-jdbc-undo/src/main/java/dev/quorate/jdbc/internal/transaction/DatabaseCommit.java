@@ -176,7 +176,7 @@ final class DatabaseCommit {
         verifyPreconditionsSeparately();
       }
     }
-    transaction.getEvents().insertEvents(session, branch);
+    transaction.getEvents().insertEvents(holder, branch);
   }
 
   /** Verifies the written tables' definitions, and sends the undo record and {@code remaining}. */

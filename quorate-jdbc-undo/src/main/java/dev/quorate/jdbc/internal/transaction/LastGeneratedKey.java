@@ -1,20 +1,22 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.product.PostgresqlErrors;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.math.BigInteger;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps {@code LAST_INSERT_ID()} and its equivalents from returning the key of another client, or
- * of an insert that was rolled back for a replay. Such a key is erased in the session, so that the
- * database itself shows whether a later statement has generated one.
+ * Keeps {@code LAST_INSERT_ID()} and its equivalents from returning the key of an event, of another
+ * client, or of an insert that was rolled back for a replay. Such a key is erased in the session,
+ * so that the database itself shows whether a later statement has generated one.
  */
 public final class LastGeneratedKey {
   /** MariaDB cannot erase the previous value of a sequence. */
@@ -23,6 +25,12 @@ public final class LastGeneratedKey {
   private boolean wasLost;
   private boolean needsErasure;
 
+  /** The application's key, while the session has that of an event. */
+  private @Nullable BigInteger savedKey;
+
+  /** Whether an event has replaced PostgreSQL's {@code lastval()}, which cannot be restored. */
+  private boolean hasEventValue;
+
   boolean wasLost() {
     return wasLost;
   }
@@ -30,7 +38,21 @@ public final class LastGeneratedKey {
   void recordLoss() {
     wasLost = true;
     needsErasure = true;
+    savedKey = null;
+    hasEventValue = false;
     advancedSequences.clear();
+  }
+
+  /**
+   * Precedes the insert of events. Only a further statement of the application restores the key.
+   */
+  void saveKey(Session session) throws SQLException {
+    String query = session.getDialect().getGeneratedKeyQuery();
+    if (query == null) {
+      hasEventValue = true;
+    } else if (savedKey == null) {
+      savedKey = new BigInteger(Queries.queryString(session.getConnection(), query));
+    }
   }
 
   /** Precedes each use of {@code session}. */
@@ -43,6 +65,14 @@ public final class LastGeneratedKey {
 
   /** Precedes a statement with {@code effects}. */
   void checkRead(SessionEffects effects, SessionSupplier sessions) throws SQLException {
+    BigInteger key = savedKey;
+    if (key != null) {
+      Session session = sessions.getSession();
+      session.getDialect().assignGeneratedKey(session.getConnection(), key);
+      savedKey = null;
+    } else if (hasEventValue && effects.hasKind(SessionEffects.Kind.READS_LAST_SEQUENCE)) {
+      throw SqlErrors.createRefusal(EventRow.LAST_VALUE_CONSTRUCT);
+    }
     if (!wasLost
         || (!effects.hasKind(SessionEffects.Kind.READS_GENERATED_KEY)
             && effects.readSequences().isEmpty())) {
@@ -61,6 +91,7 @@ public final class LastGeneratedKey {
   /** Follows a successful statement with {@code effects}. */
   void recordStatement(SessionEffects effects) {
     advancedSequences.addAll(effects.advancedSequences());
+    hasEventValue &= !effects.hasKind(SessionEffects.Kind.GENERATES_KEY);
   }
 
   /** Replaces PostgreSQL's error for the erased value of a sequence. */

@@ -77,10 +77,12 @@ public final class PendingEvents {
   }
 
   /** Inserts the events, and notes them in the undo record of a branch. */
-  void insertEvents(Session session, @Nullable GlobalLocks locks) throws SQLException {
+  void insertEvents(SessionHolder holder, @Nullable GlobalLocks locks) throws SQLException {
     if (rows.isEmpty()) {
       return;
     }
+    holder.saveGeneratedKey();
+    Session session = holder.getSession();
     if (locks instanceof BranchLocks branch) {
       long transactionId = branch.getTransactionId();
       EventRows.insertEvents(session, transactionId, rows);

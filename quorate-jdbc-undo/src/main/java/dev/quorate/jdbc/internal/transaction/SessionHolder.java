@@ -322,6 +322,13 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return lastKey;
   }
 
+  /** Precedes the insert of events, which generates keys. */
+  void saveGeneratedKey() throws SQLException {
+    if (hasRunStatement) {
+      lastKey.saveKey(getSession());
+    }
+  }
+
   /** Returns whether the current statement depends on the last generated key. */
   public boolean readsGeneratedKey() {
     return readsGeneratedKey;

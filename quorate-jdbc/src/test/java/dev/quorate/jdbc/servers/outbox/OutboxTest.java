@@ -518,6 +518,40 @@ class OutboxTest {
         .hasMessageContaining("`quorate schema` prints");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SQLITE", "MARIADB"})
+  void eventKeepsTheLastGeneratedKey(Engine engine) throws Exception {
+    openOutbox(new WrappedDatabase(engine));
+    boolean isSqlite = engine == Engine.SQLITE;
+    database
+        .getDatabase()
+        .execute(
+            "CREATE TABLE purchase (id INTEGER PRIMARY KEY %s, total INT)"
+                .formatted(isSqlite ? "" : "AUTO_INCREMENT"),
+            "INSERT INTO purchase VALUES (70, 0)");
+    GlobalTransaction transaction = database.beginTransaction();
+
+    database.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, "INSERT INTO purchase (total) VALUES (5)");
+          publishEvent(connection, "a", "first");
+          connection.commit();
+          publishEvent(connection, "a", "second");
+          connection.commit();
+          Queries.executeSql(
+              connection,
+              "INSERT INTO account VALUES (2, %s())"
+                  .formatted(isSqlite ? "last_insert_rowid" : "LAST_INSERT_ID"));
+          connection.commit();
+        });
+
+    transaction.commit();
+    assertThat(database.getDatabase().queryRows("SELECT balance FROM account WHERE id = 2"))
+        .containsExactly("71");
+  }
+
   private void openOutbox(WrappedDatabase wrapped) throws SQLException {
     database = wrapped;
     database

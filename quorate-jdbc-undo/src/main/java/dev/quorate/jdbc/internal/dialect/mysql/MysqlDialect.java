@@ -110,7 +110,12 @@ final class MysqlDialect extends MysqlCoreDialect implements Dialect {
 
   @Override
   public void eraseGeneratedKeys(Connection connection) throws SQLException {
-    Queries.executeSql(connection, "DO LAST_INSERT_ID(0)");
+    assignGeneratedKey(connection, BigInteger.ZERO);
+  }
+
+  @Override
+  public void assignGeneratedKey(Connection connection, BigInteger key) throws SQLException {
+    Queries.executeSql(connection, "DO LAST_INSERT_ID(" + key + ")");
   }
 
   @Override

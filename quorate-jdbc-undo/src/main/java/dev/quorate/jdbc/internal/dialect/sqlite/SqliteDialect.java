@@ -16,6 +16,7 @@ import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.SqliteCoreDialect;
 import dev.quorate.jdbc.internal.product.TableName;
+import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -87,9 +88,15 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
 
   @Override
   public void eraseGeneratedKeys(Connection connection) throws SQLException {
+    assignGeneratedKey(connection, BigInteger.ZERO);
+  }
+
+  @Override
+  public void assignGeneratedKey(Connection connection, BigInteger key) throws SQLException {
     Queries.executeSql(
         connection, "CREATE TEMP TABLE IF NOT EXISTS quorate_rowid (id INTEGER PRIMARY KEY)");
-    Queries.executeSql(connection, "REPLACE INTO temp.quorate_rowid VALUES (0)");
+    Queries.executeSql(connection, "DELETE FROM temp.quorate_rowid");
+    Queries.executeSql(connection, "INSERT INTO temp.quorate_rowid VALUES (" + key + ")");
   }
 
   @Override
