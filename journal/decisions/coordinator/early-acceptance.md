@@ -21,10 +21,10 @@ last two. On a 1 ms link, the enlistment added 1.75 ms to each acquire. At full 
 In a cluster of three nodes, the resource leader's node has a follower of the home group. The home leader's sync and that follower's are a quorum. So the leader sends the acceptance after its own sync, which ends while the entry
 is still on its way. The follower hands it to the resource leader once it has synced too. The hops from the follower to the leader and back leave the series. No log entry changes, and the ordinary answer remains the fallback.
 
-**The prediction must be exact,** because a granted branch that is no member is discarded without an undo. So it covers only a new branch of an open transaction that no unapplied command names. A table of 1,024 entry numbers, indexed by
-sequence number, finds those without any removal; a collision only costs the round trip. The deadline is compared after the append, since a pause can precede it. When the leader applies the entry, it compares the result, and stops if it differs.
+**The prediction must be exact,** because a granted branch that is no member is discarded without an undo. So it covers only a new branch of an open transaction that no unapplied command names. A table of 2,048 slots with entry numbers, indexed by
+sequence number, finds those without any removal; a collision only costs the round trip. Enlistments that were themselves predicted do not count, unless a Bloom filter of their ids matches, so concurrent calls gain too. The deadline is compared after the append, since a pause can precede it. When the leader applies the entry, it compares the result, and stops if it differs.
 
-**What it does not cover:** groups of five, a resource leader whose node has no voter of the home group, and the second of two concurrent enlistments of one transaction. Those take three round trips, as before.
+**What it does not cover:** groups of five, a resource leader whose node has no voter of the home group, a delivery's enlistments after the 64th, and a branch that races a local one of the home group. Those take three round trips, as before.
 
 A deadlock probe can now reach the home leader just before that has applied the member. The probe is then lost, and repeated after 20 ms.
 

@@ -6,9 +6,12 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An enlistment is accepted at its commit only if applying it can have no other result (M6). */
 class EarlyAcceptanceTest {
@@ -36,6 +39,26 @@ class EarlyAcceptanceTest {
     applyEntries();
     stock.vote(transactionId, Vote.PREPARED);
     assertThat(cluster.commit(transactionId).getStatus()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void concurrentBranchesAreAllAcceptedEarly() {
+    List<TestClient.Call> acquires =
+        List.of(stock.lock(transactionId, 1), wallet.lock(transactionId, 1));
+
+    commitWithoutApplying();
+
+    assertThat(acquires).map(TestClient.Call::getStatus).containsOnly(Status.OK);
+  }
+
+  @Test
+  void unappliedEnlistmentThatRollsBackPreventsIt() {
+    local.lock(transactionId, 1);
+    applyEntries();
+    stopApplying();
+    wallet.acquire(wallet.createAcquire(transactionId).setBranchId(local.getBranchId()));
+
+    assertRefusedAfterApply(stock.lock(transactionId, 1), Status.TRANSACTION_CLOSED);
   }
 
   @Test
@@ -75,11 +98,13 @@ class EarlyAcceptanceTest {
     assertRefusedAfterApply(stock.lock(transactionId, 1), Status.TRANSACTION_CLOSED);
   }
 
-  @Test
-  void branchLimitPreventsIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 20})
+  void branchLimitPreventsIt(int unappliedCount) {
     applyEntries();
     for (int branchId = 1; branchId <= Limits.MAX_BRANCH_COUNT; branchId++) {
-      local.acquire(local.createAcquire(transactionId).setBranchId(branchId));
+      home.isQuorumLost = branchId > Limits.MAX_BRANCH_COUNT - unappliedCount;
+      wallet.acquire(wallet.createAcquire(transactionId).setBranchId(branchId));
     }
     stopApplying();
 

@@ -229,14 +229,14 @@ public final class TransactionTable {
   }
 
   /**
-   * Returns a time before which {@link #enlistBranch} accepts the new branch, provided that no
-   * other command has changed its transaction. That is 0 if there is no such time.
+   * Returns a time before which {@link #enlistBranch} accepts the new branch, or 0. That assumes
+   * that its transaction changes only by fewer than {@code addedCount} members of other ids.
    */
-  public long findAcceptanceDeadlineMs(long transactionId, long branchId) {
+  public long findAcceptanceDeadlineMs(long transactionId, long branchId, int addedCount) {
     return transactions.find(transactionId) instanceof Transaction transaction
             && transaction.getPhase() == Phase.OPEN
             && transaction.hasAllMembers()
-            && transaction.getMemberCount() < Limits.MAX_BRANCH_COUNT
+            && transaction.getMemberCount() + addedCount <= Limits.MAX_BRANCH_COUNT
             && transaction.findMember(branchId) < 0
         ? transaction.getDeadlineMs()
         : 0;

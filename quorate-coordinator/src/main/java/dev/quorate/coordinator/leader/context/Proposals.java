@@ -3,10 +3,7 @@ package dev.quorate.coordinator.leader.context;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Amount;
-import dev.quorate.coordinator.command.BranchVote;
-import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.command.MemberList;
-import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Branch;
 import dev.quorate.coordinator.format.CommandBatch;
@@ -37,9 +34,10 @@ public final class Proposals {
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
+  public final UnappliedTransactions unappliedTransactions = new UnappliedTransactions();
+
   private final int groupId;
   private final GroupRuntime runtime;
-  private final UnappliedTransactions unappliedTransactions = new UnappliedTransactions();
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
   private final WordWriter acquires = new WordWriter();
   private final WordWriter memberLists = new WordWriter();
@@ -106,28 +104,14 @@ public final class Proposals {
             < Batching.computeDeferralNanos(runtime.getRoundTripUs());
   }
 
-  /**
-   * Returns a bit for each of the first 64 enlistments of {@code delivery}. It is set only if no
-   * earlier command can change the transaction before that enlistment is applied, apart from its
-   * deadline and its member list.
-   */
-  public long addDelivery(Delivery delivery) {
+  /** The caller must then add its enlistments and votes to {@link #unappliedTransactions}. */
+  public void addDelivery(Delivery delivery) {
     if (!delivery.getResolves().isEmpty()) {
       flushAcquires();
     }
     int sizeBytes = delivery.getSerializedSize();
     (delivery.getEnlistments().isEmpty() ? addDeferrable(sizeBytes) : add(sizeBytes))
         .addDeliveries(delivery);
-    long firstCommandMask = 0;
-    WordReader enlistments = new WordReader(delivery.getEnlistments());
-    for (long bit = 1; enlistments.hasNext(); bit <<= 1) {
-      long transactionId = Enlistment.readFrom(enlistments).transactionId();
-      firstCommandMask |= unappliedTransactions.addCommand(transactionId) ? bit : 0;
-    }
-    for (WordReader votes = new WordReader(delivery.getVotes()); votes.hasNext(); ) {
-      unappliedTransactions.addCommand(BranchVote.readFrom(votes).transactionId());
-    }
-    return firstCommandMask;
   }
 
   public void addDiscardedBranch(Branch branch) {

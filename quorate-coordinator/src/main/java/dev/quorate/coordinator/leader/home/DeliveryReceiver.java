@@ -107,7 +107,8 @@ public final class DeliveryReceiver implements DeliveryObserver {
   }
 
   private void proposeDelivery(Delivery delivery) {
-    earlyAcceptances.addDelivery(delivery, context.proposals.addDelivery(delivery));
+    context.proposals.addDelivery(delivery);
+    earlyAcceptances.addDelivery(delivery);
   }
 
   private void prefetchBranches(List<Resolve> outcomes) {

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.leader.home;
 
+import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.format.Delivery;
@@ -7,6 +8,7 @@ import dev.quorate.coordinator.format.EarlyAcceptance;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.context.UnappliedTransactions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,25 +32,32 @@ final class EarlyAcceptances {
     this.context = context;
   }
 
-  /** {@code firstCommandMask} is the result of adding {@code delivery} to the next entry. */
-  void addDelivery(Delivery delivery, long firstCommandMask) {
-    if (firstCommandMask == 0 || !context.runtime.canSendAtCommit(delivery.getSourceGroupId())) {
-      return;
-    }
+  /** Directly follows the addition of {@code delivery} to the next entry. */
+  void addDelivery(Delivery delivery) {
     TransactionTable table = context.state.getTransactions();
+    UnappliedTransactions unapplied = context.proposals.unappliedTransactions;
     long mask = 0;
     long minDeadlineMs = Long.MAX_VALUE;
     WordReader enlistments = new WordReader(delivery.getEnlistments());
-    for (long bit = 1; bit != 0 && enlistments.hasNext(); bit <<= 1) {
+    // The bit is 0 from the 65th enlistment on.
+    for (long bit = 1; enlistments.hasNext(); bit <<= 1) {
       Enlistment enlistment = Enlistment.readFrom(enlistments);
+      long transactionId = enlistment.transactionId();
       long deadlineMs =
-          table.findAcceptanceDeadlineMs(enlistment.transactionId(), enlistment.branchId());
-      if ((firstCommandMask & bit) != 0 && deadlineMs > context.nowMs) {
+          table.findAcceptanceDeadlineMs(
+              transactionId, enlistment.branchId(), UnappliedTransactions.MAX_MEMBER_COUNT);
+      if (deadlineMs > context.nowMs
+          && unapplied.tryAddMember(transactionId, enlistment.branchId())) {
         mask |= bit;
         minDeadlineMs = Math.min(minDeadlineMs, deadlineMs);
+      } else {
+        unapplied.addCommand(transactionId);
       }
     }
-    if (mask != 0) {
+    for (WordReader votes = new WordReader(delivery.getVotes()); votes.hasNext(); ) {
+      unapplied.addCommand(BranchVote.readFrom(votes).transactionId());
+    }
+    if (mask != 0 && context.runtime.canSendAtCommit(delivery.getSourceGroupId())) {
       unsent.add(new Prediction(delivery, mask, minDeadlineMs));
     }
   }
