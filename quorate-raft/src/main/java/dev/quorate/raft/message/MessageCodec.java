@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 
 /**
  * The wire format of a {@link Message}: big-endian fields in declaration order, after a version.
+ * The compact form, which releases up to 0.4 cannot read, gives counters a variable length.
  *
  * <p>It is not Protocol Buffers because generated parsers return a payload as a {@code ByteString},
  * which would have to be copied a second time into the array that the log and the state machine
@@ -15,16 +16,17 @@ public final class MessageCodec {
   public static final int MAX_MESSAGE_BYTES = 34 << 20;
 
   static final int FORMAT_VERSION = 2;
+  static final int COMPACT_FORMAT_VERSION = 3;
 
   private MessageCodec() {}
 
-  public static int getEncodedSize(Message message) {
-    return new MessageWriter(null).writeMessage(message);
+  public static int getEncodedSize(Message message, boolean isCompact) {
+    return new MessageWriter(null, isCompact).writeMessage(message);
   }
 
   /** Writes {@link #getEncodedSize} bytes at the position of the big-endian {@code output}. */
-  public static void encode(Message message, ByteBuffer output) {
-    new MessageWriter(output).writeMessage(message);
+  public static void encode(Message message, boolean isCompact, ByteBuffer output) {
+    new MessageWriter(output, isCompact).writeMessage(message);
   }
 
   /**

@@ -29,6 +29,7 @@ final class MessageReader {
   private static final List<Boolean> BOOLEANS = List.of(false, true);
 
   private final ByteBuffer input;
+  private boolean isCompact;
 
   MessageReader(ByteBuffer input) {
     this.input = input;
@@ -36,15 +37,16 @@ final class MessageReader {
 
   Message readMessage() throws MalformedMessageException {
     int version = input.get();
-    if (version != MessageCodec.FORMAT_VERSION) {
+    isCompact = version == MessageCodec.COMPACT_FORMAT_VERSION;
+    if (version != MessageCodec.FORMAT_VERSION && !isCompact) {
       throw new MalformedMessageException(
-          "Raft message has format version %d, expected %d"
-              .formatted(version, MessageCodec.FORMAT_VERSION));
+          "Raft message has format version %d, expected %d or %d"
+              .formatted(version, MessageCodec.FORMAT_VERSION, MessageCodec.COMPACT_FORMAT_VERSION));
     }
     return new Message(
-        input.getInt(),
-        input.getInt(),
-        input.getInt(),
+        readInt(),
+        readInt(),
+        readInt(),
         input.getLong(),
         readCounter(),
         readCounter(),
@@ -109,7 +111,7 @@ final class MessageReader {
 
   private Acknowledgement readAcknowledgement() throws MalformedMessageException {
     return new Acknowledgement(
-        input.getInt(), input.getLong(), readCounter(), readCounter(), readCounter());
+        readInt(), input.getLong(), readCounter(), readCounter(), readCounter());
   }
 
   private LocalTime readLocalTime() {
@@ -137,7 +139,7 @@ final class MessageReader {
   }
 
   private int readLength() throws MalformedMessageException {
-    int length = input.getInt();
+    int length = readInt();
     if (length < 0 || length > input.remaining()) {
       throw new MalformedMessageException(
           "length " + length + " is outside 0.." + input.remaining());
@@ -146,10 +148,33 @@ final class MessageReader {
   }
 
   private long readCounter() throws MalformedMessageException {
-    long value = input.getLong();
+    long value = isCompact ? readVariableLength() : input.getLong();
     if (value < 0 || value > MAX_COUNTER) {
       throw new MalformedMessageException("counter " + value + " is outside 0.." + MAX_COUNTER);
     }
     return value;
+  }
+
+  private int readInt() throws MalformedMessageException {
+    long value = isCompact ? readVariableLength() : Integer.toUnsignedLong(input.getInt());
+    if (value >>> Integer.SIZE != 0) {
+      throw new MalformedMessageException("integer " + value + " has more than 32 bits");
+    }
+    return (int) value;
+  }
+
+  /** Reads up to 63 bits, and accepts only the shortest encoding. */
+  private long readVariableLength() throws MalformedMessageException {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE - 1; shift += 7) {
+      byte next = input.get();
+      value |= (next & 0x7FL) << shift;
+      if (next > 0 || (next == 0 && shift == 0)) {
+        return value;
+      } else if (next == 0) {
+        break;
+      }
+    }
+    throw new MalformedMessageException("a variable-length number has too many bytes");
   }
 }

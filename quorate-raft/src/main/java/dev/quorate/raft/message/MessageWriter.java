@@ -19,22 +19,24 @@ import org.jspecify.annotations.Nullable;
 /** Encodes one message, or only measures it if there is no output buffer. */
 final class MessageWriter {
   private final @Nullable ByteBuffer output;
+  private final boolean isCompact;
   private int sizeBytes;
 
-  MessageWriter(@Nullable ByteBuffer output) {
+  MessageWriter(@Nullable ByteBuffer output, boolean isCompact) {
     this.output = output;
+    this.isCompact = isCompact;
   }
 
   /** Returns the encoded size. */
   int writeMessage(Message message) {
-    writeByte(MessageCodec.FORMAT_VERSION);
+    writeByte(isCompact ? MessageCodec.COMPACT_FORMAT_VERSION : MessageCodec.FORMAT_VERSION);
     writeInt(message.groupId());
     writeInt(message.senderNodeId());
     writeInt(message.recipientNodeId());
     writeLong(message.senderIncarnation());
-    writeLong(message.epoch());
-    writeLong(message.confirmedEpoch());
-    writeLong(message.term());
+    writeCounter(message.epoch());
+    writeCounter(message.confirmedEpoch());
+    writeCounter(message.term());
     writeAcknowledgement(message.recipientAcknowledgement());
     writeBody(message.body());
     return sizeBytes;
@@ -53,7 +55,7 @@ final class MessageWriter {
         writeEnum(BodyType.VOTE_RESPONSE);
         writeEnum(response.kind());
         writeByte(response.isGranted() ? 1 : 0);
-        writeLong(response.requestTerm());
+        writeCounter(response.requestTerm());
         writeClockOffset(response.clockOffset());
       }
       case AppendRequest request -> {
@@ -62,30 +64,30 @@ final class MessageWriter {
       }
       case AppendResponse response -> {
         writeEnum(BodyType.APPEND_RESPONSE);
-        writeLong(response.round());
-        writeLong(response.matchIndex());
-        writeLong(response.appliedIndex());
+        writeCounter(response.round());
+        writeCounter(response.matchIndex());
+        writeCounter(response.appliedIndex());
         writeLocalTime(response.sendTime());
       }
       case AppendRejection rejection -> {
         writeEnum(BodyType.APPEND_REJECTION);
-        writeLong(rejection.round());
-        writeLong(rejection.retryIndex());
+        writeCounter(rejection.round());
+        writeCounter(rejection.retryIndex());
       }
       case SnapshotChunk chunk -> {
         writeEnum(BodyType.SNAPSHOT_CHUNK);
-        writeLong(chunk.transferId());
-        writeLong(chunk.snapshot().index());
-        writeLong(chunk.snapshot().term());
-        writeLong(chunk.snapshot().timeMs());
+        writeCounter(chunk.transferId());
+        writeCounter(chunk.snapshot().index());
+        writeCounter(chunk.snapshot().term());
+        writeCounter(chunk.snapshot().timeMs());
         writeByteString(chunk.snapshot().metadata());
-        writeLong(chunk.offset());
+        writeCounter(chunk.offset());
         writeByteString(chunk.data());
       }
       case SnapshotResponse response -> {
         writeEnum(BodyType.SNAPSHOT_RESPONSE);
-        writeLong(response.transferId());
-        writeLong(response.writtenBytes());
+        writeCounter(response.transferId());
+        writeCounter(response.writtenBytes());
         writeByte(response.isAborted() ? 1 : 0);
       }
       case TimeoutNow timeout -> {
@@ -105,14 +107,14 @@ final class MessageWriter {
   }
 
   private void writeAppendRequest(AppendRequest request) {
-    writeLong(request.round());
+    writeCounter(request.round());
     writeClockOffset(request.clockOffset());
     writePosition(request.previous());
     writeInt(request.entries().size());
     for (LogEntry entry : request.entries()) {
       // The index follows from the previous position.
-      writeLong(entry.term());
-      writeLong(entry.timeMs());
+      writeCounter(entry.term());
+      writeCounter(entry.timeMs());
       writeByte(entry.type());
       writeInt(entry.payload().length);
       sizeBytes += entry.payload().length;
@@ -120,8 +122,8 @@ final class MessageWriter {
         output.put(entry.payload());
       }
     }
-    writeLong(request.commitIndex());
-    writeLong(request.releasableIndex());
+    writeCounter(request.commitIndex());
+    writeCounter(request.releasableIndex());
     writeInt(request.acknowledgements().size());
     for (Acknowledgement acknowledgement : request.acknowledgements()) {
       writeAcknowledgement(acknowledgement);
@@ -131,9 +133,9 @@ final class MessageWriter {
   private void writeAcknowledgement(Acknowledgement acknowledgement) {
     writeInt(acknowledgement.nodeId());
     writeLong(acknowledgement.incarnation());
-    writeLong(acknowledgement.term());
-    writeLong(acknowledgement.index());
-    writeLong(acknowledgement.committedIndex());
+    writeCounter(acknowledgement.term());
+    writeCounter(acknowledgement.index());
+    writeCounter(acknowledgement.committedIndex());
   }
 
   private void writeLocalTime(LocalTime time) {
@@ -143,13 +145,13 @@ final class MessageWriter {
 
   private void writeClockOffset(ClockOffset offset) {
     writeLong(offset.clockId());
-    writeLong(offset.term());
+    writeCounter(offset.term());
     writeLong(offset.offsetMs());
   }
 
   private void writePosition(LogPosition position) {
-    writeLong(position.term());
-    writeLong(position.index());
+    writeCounter(position.term());
+    writeCounter(position.index());
   }
 
   private void writeByteString(ByteString bytes) {
@@ -173,9 +175,30 @@ final class MessageWriter {
   }
 
   private void writeInt(int value) {
+    if (isCompact) {
+      writeCounter(Integer.toUnsignedLong(value));
+      return;
+    }
     sizeBytes += Integer.BYTES;
     if (output != null) {
       output.putInt(value);
+    }
+  }
+
+  /** The compact form has seven bits per byte, lowest first, and the high bit means that more follow. */
+  private void writeCounter(long value) {
+    if (!isCompact) {
+      writeLong(value);
+      return;
+    }
+    int byteCount = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    sizeBytes += byteCount;
+    if (output != null) {
+      long rest = value;
+      for (int count = 1; count < byteCount; count++, rest >>>= 7) {
+        output.put((byte) (rest | 0x80));
+      }
+      output.put((byte) rest);
     }
   }
 

@@ -73,13 +73,40 @@ class MessageCodecTest {
   }
 
   @Property(seed = "1")
-  void decodeReversesEncode(@ForAll("messages") Message message) throws Exception {
-    assertThat(MessageCodec.decode(ByteBuffer.wrap(encodeMessage(message)))).isEqualTo(message);
+  void decodeReversesEncode(@ForAll("messages") Message message, @ForAll boolean isCompact) throws Exception {
+    assertThat(MessageCodec.decode(ByteBuffer.wrap(encodeMessage(message, isCompact)))).isEqualTo(message);
+  }
+
+  @Property(seed = "4")
+  void compactCounterKeepsItsValue(@ForAll @IntRange(max = 60) int bitCount) throws Exception {
+    MessageBody body = new AppendRejection(1L << bitCount, (1L << bitCount) - 1);
+    Message message = new Message(Integer.MAX_VALUE, 2, 3, -4, 5, 6, 7, ACKNOWLEDGEMENT, body);
+
+    assertThat(MessageCodec.decode(ByteBuffer.wrap(encodeMessage(message, /* isCompact= */ true))))
+        .isEqualTo(message);
+  }
+
+  @Example
+  void compactAppendRequestHasPinnedSize() {
+    LogEntry entry = new LogEntry(1_000_001, 2, 100_000, 0, new byte[200]);
+    MessageBody body =
+        new AppendRequest(
+            1_000_000,
+            CLOCK_OFFSET,
+            new LogPosition(2, 1_000_000),
+            List.of(entry),
+            999_990,
+            999_980,
+            List.of());
+    Message message = new Message(1, 2, 3, 4, 0, 0, 2, ACKNOWLEDGEMENT, body);
+
+    assertThat(encodeMessage(message, /* isCompact= */ false)).hasSize(200 + 175);
+    assertThat(encodeMessage(message, /* isCompact= */ true)).hasSize(200 + 67);
   }
 
   @Property(seed = "2")
-  void truncatedOrExtendedInputIsRejected(@ForAll("messages") Message message) {
-    byte[] bytes = encodeMessage(message);
+  void truncatedOrExtendedInputIsRejected(@ForAll("messages") Message message, @ForAll boolean isCompact) {
+    byte[] bytes = encodeMessage(message, isCompact);
     for (int length = 0; length <= bytes.length + 1; length++) {
       ByteBuffer input = ByteBuffer.wrap(Arrays.copyOf(bytes, length));
       if (length != bytes.length) {
@@ -91,10 +118,10 @@ class MessageCodecTest {
 
   @Property(seed = "3", tries = 30_000)
   void corruptedInputIsRejectedOrDecodedExactly(
-      @ForAll("messages") Message message,
+      @ForAll("messages") Message message, @ForAll boolean isCompact,
       @ForAll @IntRange(max = 300) int offset,
       @ForAll @Size(min = 1, max = 8) byte[] replacement) {
-    byte[] bytes = encodeMessage(message);
+    byte[] bytes = encodeMessage(message, isCompact);
     for (int position = 0; position < replacement.length; position++) {
       bytes[(offset + position) % bytes.length] = replacement[position];
     }
@@ -102,16 +129,16 @@ class MessageCodecTest {
       Message decoded = MessageCodec.decode(ByteBuffer.wrap(bytes));
       // Invalid UTF-8 in a reason is replaced, so only that body need not encode as it came.
       if (!(decoded.body() instanceof HaltNotice)) {
-        assertThat(encodeMessage(decoded)).isEqualTo(bytes);
+        assertThat(encodeMessage(decoded, bytes[0] == MessageCodec.COMPACT_FORMAT_VERSION)).isEqualTo(bytes);
       }
     } catch (MalformedMessageException exception) {
       assertThat(exception).message().isNotBlank();
     }
   }
 
-  private static byte[] encodeMessage(Message message) {
-    ByteBuffer buffer = ByteBuffer.allocate(MessageCodec.getEncodedSize(message));
-    MessageCodec.encode(message, buffer);
+  private static byte[] encodeMessage(Message message, boolean isCompact) {
+    ByteBuffer buffer = ByteBuffer.allocate(MessageCodec.getEncodedSize(message, isCompact));
+    MessageCodec.encode(message, isCompact, buffer);
     assertThat(buffer.remaining()).isZero();
     return buffer.array();
   }

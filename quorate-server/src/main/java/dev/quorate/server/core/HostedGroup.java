@@ -294,7 +294,8 @@ public final class HostedGroup {
 
     @Override
     public void send(Message message) {
-      router.sendToNode(message.recipientNodeId(), new PeerMessage.Raft(message));
+      boolean isCompact = dataDirectory.getClusterFormatVersion() >= FormatVersions.V5;
+      router.sendToNode(message.recipientNodeId(), new PeerMessage.Raft(message, isCompact));
     }
 
     @Override

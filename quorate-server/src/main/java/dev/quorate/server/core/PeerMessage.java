@@ -14,8 +14,8 @@ public sealed interface PeerMessage {
     return this instanceof Raft raft && raft.message().body() instanceof MessageBody.SnapshotChunk;
   }
 
-  /** From one replica of a group to another. */
-  record Raft(Message message) implements PeerMessage {
+  /** From one replica of a group to another. Only the encoding uses {@code isCompact}. */
+  record Raft(Message message, boolean isCompact) implements PeerMessage {
     @Override
     public int senderNodeId() {
       return message.senderNodeId();

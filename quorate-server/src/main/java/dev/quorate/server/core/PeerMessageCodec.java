@@ -25,7 +25,7 @@ public final class PeerMessageCodec {
   public static int getEncodedSize(PeerMessage message) {
     return Byte.BYTES
         + switch (message) {
-          case PeerMessage.Raft raft -> MessageCodec.getEncodedSize(raft.message());
+          case PeerMessage.Raft raft -> MessageCodec.getEncodedSize(raft.message(), raft.isCompact());
           case PeerMessage.ToLeader toLeader -> Integer.BYTES + toLeader.payload().length;
           case PeerMessage.Relay relay -> Integer.BYTES + relay.message().payload().length;
           case PeerMessage.Conditional conditional ->
@@ -37,7 +37,7 @@ public final class PeerMessageCodec {
   /** Writes {@link #getEncodedSize} bytes at the position of the big-endian {@code output}. */
   public static void encode(PeerMessage message, ByteBuffer output) {
     switch (message) {
-      case PeerMessage.Raft raft -> MessageCodec.encode(raft.message(), output.put(RAFT));
+      case PeerMessage.Raft raft -> MessageCodec.encode(raft.message(), raft.isCompact(), output.put(RAFT));
       case PeerMessage.ToLeader toLeader ->
           output.put(TO_LEADER).putInt(toLeader.groupId()).put(toLeader.payload());
       case PeerMessage.Relay relay ->
@@ -85,7 +85,7 @@ public final class PeerMessageCodec {
       throw new IOException(
           "Node " + senderNodeId + " sent a Raft message as node " + message.senderNodeId());
     }
-    return new PeerMessage.Raft(message);
+    return new PeerMessage.Raft(message, /* isCompact= */ false);
   }
 
   private static byte[] readRest(ByteBuffer frame) {
