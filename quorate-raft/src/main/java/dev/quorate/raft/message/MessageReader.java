@@ -41,7 +41,8 @@ final class MessageReader {
     if (version != MessageCodec.FORMAT_VERSION && !isCompact) {
       throw new MalformedMessageException(
           "Raft message has format version %d, expected %d or %d"
-              .formatted(version, MessageCodec.FORMAT_VERSION, MessageCodec.COMPACT_FORMAT_VERSION));
+              .formatted(
+                  version, MessageCodec.FORMAT_VERSION, MessageCodec.COMPACT_FORMAT_VERSION));
     }
     return new Message(
         readInt(),

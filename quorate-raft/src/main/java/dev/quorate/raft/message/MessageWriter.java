@@ -185,7 +185,10 @@ final class MessageWriter {
     }
   }
 
-  /** The compact form has seven bits per byte, lowest first, and the high bit means that more follow. */
+  /**
+   * The compact form has seven bits per byte, lowest first, and the high bit means that more
+   * follow.
+   */
   private void writeCounter(long value) {
     if (!isCompact) {
       writeLong(value);

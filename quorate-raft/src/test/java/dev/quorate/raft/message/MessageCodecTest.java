@@ -73,8 +73,10 @@ class MessageCodecTest {
   }
 
   @Property(seed = "1")
-  void decodeReversesEncode(@ForAll("messages") Message message, @ForAll boolean isCompact) throws Exception {
-    assertThat(MessageCodec.decode(ByteBuffer.wrap(encodeMessage(message, isCompact)))).isEqualTo(message);
+  void decodeReversesEncode(@ForAll("messages") Message message, @ForAll boolean isCompact)
+      throws Exception {
+    assertThat(MessageCodec.decode(ByteBuffer.wrap(encodeMessage(message, isCompact))))
+        .isEqualTo(message);
   }
 
   @Property(seed = "4")
@@ -105,7 +107,8 @@ class MessageCodecTest {
   }
 
   @Property(seed = "2")
-  void truncatedOrExtendedInputIsRejected(@ForAll("messages") Message message, @ForAll boolean isCompact) {
+  void truncatedOrExtendedInputIsRejected(
+      @ForAll("messages") Message message, @ForAll boolean isCompact) {
     byte[] bytes = encodeMessage(message, isCompact);
     for (int length = 0; length <= bytes.length + 1; length++) {
       ByteBuffer input = ByteBuffer.wrap(Arrays.copyOf(bytes, length));
@@ -118,7 +121,8 @@ class MessageCodecTest {
 
   @Property(seed = "3", tries = 30_000)
   void corruptedInputIsRejectedOrDecodedExactly(
-      @ForAll("messages") Message message, @ForAll boolean isCompact,
+      @ForAll("messages") Message message,
+      @ForAll boolean isCompact,
       @ForAll @IntRange(max = 300) int offset,
       @ForAll @Size(min = 1, max = 8) byte[] replacement) {
     byte[] bytes = encodeMessage(message, isCompact);
@@ -129,7 +133,8 @@ class MessageCodecTest {
       Message decoded = MessageCodec.decode(ByteBuffer.wrap(bytes));
       // Invalid UTF-8 in a reason is replaced, so only that body need not encode as it came.
       if (!(decoded.body() instanceof HaltNotice)) {
-        assertThat(encodeMessage(decoded, bytes[0] == MessageCodec.COMPACT_FORMAT_VERSION)).isEqualTo(bytes);
+        assertThat(encodeMessage(decoded, bytes[0] == MessageCodec.COMPACT_FORMAT_VERSION))
+            .isEqualTo(bytes);
       }
     } catch (MalformedMessageException exception) {
       assertThat(exception).message().isNotBlank();

@@ -79,7 +79,8 @@ final class SimulatedNetwork {
   }
 
   private static Message copyThroughCodec(Message message) {
-    ByteBuffer buffer = ByteBuffer.allocate(MessageCodec.getEncodedSize(message, /* isCompact= */ true));
+    ByteBuffer buffer =
+        ByteBuffer.allocate(MessageCodec.getEncodedSize(message, /* isCompact= */ true));
     MessageCodec.encode(message, /* isCompact= */ true, buffer);
     try {
       return MessageCodec.decode(buffer.flip());

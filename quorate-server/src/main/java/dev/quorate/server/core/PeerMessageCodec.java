@@ -25,7 +25,8 @@ public final class PeerMessageCodec {
   public static int getEncodedSize(PeerMessage message) {
     return Byte.BYTES
         + switch (message) {
-          case PeerMessage.Raft raft -> MessageCodec.getEncodedSize(raft.message(), raft.isCompact());
+          case PeerMessage.Raft raft ->
+              MessageCodec.getEncodedSize(raft.message(), raft.isCompact());
           case PeerMessage.ToLeader toLeader -> Integer.BYTES + toLeader.payload().length;
           case PeerMessage.Relay relay -> Integer.BYTES + relay.message().payload().length;
           case PeerMessage.Conditional conditional ->
@@ -37,7 +38,8 @@ public final class PeerMessageCodec {
   /** Writes {@link #getEncodedSize} bytes at the position of the big-endian {@code output}. */
   public static void encode(PeerMessage message, ByteBuffer output) {
     switch (message) {
-      case PeerMessage.Raft raft -> MessageCodec.encode(raft.message(), raft.isCompact(), output.put(RAFT));
+      case PeerMessage.Raft raft ->
+          MessageCodec.encode(raft.message(), raft.isCompact(), output.put(RAFT));
       case PeerMessage.ToLeader toLeader ->
           output.put(TO_LEADER).putInt(toLeader.groupId()).put(toLeader.payload());
       case PeerMessage.Relay relay ->
