@@ -204,6 +204,10 @@ public final class Leader {
     deliveries.flush();
     context.channels.flush(context.nowMs, home.getAdmission().computeTargetDelayMs());
     context.contention.removeExpiredTransactions();
+    sendReplies();
+  }
+
+  public void sendReplies() {
     sessions.flush();
   }
 

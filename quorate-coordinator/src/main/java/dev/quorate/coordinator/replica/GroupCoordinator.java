@@ -172,6 +172,13 @@ public final class GroupCoordinator {
     }
   }
 
+  /** Sends the replies that are ready, which {@link #flush} does too. */
+  public void sendReplies() {
+    if (leader != null) {
+      leader.sendReplies();
+    }
+  }
+
   /** Runs timers, appends and sends. Called after each turn, and every 10 ms at least. */
   public void flush() {
     if (leader != null) {

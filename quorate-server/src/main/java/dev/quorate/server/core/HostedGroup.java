@@ -157,6 +157,19 @@ public final class HostedGroup {
     isAnnouncementDue |= load.selectBytesPerSecond(route) != route.getCommandBytesPerSecond();
   }
 
+  /** Submits a follower's entries to the log and encodes its responses before the turn ends. */
+  void flushIfFollower() {
+    if (hasInput && !clients.isLeader()) {
+      var _ = finishTurn(); // Any remaining work leaves hasInput set.
+    }
+  }
+
+  void sendReplies() {
+    if (hasInput) {
+      coordinator.sendReplies();
+    }
+  }
+
   /** Runs steps 3 and 4 of a {@link Replica}'s turn, and returns whether work remains. */
   boolean finishTurn() {
     if (!hasInput) {

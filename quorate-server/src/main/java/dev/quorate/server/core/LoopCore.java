@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A turn is any input ({@link #handleMessage}, {@link ClientSession#handleFrame}, {@link #tick},
  * tasks given to {@link LoopRuntime#execute}), then {@link #finishTurn}, the socket writes and
- * {@link #applyFollowerEntries}. An exception from any method means that an invariant is violated:
- * the node must stop.
+ * {@link #applyFollowerEntries}. {@link #serveInput} may run between any two inputs. An exception
+ * from any method means that an invariant is violated: the node must stop.
  */
 public final class LoopCore {
   public static final int TICK_INTERVAL_MS = 10;
@@ -44,6 +44,9 @@ public final class LoopCore {
 
   /** The time that a turn spends on applying entries, and again on serving requests. */
   private static final int STEP_BUDGET_MS = 4;
+
+  /** The same for {@link #serveInput}, which delays the end of the turn. */
+  private static final int EARLY_STEP_BUDGET_MS = 1;
 
   private final NodeConfig config;
   private final DataDirectory dataDirectory;
@@ -208,6 +211,23 @@ public final class LoopCore {
   }
 
   /**
+   * Does the part of {@link #finishTurn} that appends no entry: submits the followers' entries to
+   * the log, applies the leaders' committed entries, serves requests and sends replies. The turn
+   * must still be finished.
+   *
+   * @return whether some of that work remains
+   */
+  public boolean serveInput() {
+    long startMs = runtime.getMonotonicTimeMs();
+    flushFollowers();
+    boolean hasWork = applyEntries(HostedGroup::isLeaderWithInput, startMs, EARLY_STEP_BUDGET_MS);
+    hasWork |= requestQueue.serveFrames(EARLY_STEP_BUDGET_MS);
+    groups.forEach(HostedGroup::sendReplies);
+    requestQueue.recordTurnDuration(runtime.getMonotonicTimeMs() - startMs);
+    return hasWork;
+  }
+
+  /**
    * Applies the leaders' committed entries, serves the queued requests, and then lets each group
    * admit new transactions, append and send. Each step is bounded, so that heartbeats leave on time
    * at any load.
@@ -216,7 +236,7 @@ public final class LoopCore {
    */
   public boolean finishTurn() {
     long startMs = runtime.getMonotonicTimeMs();
-    boolean hasWork = applyEntries(HostedGroup::isLeaderWithInput, startMs);
+    boolean hasWork = applyEntries(HostedGroup::isLeaderWithInput, startMs, STEP_BUDGET_MS);
     hasWork |= requestQueue.serveFrames(STEP_BUDGET_MS);
     for (int index = groups.size() - 1; index >= 0; index--) {
       HostedGroup group = groups.get(index);
@@ -240,7 +260,7 @@ public final class LoopCore {
    */
   public boolean applyFollowerEntries() {
     long startMs = runtime.getMonotonicTimeMs();
-    boolean hasWork = applyEntries(HostedGroup::isFollowerWithDueEntries, startMs);
+    boolean hasWork = applyEntries(HostedGroup::isFollowerWithDueEntries, startMs, STEP_BUDGET_MS);
     requestQueue.extendTurnDuration(runtime.getMonotonicTimeMs() - startMs);
     return hasWork;
   }
@@ -525,15 +545,21 @@ public final class LoopCore {
     return requestQueue;
   }
 
+  private void flushFollowers() {
+    groups.forEach(HostedGroup::flushIfFollower);
+    log.flush();
+    router.flushOutboxes();
+  }
+
   /** Applies a slice for each group in rotation, and returns whether entries may remain. */
-  private boolean applyEntries(Predicate<HostedGroup> filter, long startMs) {
+  private boolean applyEntries(Predicate<HostedGroup> filter, long startMs, int budgetMs) {
     boolean hasWork = false;
     for (int count = groups.size(); count > 0; count--) {
       appliedGroupIndex = (appliedGroupIndex + 1) % groups.size();
       HostedGroup group = groups.get(appliedGroupIndex);
       if (filter.test(group)) {
         hasWork |= group.applyCommittedEntries();
-        if (runtime.getMonotonicTimeMs() - startMs >= STEP_BUDGET_MS) {
+        if (runtime.getMonotonicTimeMs() - startMs >= budgetMs) {
           return true;
         }
       }

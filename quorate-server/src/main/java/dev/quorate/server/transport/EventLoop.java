@@ -16,13 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * A thread that runs turns: it handles all ready sockets and tasks, lets its owner finish the turn,
- * and then writes to the sockets that have output.
+ * and then writes to the sockets that have output. While turns are limited, it serves input and
+ * writes to clients until the turn may finish.
  *
  * <p>Netty logs an exception from a task and continues. Here it would mean a violated invariant, so
  * the loop instead stops before it sends anything more, and reports the failure.
@@ -54,9 +54,11 @@ final class EventLoop implements Executor {
 
   private final AtomicLong busyNanos = new AtomicLong();
   private final AtomicLong turnCount = new AtomicLong();
+  private BooleanSupplier inputServer = () -> false;
   private BooleanSupplier turnFinisher = () -> false;
   private BooleanSupplier workAfterOutput = () -> false;
   private long turnIntervalNanos;
+  private long earliestFinishNanos = System.nanoTime();
   private boolean isInTurn;
   private long turnStartNanos;
   private long previousWaitNanos;
@@ -158,6 +160,11 @@ final class EventLoop implements Executor {
     turnFinisher = finisher;
   }
 
+  /** Like {@link #setTurnFinisher}, for the work that needs no write to a peer. */
+  void setInputServer(BooleanSupplier server) {
+    inputServer = server;
+  }
+
   /** Like {@link #setTurnFinisher}, for work that must not delay the turn's output. */
   void setWorkAfterOutput(BooleanSupplier work) {
     workAfterOutput = work;
@@ -206,6 +213,9 @@ final class EventLoop implements Executor {
       } else {
         awaitInput();
       }
+      if (turnIntervalNanos > 0) {
+        serveInputUntilTurnMayFinish();
+      }
       if (isStopping) {
         return;
       }
@@ -213,16 +223,39 @@ final class EventLoop implements Executor {
       hasWork = turnFinisher.getAsBoolean();
       flushQueue.flushChannels();
       hasWork |= workAfterOutput.getAsBoolean();
-      isInTurn = false;
-      long endNanos = System.nanoTime();
+      var _ = recordBusyTime();
       turnCount.incrementAndGet();
-      busyNanos.addAndGet(endNanos - turnStartNanos);
-      if (turnIntervalNanos > 0) {
-        // A parked loop watches no socket, so senders do not pay for waking it.
-        LockSupport.parkNanos(
-            turnLimiter.computeNextStartNanos(turnStartNanos, turnIntervalNanos) - endNanos);
+    }
+  }
+
+  /**
+   * It reads the sockets again even if the turn may finish at once, so that the peers' packets
+   * include the latest input. See journal/decisions/runtime/serving-between-turns.md.
+   */
+  private void serveInputUntilTurnMayFinish() {
+    while (!isStopping) {
+      recordTurnStart();
+      boolean hasWork = inputServer.getAsBoolean();
+      // Otherwise the end of the turn writes to the clients, after the peers.
+      if (System.nanoTime() - earliestFinishNanos < 0) {
+        flushQueue.flushClientChannels();
+      }
+      long remainingNanos = earliestFinishNanos - recordBusyTime();
+      nettyLoop.run(hasWork || remainingNanos <= 0 ? DO_NOT_WAIT : remainingNanos);
+      long nowNanos = System.nanoTime();
+      if (nowNanos - earliestFinishNanos >= 0) {
+        earliestFinishNanos = turnLimiter.computeNextStartNanos(nowNanos, turnIntervalNanos);
+        return;
       }
     }
+  }
+
+  /** Returns the current time. */
+  private long recordBusyTime() {
+    isInTurn = false;
+    long nowNanos = System.nanoTime();
+    busyNanos.addAndGet(nowNanos - turnStartNanos);
+    return nowNanos;
   }
 
   private void recordTurnStart() {

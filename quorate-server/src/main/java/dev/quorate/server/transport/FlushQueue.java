@@ -17,6 +17,10 @@ final class FlushQueue {
 
   void flushChannels() {
     flushPeerChannels();
+    flushClientChannels();
+  }
+
+  void flushClientChannels() {
     flushAll(clientChannels);
   }
 

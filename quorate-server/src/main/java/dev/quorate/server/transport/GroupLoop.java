@@ -101,12 +101,22 @@ final class GroupLoop implements LoopRuntime {
             });
   }
 
+  /** Runs the queued tasks and {@link LoopCore#serveInput}, and returns whether work remains. */
+  boolean serveInput() {
+    runTasks();
+    return getCore().serveInput();
+  }
+
   /** Runs the queued tasks and {@link LoopCore#finishTurn}, and returns whether work remains. */
   boolean finishTurn() {
+    runTasks();
+    return getCore().finishTurn();
+  }
+
+  private void runTasks() {
     while (tasks.poll() instanceof Runnable task) {
       task.run();
     }
-    return getCore().finishTurn();
   }
 
   boolean hasTasks() {

@@ -40,6 +40,7 @@ final class LoopThread implements PeerLinks.Listener {
     this.eventLoop = eventLoop;
     this.allLoops = allLoops;
     peers = new PeerLinks(context, eventLoop, threadIndex, this);
+    eventLoop.setInputServer(this::serveInput);
     eventLoop.setTurnFinisher(this::finishTurn);
     eventLoop.setWorkAfterOutput(this::applyFollowerEntries);
   }
@@ -119,6 +120,17 @@ final class LoopThread implements PeerLinks.Listener {
         loops.get(index).moveToAssignedThread();
       }
     }
+  }
+
+  private boolean serveInput() {
+    boolean hasWork = false;
+    for (GroupLoop loop : loops) {
+      hasWork |= loop.serveInput();
+    }
+    for (GroupLoop loop : loops) {
+      hasWork |= loop.hasTasks();
+    }
+    return hasWork;
   }
 
   private boolean finishTurn() {

@@ -154,7 +154,18 @@ final class SimulatedLoop implements LoopRuntime {
   private void openTurn() {
     if (!isTurnOpen) {
       isTurnOpen = true;
-      process.schedule(scheduler.getRandom().nextLong(MAX_TURN_NANOS), this::finishTurn);
+      long turnNanos = scheduler.getRandom().nextLong(MAX_TURN_NANOS);
+      if (turnNanos > MAX_TURN_NANOS / 2) {
+        process.schedule(turnNanos / 2, this::serveInput);
+      }
+      process.schedule(turnNanos, this::finishTurn);
+    }
+  }
+
+  private void serveInput() {
+    if (isTurnOpen) {
+      var _ = getCore().serveInput();
+      writeToClients();
     }
   }
 
@@ -164,13 +175,17 @@ final class SimulatedLoop implements LoopRuntime {
       openTurn();
     }
     flushPeerMessages();
-    getCore().listGroups().forEach(this::recordCommitIndex);
-    clientWrites.forEach(this::writeWhenComputed);
-    clientWrites.clear();
+    writeToClients();
     if (getCore().applyFollowerEntries()) {
       openTurn();
     }
     afterTurn.run();
+  }
+
+  private void writeToClients() {
+    getCore().listGroups().forEach(this::recordCommitIndex);
+    clientWrites.forEach(this::writeWhenComputed);
+    clientWrites.clear();
   }
 
   private void recordCommitIndex(HostedGroup group) {
