@@ -80,6 +80,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 ### Hot rows
 
 - [Combining the debits of one row](decisions/hot-rows/combined-debits.md)
+- [Convoys on exclusive rows](decisions/hot-rows/convoys.md)
 - [Debits and credits of one row commute](decisions/hot-rows/escrow.md)
 - [A shorter hold time for exclusive rows](decisions/hot-rows/exclusive-hold-time.md)
 - [A debit fails only if no undecided debit has its amount](decisions/hot-rows/failed-debits.md)

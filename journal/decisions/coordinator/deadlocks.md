@@ -50,7 +50,7 @@ is already locked, and logs the answer with the acquire. That delays such a requ
 while it would be waiting anyway. Admission counts only the waiters that the request would not pass.
 
 A review proposed to delete that query and carry the count in the propagated context. The context flows only from caller to callee, so a
-caller does not know the branches of its earlier callees. Responses would need a header, in every RPC framework, and a missing one would restore the collapse. The query stays.
+caller does not know the branches of its earlier callees. Responses would need a header, in every RPC framework, and a missing one would restore the collapse. The query stays, but [most requests now skip it](../hot-rows/convoys.md#the-priority-query).
 
 A request that has not queued passes nobody, and reservations have no priority, so they cannot starve a writer.
 

@@ -36,7 +36,7 @@ The storm's contended transactions in a copy of `ContentionRun` with 12 groups, 
 I expected the second row to be the better name, because its request then needs no other group while the first row is held. The first is held for longer, and is what the others wait for.
 
 Half of a row's time passes while its holder waits for the other row, so I also expected a gain from shorter queues. There is none, and 250 ms break the workload's p99 of 500 ms.
-The last row is the next step, and was not built: receipts now tell a caller how many branches its transaction has, but the header does not carry that number.
+The last row [was built later](convoys.md#the-priority-query).
 
 ### Real runs
 

@@ -2,6 +2,7 @@ package dev.quorate.client;
 
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.PendingWork;
+import dev.quorate.protocol.CallIds;
 import dev.quorate.protocol.TransactionHeader;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutgoingCall implements AutoCloseable {
   /** Release 0.3 returns no receipt for the id 0. */
-  private final long callId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  private final long callId;
 
   private final TransactionContext context;
   private final CallReceipts receipts;
@@ -22,6 +23,8 @@ public final class OutgoingCall implements AutoCloseable {
   OutgoingCall(TransactionContext context) {
     this.context = context;
     receipts = CallReceipts.forContext(context);
+    callId =
+        CallIds.createId(ThreadLocalRandom.current().nextLong(), receipts.countKnownBranches());
     task = context.findRunningTask();
     receipts.recordCallStart();
   }

@@ -160,6 +160,7 @@ final class ContentionRun {
               .setResourceId(database.id)
               .setTransactionId(transactionId)
               .setBranchId(index)
+              .setPreparedBranchCount(index)
               .setWaitMs(LOCK_WAIT_MS)
               .addWriteKeys(LockKey.inNamespace("t").addInteger(step.rowIndex()).build().encoded());
       database.connection.call(

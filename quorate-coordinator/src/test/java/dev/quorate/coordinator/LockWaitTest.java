@@ -58,6 +58,35 @@ class LockWaitTest {
   }
 
   @Test
+  void waiterThatBlocksAnotherHolderPassesAnEarlierOne() {
+    TestInstance orders = cluster.connectInstance(2);
+    long holder = stock.prepare(1);
+    Call earlier = stock.lock(orders.prepare(1), 1);
+    Call blocking = stock.lock(orders.prepare(2), 1);
+    orders.lock(stock.prepare(2), 2);
+
+    cluster.commit(holder);
+
+    assertThat(blocking.getStatus()).isEqualTo(Status.OK);
+    assertThat(earlier.isAnswered()).isFalse();
+  }
+
+  @Test
+  void requestThatNamesItsBranchCountQueuesWithoutAQuery() {
+    stock.prepare(1);
+    long waiter = cluster.begin();
+    cluster.unreachableGroupIds = Set.of(0);
+
+    stock.acquire(
+        stock
+            .createAcquire(waiter)
+            .addAllWriteKeys(TestInstance.createKeys(1))
+            .setPreparedBranchCount(1));
+
+    assertThat(stock.getStatistics().waiterCount()).isOne();
+  }
+
+  @Test
   void priorityOfUnreachableHomeGroupIsNotAwaited() {
     stock.prepare(1);
     long waiter = cluster.begin();

@@ -147,6 +147,13 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   @Override
+  public void onPriorityRaised(Resource state, Waiter waiter) {
+    if (resources.find(state.getId()) instanceof AttachedResource resource) {
+      locks.onPriorityRaised(resource, waiter);
+    }
+  }
+
+  @Override
   public boolean observesCommit(Resource state, long transactionId) {
     return resources.find(state.getId()) instanceof AttachedResource resource
         && (resource.dependencies.getWaitCount() > 0

@@ -63,6 +63,13 @@ public final class LockTable {
     candidates.updateReleasedKeys(waiter.request().reservationKeys());
   }
 
+  /** {@code raised} differs only by a higher priority, so no other waiter becomes grantable. */
+  void replaceWaiter(Waiter waiter, Waiter raised) {
+    candidates.removeWaiter(waiter);
+    queues.replaceWaiter(waiter, raised);
+    candidates.addWaiter(raised);
+  }
+
   public int getLockedKeyCount() {
     return writerByKey.getSize() + reservations.getKeyCount();
   }

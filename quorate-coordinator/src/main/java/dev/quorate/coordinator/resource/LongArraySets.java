@@ -20,7 +20,7 @@ public final class LongArraySets {
     return elements;
   }
 
-  static boolean contains(long[] set, long element) {
+  public static boolean contains(long[] set, long element) {
     return findIndex(set, element) >= 0;
   }
 

@@ -219,6 +219,18 @@ public final class Resource {
     }
   }
 
+  /** Does nothing unless the waiter is queued with a lower {@code priority}. */
+  public void raisePriority(long waiterId, int priority) {
+    if (queues.find(waiterId) instanceof Waiter waiter && waiter.request().priority() < priority) {
+      Waiter raised = new Waiter(waiterId, waiter.request().withPriority(priority));
+      locks.replaceWaiter(waiter, raised);
+      observer.onPriorityRaised(this, raised);
+      // It may have passed the only waiters that blocked it.
+      markChanged(raised.request());
+      advanceQueues();
+    }
+  }
+
   /** Applies the outcome. Locks stay held while the rows still have to change (R4). */
   public void resolve(Resolve outcome, int formatVersion) {
     if (formatVersion < FormatVersions.V4 || !tryCommitCompactly(outcome)) {

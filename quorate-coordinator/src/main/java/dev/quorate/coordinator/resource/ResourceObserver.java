@@ -8,6 +8,9 @@ public interface ResourceObserver {
 
   default void onWaitEnded(Resource resource, Waiter waiter, WaitResult result) {}
 
+  /** {@code waiter} has replaced the one with its id. */
+  default void onPriorityRaised(Resource resource, Waiter waiter) {}
+
   /**
    * Returns whether the commit of a participation must be reported. Otherwise {@link
    * #onParticipationClosed} and {@link #onKeysReleased} may be omitted, which saves its object.

@@ -119,6 +119,16 @@ public final class WaitQueues {
     if (waitersById.remove(waiter.id()) == null) {
       throw new IllegalStateException(waiter + " is not queued");
     }
+    removeFromIndexes(waiter);
+  }
+
+  /** Keeps the order of arrival. Both waiters have the same id. */
+  void replaceWaiter(Waiter waiter, Waiter replacement) {
+    removeFromIndexes(waiter);
+    add(replacement);
+  }
+
+  private void removeFromIndexes(Waiter waiter) {
     waiterCount--;
     decrementCount(waiterCountsByTransaction, waiter.getTransactionId());
     waitersByTransaction.remove(waiter.getTransactionId(), waiter);

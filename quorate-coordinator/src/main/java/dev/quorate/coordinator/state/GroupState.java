@@ -21,6 +21,7 @@ import dev.quorate.coordinator.format.DeclarationChange;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.HomeTerm;
 import dev.quorate.coordinator.format.PhaseTwoDone;
+import dev.quorate.coordinator.format.RaisePriority;
 import dev.quorate.coordinator.home.EnlistmentResult;
 import dev.quorate.coordinator.home.HomeObserver;
 import dev.quorate.coordinator.home.Transaction;
@@ -487,6 +488,10 @@ public final class GroupState {
     for (int cancelIndex = 0; cancelIndex < commands.getCancelledWaitsCount(); cancelIndex++) {
       CancelWait cancel = commands.getCancelledWaits(cancelIndex);
       getResource(cancel.getResourceId()).cancelWait(cancel.getWaiterId());
+    }
+    for (int raiseIndex = 0; raiseIndex < commands.getRaisedPrioritiesCount(); raiseIndex++) {
+      RaisePriority raise = commands.getRaisedPriorities(raiseIndex);
+      getResource(raise.getResourceId()).raisePriority(raise.getWaiterId(), raise.getPriority());
     }
     for (int changeIndex = 0; changeIndex < commands.getDeclarationChangesCount(); changeIndex++) {
       DeclarationChange change = commands.getDeclarationChanges(changeIndex);

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Grants keep the order of earlier releases, and their cost is linear in keys and waiters. */
@@ -27,8 +28,8 @@ class LockTableTest {
   private Resource resource = createResource(0);
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 4, 8})
-  void randomCommandsGrantInTheReleasedOrder(int keyCount) {
+  @CsvSource({"2, false", "4, false", "8, false", "2, true", "4, true", "8, true"})
+  void randomCommandsGrantInTheReleasedOrder(int keyCount, boolean raisesPriorities) {
     SplittableRandom random = new SplittableRandom(keyCount);
     ReferenceLockTable reference = new ReferenceLockTable();
     for (int step = 0; step < 50_000; step++) {
@@ -45,8 +46,14 @@ class LockTableTest {
         restoreResource();
       } else if (!reference.waiters.isEmpty()) {
         Waiter waiter = reference.waiters.get(random.nextInt(reference.waiters.size()));
-        resource.cancelWait(waiter.id());
-        reference.cancelWait(waiter);
+        if (raisesPriorities && choice < 97) {
+          int priority = random.nextInt(4);
+          resource.raisePriority(waiter.id(), priority);
+          reference.raisePriority(waiter, priority);
+        } else {
+          resource.cancelWait(waiter.id());
+          reference.cancelWait(waiter);
+        }
       }
       assertThat(grantedTransactionIds)
           .as("step %d", step)

@@ -41,6 +41,16 @@ final class ReferenceLockTable {
     advanceQueues();
   }
 
+  void raisePriority(Waiter waiter, int priority) {
+    if (priority > waiter.request().priority()) {
+      waiters.set(
+          waiters.indexOf(waiter),
+          new Waiter(waiter.id(), waiter.request().withPriority(priority)));
+      markChanged(waiter.request());
+      advanceQueues();
+    }
+  }
+
   void releaseKeys(long transactionId) {
     listWaitersOf(transactionId).forEach(this::endWait);
     for (var keysByTransaction : List.of(writeKeysByTransaction, reservationKeysByTransaction)) {

@@ -170,6 +170,7 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
         .setTransactionId(getTransactionId())
         .setTransactionSignature(begin == null ? branch.getSignature() : 0)
         .setBranchId(branch.getBranchId())
+        .setPreparedBranchCount(branch.countKnownBranches())
         .setWaitMs(LockConversions.computeRemainingWaitMs(waitMs, nowNanos - getStartNanos()));
     frame.addRequest(RequestBatch.ACQUIRES_FIELD_NUMBER, request.build());
   }

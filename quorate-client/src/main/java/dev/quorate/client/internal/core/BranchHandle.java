@@ -89,6 +89,10 @@ final class BranchHandle implements Branch {
     return DeferredBegin.findPending(context);
   }
 
+  int countKnownBranches() {
+    return receipts.countKnownBranches();
+  }
+
   long getTimeNanos() {
     return dispatcher.getEnvironment().getTimeNanos();
   }

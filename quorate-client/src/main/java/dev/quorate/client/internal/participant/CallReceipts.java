@@ -2,6 +2,7 @@ package dev.quorate.client.internal.participant;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.BranchIds;
+import dev.quorate.protocol.CallIds;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionHeader;
 import java.util.HexFormat;
@@ -112,6 +113,11 @@ public final class CallReceipts {
   /** Includes those of the callees. */
   public synchronized int countPreparedBranches() {
     return preparedBranchCount + calleeBranchCount;
+  }
+
+  /** Returns a lower bound of the prepared branches of the whole transaction. */
+  public int countKnownBranches() {
+    return CallIds.getPreparedBranchCount(incomingCallId) + countPreparedBranches();
   }
 
   /** Returns the sum of the callees' receipts. */

@@ -21,8 +21,8 @@ import java.util.List;
 /**
  * Finds deadlocks across groups by edge chasing. A probe goes from a waiter to the home group of a
  * lock's holder or a read's dependency, which knows where that holder has unfinished branches, and
- * from there to the holder's own waits. Nothing is logged: a wrong or lost probe costs a rollback
- * or a delay.
+ * from there to the holder's own waits. A wrong or lost probe costs a rollback or a delay. A probe
+ * also tells each waiter that it reaches whom that one blocks, which raises its priority.
  */
 public final class DeadlockDetector {
   /** Longer cycles are left to the lock wait timeout. */
@@ -65,6 +65,7 @@ public final class DeadlockDetector {
         waiter,
         Probe.newBuilder()
             .setId(leaderHash + ++probeCount)
+            .setRaisesPriority(waiter.priority > 0)
             .setOriginTransactionId(waiter.message.getTransactionId()));
   }
 
@@ -142,7 +143,12 @@ public final class DeadlockDetector {
       long lowestId =
           extended.getPathList().stream().mapToLong(WaitStep::getTransactionId).min().orElseThrow();
       context.getHomeChannel(lowestId).getMessage().addProbes(extended.clearTargetTransactionId());
-    } else if (extended.getPathCount() < MAX_PATH_LENGTH) {
+      return;
+    }
+    if (probe.getRaisesPriority()) {
+      waiter.recordBlockedTransaction(probe.getOriginTransactionId());
+    }
+    if (extended.getPathCount() < MAX_PATH_LENGTH) {
       sendToBlockers(waiter, extended);
     }
   }

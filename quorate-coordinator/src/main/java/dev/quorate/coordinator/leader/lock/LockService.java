@@ -140,16 +140,29 @@ public final class LockService {
       pending.priority = waiter.request().priority();
       submitAcquire(pending, command);
     } else if (command.mayWait() && isContended(pending, command.writeKeys())) {
-      // A branch that has only tried to get its keys is a member, but keeps nobody waiting.
-      boolean holdsKeys =
-          pending.resource.state.find(acquire.getTransactionId()) instanceof Participation own
-              && own.writeKeys().length + own.reservationKeys().length > 0;
-      priorityQueries.findPriority(
-          acquire.getTransactionId(),
-          /* ignoredBranchId= */ holdsKeys ? 0 : acquire.getBranchId(),
-          (priority, remainingMs) -> handlePriority(pending, command, priority, remainingMs));
+      findPriority(pending, command);
     } else {
       submitAcquire(pending, command);
+    }
+  }
+
+  private void findPriority(PendingAcquire pending, Acquire command) {
+    // A branch that has only tried to get its keys is a member, but keeps nobody waiting.
+    boolean holdsKeys =
+        pending.resource.state.find(command.transactionId()) instanceof Participation own
+            && own.writeKeys().length + own.reservationKeys().length > 0;
+    int knownPriority =
+        Math.clamp(pending.message.getPreparedBranchCount(), 0, Acquire.MAX_PRIORITY);
+    // The query would keep the transaction's earlier locks held for another round trip.
+    if (knownPriority > 0
+        && !holdsKeys
+        && pending.resource.admission.areQueuesShort(command.writeKeys(), knownPriority)) {
+      handlePriority(pending, command, knownPriority, Long.MAX_VALUE);
+    } else {
+      priorityQueries.findPriority(
+          command.transactionId(),
+          /* ignoredBranchId= */ holdsKeys ? 0 : command.branchId(),
+          (priority, remainingMs) -> handlePriority(pending, command, priority, remainingMs));
     }
   }
 
@@ -270,6 +283,12 @@ public final class LockService {
           waiter.getTransactionId(), nextHolderId, pending.hotKey.waiterCount);
     }
     pending.setLockStatus(Status.OK);
+  }
+
+  public void onPriorityRaised(AttachedResource resource, Waiter waiter) {
+    if (resource.waiting.get(waiter.id()) instanceof PendingAcquire pending) {
+      pending.waiter = waiter;
+    }
   }
 
   private void handleAcceptance(PendingAcquire pending) {

@@ -2,8 +2,10 @@ package dev.quorate.coordinator.leader.lock;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Amount;
 import dev.quorate.coordinator.diagnosis.Blocker;
+import dev.quorate.coordinator.format.RaisePriority;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.lock.QueueAdmission.HotKey;
 import dev.quorate.coordinator.leader.session.Request;
@@ -11,6 +13,7 @@ import dev.quorate.coordinator.resource.KeyMode;
 import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.coordinator.resource.LongArraySets;
 import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Reply;
@@ -53,7 +56,9 @@ public final class PendingAcquire {
   /** Null if the request has no reads, and awaits no amounts. */
   final @Nullable ReadValidation validation;
 
-  /** See {@link PriorityQueries}. It is final before the request joins a queue. */
+  /**
+   * See {@link PriorityQueries}. It is final before the request joins a queue, and omits raises.
+   */
   int priority;
 
   /** Set once the request is queued in the lock table. */
@@ -69,6 +74,7 @@ public final class PendingAcquire {
   private final Request request;
   private @Nullable Status lockStatus;
   private long[] probeTargets = LongArraySets.EMPTY;
+  private long[] blockedTransactionIds = LongArraySets.EMPTY;
   private long probeTargetsExpiryMs = Long.MIN_VALUE;
   private boolean isAccepted;
   private boolean isWatched;
@@ -251,6 +257,28 @@ public final class PendingAcquire {
       probeTargetsExpiryMs = context.nowMs + computeScanIntervalMs();
     }
     return probeTargets;
+  }
+
+  /**
+   * Raises the priority in the lock table by one for each transaction that holds locks and waits
+   * for this one, directly or not. A grant to the waiter that blocks the most ends the most waits.
+   * See journal/decisions/hot-rows/convoys.md.
+   */
+  void recordBlockedTransaction(long transactionId) {
+    if (waiter instanceof Waiter queued
+        && context.proposals.getFormatVersion() >= FormatVersions.V5
+        && priority + blockedTransactionIds.length < Acquire.MAX_PRIORITY
+        && !LongArraySets.contains(blockedTransactionIds, transactionId)) {
+      blockedTransactionIds = LongArraySets.add(blockedTransactionIds, transactionId);
+      context
+          .proposals
+          .add()
+          .addRaisedPriorities(
+              RaisePriority.newBuilder()
+                  .setResourceId(resource.id)
+                  .setWaiterId(queued.id())
+                  .setPriority(priority + blockedTransactionIds.length));
+    }
   }
 
   /** Returns the time that must follow a {@link #findBlockers} for a probe. */

@@ -58,8 +58,7 @@ public final class QueueAdmission {
           nowMs - queuedSinceMs <= BURST_WAIT_SHARE * waitMs && priority >= maxPriority;
       double limitMs =
           Math.min(BURST_WAIT_SHARE * waitMs, mayBurst ? Double.MAX_VALUE : STANDING_WAIT_MS);
-      int aheadCount =
-          Arrays.stream(waiterCountsByPriority, priority, waiterCountsByPriority.length).sum();
+      int aheadCount = countWaitersAhead(priority);
       if (aheadCount < ALWAYS_ADMITTED_COUNT || aheadCount * meanHoldMs <= limitMs) {
         return null;
       }
@@ -86,6 +85,10 @@ public final class QueueAdmission {
           + limit;
     }
 
+    private int countWaitersAhead(int priority) {
+      return Arrays.stream(waiterCountsByPriority, priority, waiterCountsByPriority.length).sum();
+    }
+
     /** Averages over one queue length, so a stalled holder adds only its stall to a prediction. */
     void recordGrant(long nowMs) {
       meanHoldMs += (nowMs - Math.max(lastGrantMs, queuedSinceMs) - meanHoldMs) / waiterCount;
@@ -95,6 +98,17 @@ public final class QueueAdmission {
 
   @Nullable HotKey find(long hash) {
     return hotKeys.get(hash);
+  }
+
+  /** Returns whether a request with {@code priority} is admitted whatever its timeouts are. */
+  boolean areQueuesShort(long[] hashes, int priority) {
+    for (long hash : hashes) {
+      if (find(hash) instanceof HotKey hotKey
+          && hotKey.countWaitersAhead(priority) >= ALWAYS_ADMITTED_COUNT) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public Collection<HotKey> getHotKeys() {
