@@ -7,26 +7,34 @@ import dev.quorate.testkit.workload.Workload;
 import dev.quorate.testkit.workload.WorkloadSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LoopAssignmentTest {
   private static final int LOOP_COUNT = 30;
 
-  @Test
-  void equallyBusyDatabasesOfOneServiceGetDifferentLoops() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {16, 17, 18, 19, 20, LOOP_COUNT})
+  void busiestLoopIsWithinTwoPercentOfTheMean(int loopCount) throws Exception {
     Workload workload =
         WorkloadSource.fromText(Files.readString(Path.of("../workloads/checkout.toml")))
             .parseWorkload();
     Catalog catalog = new Catalog(workload);
 
     Map<Catalog.Database, Integer> loopIndexes =
-        LoopAssignment.assignLoops(workload, catalog.listDatabases(), LOOP_COUNT);
+        LoopAssignment.assignLoops(workload, catalog.listDatabases(), loopCount);
 
-    assertThat(catalog.listDatabases())
-        .extracting(database -> database.service().name() + " on " + loopIndexes.get(database))
-        .doesNotHaveDuplicates();
+    double[] loopCosts = new double[loopCount];
+    loopIndexes.forEach(
+        (database, loopIndex) ->
+            loopCosts[loopIndex] += LoopAssignment.estimatePeakCost(workload, database));
+    DoubleSummaryStatistics statistics = Arrays.stream(loopCosts).summaryStatistics();
+    assertThat(statistics.getMax()).isLessThan(1.02 * statistics.getAverage());
   }
 
   @Test
