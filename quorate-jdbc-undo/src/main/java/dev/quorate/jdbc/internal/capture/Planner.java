@@ -81,7 +81,9 @@ public final class Planner {
       if (!(plan instanceof Plan.Write write)) {
         return plan instanceof Plan.Uncaptured uncaptured ? uncaptured.construct() : null;
       }
-      if (writeRefusal != null) {
+      if (write.getTable().getPolicy().refusalReason() != null) {
+        return describeRefusedTable(write.getTable());
+      } else if (writeRefusal != null) {
         return writeRefusal;
       } else if (write instanceof LockingWritePlan locking && locking.refusal() != null) {
         return locking.refusal();
@@ -99,6 +101,10 @@ public final class Planner {
   public Planner(Dialect dialect, Catalog catalog) {
     this.dialect = dialect;
     this.catalog = catalog;
+  }
+
+  private static String describeRefusedTable(Table table) {
+    return "a write to " + table + ", because " + table.getPolicy().refusalReason();
   }
 
   /** Returns false for a plain query or a setting. It needs no connection. */
@@ -237,10 +243,8 @@ public final class Planner {
           && statement instanceof Modification update
           && update.kind() == WriteKind.UPDATE) {
         return planIdAllocation(table);
-      } else if (table.getPolicy().refusalReason() != null) {
-        return new Plan.Uncaptured(
-            "a write to " + table + ", because " + table.getPolicy().refusalReason(),
-            table.isLocalOnly());
+      } else if (!table.getPolicy().capturesLocalWrites()) {
+        return new Plan.Uncaptured(describeRefusedTable(table), table.isLocalOnly());
       } else if (statement instanceof Insert insert) {
         ConflictAction action = insert.conflictAction();
         SourceQuery source = SourceQuery.createQuery(insert, table, inspector);

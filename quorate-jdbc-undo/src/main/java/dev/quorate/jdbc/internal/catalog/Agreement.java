@@ -49,12 +49,6 @@ public record Agreement(
             && Declarations.containsTable(logged.endingExclusions(), table));
   }
 
-  /** Returns whether this instance's options have a reservable column in {@code table}. */
-  public boolean hasOwnCounter(TableName table) {
-    return own.counters().stream()
-        .anyMatch(counter -> Declarations.matchesTable(counter.table(), table));
-  }
-
   /** Returns whether only other instances have declared {@code counter}. */
   boolean isAdopted(Declarations.Counter counter) {
     return version != 0 && !own.counters().contains(counter);

@@ -111,8 +111,15 @@ public record TablePolicy(
       String call = CallInspector.describeUnsafeCall(table.listImplicitCalls(), declarations);
       refusalReason = call == null ? null : "of " + call;
     }
+    Map<Integer, BigDecimal> lowerBounds = findBounds(table, declarations);
+    Map<Integer, BigDecimal> checkedBounds =
+        findBounds(table, declarations.agreement().own().counters(), declarations.agreement());
+    lowerBounds.replaceAll((index, bound) -> bound.max(checkedBounds.getOrDefault(index, bound)));
+    checkedBounds.putAll(lowerBounds);
     VersionColumn version = null;
-    if (declared != null && refusalReason == null) {
+    if (declared != null
+        && (refusalReason == null
+            || (mayHaveGlobalWriters && !checkedBounds.isEmpty() && !keyColumns.isEmpty()))) {
       int columnIndex =
           versionOwner == null ? -1 : findDeclaredColumn(versionOwner, declared.column());
       String problem = "it does not exist";
@@ -122,7 +129,9 @@ public record TablePolicy(
         version = problem == null ? VersionColumn.create(table, versionOwner, column) : null;
       }
       // A logged version outlives its column.
-      if (version == null && !declarations.agreement().isAdopted(declared)) {
+      if (version == null
+          && refusalReason == null
+          && !declarations.agreement().isAdopted(declared)) {
         refusalReason =
             String.format(
                 "an undo cannot advance its version column %s.%s: %s",
@@ -145,11 +154,6 @@ public record TablePolicy(
                 name -> CallInspector.describeCall(name, " in a column default of " + table.name()))
             .findFirst()
             .orElse(null);
-    Map<Integer, BigDecimal> lowerBounds = findBounds(table, declarations);
-    Map<Integer, BigDecimal> checkedBounds =
-        findBounds(table, declarations.agreement().own().counters(), declarations.agreement());
-    lowerBounds.replaceAll((index, bound) -> bound.max(checkedBounds.getOrDefault(index, bound)));
-    checkedBounds.putAll(lowerBounds);
     Set<Integer> debitedColumns = findRecordedColumns(table, declarations, /* isDebit= */ true);
     debitedColumns.addAll(lowerBounds.keySet());
     return new TablePolicy(
@@ -173,6 +177,11 @@ public record TablePolicy(
         triggers,
         areTriggersSafe && !table.triggerNames().isEmpty(),
         belongsToOtherResource && !isExcluded);
+  }
+
+  /** Only a capture checks bounds, so a table that has some is captured although it is refused. */
+  public boolean capturesLocalWrites() {
+    return refusalReason == null || (mayHaveGlobalWriters && !checkedBounds.isEmpty());
   }
 
   /** Returns the indexes of the columns that a trigger may assign, also during an undo. */

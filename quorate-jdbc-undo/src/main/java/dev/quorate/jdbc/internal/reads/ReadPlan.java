@@ -29,6 +29,8 @@ public final class ReadPlan {
    * The reads of a statement, by their cause.
    *
    * @param target the read of the one table whose matching rows the statement locks
+   * @param listsUsedAdditions whether {@code others} has a key for each addition of a debit that
+   *     can change which rows {@code target} matches
    * @param others its other reads
    * @param constraints what a constraint error, or a skipped row of an insert, depends on
    * @param uncapturedWrites whose undo its writes could obstruct without taking their locks
@@ -37,6 +39,7 @@ public final class ReadPlan {
    */
   record Reads(
       @Nullable TableRead target,
+      boolean listsUsedAdditions,
       Dependencies others,
       Dependencies constraints,
       Dependencies uncapturedWrites,
@@ -345,13 +348,16 @@ public final class ReadPlan {
   ReadKeys computeKeys(KeyComputation computation, long updateCount) throws SQLException {
     reads.others.checkResource();
     computation.addReads(reads.others);
+    if (Math.max(updateCount, 0) < reads.skippableRowCount) {
+      computation.addReads(reads.constraints);
+    }
     // If every row that can match is locked, no undecided write has hidden one.
     if (reads.target != null
         && (updateCount <= 0 || !computation.isLimitedTo(reads.target, updateCount))) {
+      if (reads.listsUsedAdditions) {
+        computation.omitAdditions(); // Failed buyers have those marks too, and would deadlock.
+      }
       computation.addRead(reads.target);
-    }
-    if (Math.max(updateCount, 0) < reads.skippableRowCount) {
-      computation.addReads(reads.constraints);
     }
     for (LockKey columnValue : reads.others.getAdditionKeys()) {
       computation.addAdditionRead(columnValue, reads.target);

@@ -61,6 +61,7 @@ final class StatementAnalysis {
   private final ColumnUsage columnUsage = new ColumnUsage();
   private @Nullable TableRead target;
   private long skippableRowCount;
+  private boolean listsUsedAdditions;
   private boolean readsOnlyLockedRows;
   private boolean returnsOnlyTableRows;
   private boolean isCacheable = true;
@@ -105,6 +106,7 @@ final class StatementAnalysis {
         Dependencies none = new Dependencies();
         return new Reads(
             null,
+            false,
             none,
             none,
             uncapturedWrites,
@@ -123,6 +125,7 @@ final class StatementAnalysis {
     }
     return new Reads(
         target,
+        listsUsedAdditions,
         others,
         constraints,
         uncapturedWrites,
@@ -164,7 +167,7 @@ final class StatementAnalysis {
     }
     for (RelationName name : effects.writtenRelations()) {
       for (Table table : resolver.resolveTables(name, List.of())) {
-        if (isUnsupported || !isCaptured(table)) {
+        if (isUnsupported || !table.getPolicy().capturesLocalWrites()) {
           uncapturedWrites.recordCounterRefusal(
               UncapturedCounterCheck.findRefusal(resolver, sql, table));
         }
@@ -310,6 +313,9 @@ final class StatementAnalysis {
         }
         if (isAddition) {
           findAdditionReads(table, write);
+          listsUsedAdditions &=
+              !usesWholeRow(
+                  findColumnUses(write.selection().predicate().text()), source, List.of());
         }
       }
       if (!isAddition) {
@@ -334,10 +340,12 @@ final class StatementAnalysis {
   private void findAdditionReads(Table table, Modification write) throws SQLException {
     ColumnUses uses =
         findColumnUses(write.selection().predicate().text() + "\n" + write.returningList().text());
+    listsUsedAdditions = true;
     for (int index = 0; index < table.getColumnCount(); index++) {
       Column column = table.getColumn(index);
       boolean isReservable = table.getPolicy().lowerBounds().containsKey(index);
       boolean isUsed = uses.containsName(column.name());
+      listsUsedAdditions &= !(isUsed && column.hasTrait(Column.Trait.GENERATED));
       if (isUsed && !isReservable && table.getPolicy().debitedColumns().contains(index)) {
         others.addCounterRead(table);
       }

@@ -45,10 +45,6 @@ final class UncapturedCounterCheck {
   private @Nullable String inspectTable(Table table, List<String> viewTexts) throws SQLException {
     if (!visitedTables.add(table.getName()) || table.isLocalOnly()) {
       return null;
-    } else if (!table.getPolicy().checkedBounds().isEmpty()
-        && table.getPolicy().refusalReason() != null
-        && !table.getPolicy().agreement().hasOwnCounter(table.getName())) {
-      return null; // An instance of the previous deployment has no other way to write the table.
     }
     for (Map.Entry<Integer, BigDecimal> bound : table.getPolicy().checkedBounds().entrySet()) {
       String refusal = inspectColumn(table, bound.getKey(), bound.getValue(), viewTexts);

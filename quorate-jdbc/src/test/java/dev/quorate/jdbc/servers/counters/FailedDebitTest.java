@@ -8,6 +8,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ServiceInstance;
+import dev.quorate.jdbc.servers.TestCluster;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import dev.quorate.jdbc.servers.reads.UndecidedWriteTest;
 import java.sql.Connection;
@@ -95,6 +96,28 @@ final class FailedDebitTest extends UndecidedWriteTest {
       assertSerializationFailure(() -> executeSql(connection, DEBIT));
     }
     wrapped.rollBack(first);
+  }
+
+  /** Each failed buyer holds the marks of its addition, so two such waits would be a deadlock. */
+  @ParameterizedTest
+  @ValueSource(strings = {"id = 1 AND quantity >= 1", "code = 11 AND 0 < quantity"})
+  void failedDebitIgnoresTheAdditionOfAnotherFailedBuyer(String predicate) throws SQLException {
+    database.execute("ALTER TABLE stock ADD sold INT NOT NULL DEFAULT 0", DEBIT);
+    String sql = "UPDATE stock SET quantity = quantity - 1, sold = sold + 1 WHERE " + predicate;
+    GlobalTransaction first = beginWriter(sql);
+
+    try (ServiceInstance instance =
+            new ServiceInstance(
+                database,
+                pool -> {},
+                createOptions().setLockWaitTimeout(Duration.ofMillis(500)).build());
+        GlobalTransaction second = instance.getClient().begin(TestCluster.TIMEOUT);
+        Connection connection = instance.getDataSource().getConnection()) {
+      assertThat(executeUpdate(connection, sql)).isZero();
+      second.commit();
+    } finally {
+      wrapped.rollBack(first);
+    }
   }
 
   @Test

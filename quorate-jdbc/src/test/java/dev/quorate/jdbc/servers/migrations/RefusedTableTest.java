@@ -4,12 +4,14 @@ import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ServiceInstance;
+import dev.quorate.jdbc.servers.WrappedDatabase;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import dev.quorate.jdbc.servers.reads.UndecidedWriteTest;
 import java.sql.Connection;
@@ -52,6 +54,30 @@ final class RefusedTableTest extends UndecidedWriteTest {
 
     assertThat(database.queryRows(QUERY)).containsExactly("20");
     wrapped.assertRefused("item", GLOBAL_UPDATE, "not declared safe");
+  }
+
+  @Test
+  void localDebitObeysTheBoundAndTheVersionOfAnotherInstance() throws SQLException {
+    database.execute("ALTER TABLE item ADD revision INT NOT NULL DEFAULT 0");
+    createTrigger();
+    String debit = "UPDATE item SET quantity = quantity - 6 WHERE id = 1";
+    try (ServiceInstance other =
+            startInstance(
+                createSafeOptions()
+                    .addReservableColumn("item", "quantity", 0)
+                    .addVersionColumn("item", "revision"));
+        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      beginWriter(other, "UPDATE item SET quantity = quantity + 1 WHERE id = 1").commit();
+      wrapped.waitUntilSettled();
+
+      executeSql(connection, debit);
+      Throwable failure = catchThrowable(() -> executeSql(connection, debit));
+
+      assertThat(database.queryRows("SELECT quantity, revision FROM item")).containsExactly("5,2");
+      assertThat(failure).matches(WrappedDatabase::isConstraintViolation);
+      assertThat(database.queryRows("SELECT count(*) FROM ledger")).containsExactly("2");
+      wrapped.assertRefused("item", debit, "not declared safe");
+    }
   }
 
   @Test
