@@ -21,7 +21,6 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -184,10 +183,19 @@ final class InsertPlan implements Plan.Write {
     if (!dialect.supportsReturning(WriteKind.INSERT) || needsDriverKeys(keyRequest)) {
       return executeAndFind(capture, sql, parameters, keyRequest);
     }
-    Tuple image = capture.mayDeferWrite(table) ? computeOnlyImage(parameters) : null;
-    return image != null
-        ? new Outcome(capture.deferWrite(sql), List.of(image))
-        : executeReturning(capture, sql, parameters, keyRequest);
+    // SQLite's definitions are verified before the write, and its RETURNING fills a temporary table.
+    boolean mayDefer = capture.mayDeferWrite(table);
+    Tuple image = mayDefer || dialect.hasSchemaVersion() ? computeOnlyImage(parameters) : null;
+    if (image == null) {
+      return executeReturning(capture, sql, parameters, keyRequest);
+    }
+    WriteResult result =
+        mayDefer
+            ? capture.deferWrite(sql)
+            : WriteExecutor.executeWrite(capture, sql, table, false, SqlFragment.EMPTY, parameters)
+                .result();
+    checkRowCount(1, result.updateCount());
+    return new Outcome(result, List.of(image));
   }
 
   List<ProposedRow> listProposedRows(Session session, Parameters parameters) throws SQLException {
@@ -326,7 +334,7 @@ final class InsertPlan implements Plan.Write {
       return null;
     }
     Tuple image = rows.computeImage(statement.rows().get(0), parameters);
-    return Arrays.asList(image.copyValues()).contains(Parameters.UNKNOWN_VALUE) ? null : image;
+    return image.containsValue(Parameters.UNKNOWN_VALUE) ? null : image;
   }
 
   private Outcome executeAndFind(

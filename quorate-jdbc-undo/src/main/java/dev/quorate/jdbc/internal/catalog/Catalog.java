@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import dev.quorate.jdbc.internal.dialect.SchemaVersion;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -53,7 +54,6 @@ public final class Catalog {
   private final Dialect dialect;
   private final Supplier<Declarations> declarations;
   private final SchemaClaims claims;
-  private final List<String> versionQueries;
   private final CodeGuards codeGuards;
   private final KeyHints keyHints = new KeyHints();
   private final AtomicReference<Generation> current = new AtomicReference<>();
@@ -69,7 +69,6 @@ public final class Catalog {
     this.dialect = dialect;
     this.declarations = declarations;
     codeGuards = new CodeGuards(dialect);
-    versionQueries = dialect.listSchemaVersionQueries();
     publishSchema(new Schema(dialect, declarations.get(), claims), SchemaVersion.UNKNOWN);
   }
 
@@ -85,7 +84,7 @@ public final class Catalog {
 
   /** Lets another thread renew the definitions in use with a session of {@code pool}. */
   public void enableRefresh(SessionSupplier pool) {
-    if (versionQueries.isEmpty()) {
+    if (!dialect.hasSchemaVersion()) {
       refresher = new CatalogRefresher(pool);
     }
   }
@@ -175,10 +174,10 @@ public final class Catalog {
 
   /** Returns definitions of the database's schema version, if it has one. */
   public Schema getVerifiedSchema(Session session) throws SQLException {
-    if (versionQueries.isEmpty()) {
+    if (!dialect.hasSchemaVersion()) {
       return getSchema();
     }
-    SchemaVersion version = SchemaVersion.readVersion(session, versionQueries);
+    SchemaVersion version = dialect.readSchemaVersion(session, requireNonNull(current.get()).version);
     Generation generation = getGeneration();
     if (!generation.version.equals(version) || generation.schema.hasOtherVersion(version)) {
       return publishSchema(new Schema(dialect, declarations.get(), claims), version);

@@ -44,7 +44,7 @@ public final class ImageFormat {
 
   ImageFormat(TableMetadata metadata, Dialect dialect) {
     table = metadata.name();
-    checksShape = dialect.listSchemaVersionQueries().isEmpty();
+    checksShape = !dialect.hasSchemaVersion();
     // PostgreSQL fails a prepared statement whose columns have changed, and Connector/J reuses its
     // result's metadata, so each definition gets its own.
     if (metadata.validityCondition() != null) {

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import dev.quorate.jdbc.internal.dialect.SchemaVersion;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
@@ -382,9 +383,8 @@ public final class Schema {
   }
 
   private void recordVersion(Connection connection) throws SQLException {
-    List<String> queries = dialect.listSchemaVersionQueries();
-    if (!queries.isEmpty()) {
-      loadedVersions.addIfAbsent(SchemaVersion.readVersion(() -> connection, queries));
+    if (dialect.hasSchemaVersion()) {
+      loadedVersions.addIfAbsent(dialect.readSchemaVersion(() -> connection, SchemaVersion.UNKNOWN));
     }
   }
 

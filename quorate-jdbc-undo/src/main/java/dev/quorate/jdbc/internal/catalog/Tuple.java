@@ -38,7 +38,18 @@ public final class Tuple {
   }
 
   public boolean containsNull() {
-    return Arrays.asList(values).contains(null);
+    return containsValue(null);
+  }
+
+  /** Compares by identity. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean containsValue(@Nullable Object sentinel) {
+    for (Object value : values) {
+      if (value == sentinel) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasSameValue(Tuple other, int index) {

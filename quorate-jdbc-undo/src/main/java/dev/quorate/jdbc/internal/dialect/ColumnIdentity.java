@@ -67,6 +67,10 @@ public final class ColumnIdentity {
     return text;
   }
 
+  public int getPosition() {
+    return position;
+  }
+
   public boolean followsDroppedColumn() {
     return number != position;
   }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.dialect;
 
+import dev.quorate.jdbc.internal.core.CoreSession;
 import dev.quorate.jdbc.internal.product.CoreDialect;
 import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.TableName;
@@ -94,11 +95,21 @@ public interface Dialect extends CoreDialect {
   ConstraintControl getConstraintControl();
 
   /**
-   * Returns queries whose rows change with any DDL, if they are cheap enough for every write
-   * transaction. Without them, the wrapper verifies the tables of each transaction.
+   * Returns whether {@link #readSchemaVersion} is cheap enough for every write transaction.
+   * Otherwise the wrapper verifies the tables of each transaction.
    */
-  default List<String> listSchemaVersionQueries() {
-    return List.of();
+  default boolean hasSchemaVersion() {
+    return false;
+  }
+
+  /**
+   * Returns a value that changes with any DDL. It needs {@link #hasSchemaVersion}.
+   *
+   * @param previous an earlier result for committed definitions, which can save queries
+   */
+  default SchemaVersion readSchemaVersion(CoreSession session, SchemaVersion previous)
+      throws SQLException {
+    throw new UnsupportedOperationException("The database has no schema version");
   }
 
   /**

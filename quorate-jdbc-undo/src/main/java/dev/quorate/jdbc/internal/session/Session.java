@@ -354,9 +354,15 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
       idleTimeout.scheduleSetting();
       return true;
     }
-    boolean hasBegun = SingleWriterTransactions.beginWrite(this, singleWriter, timeout);
-    state = hasBegun ? State.WRITING : state;
-    return hasBegun;
+    sender.setInSqlTransaction(true);
+    try {
+      if (SingleWriterTransactions.beginWrite(this, singleWriter, timeout)) {
+        state = State.WRITING;
+      }
+    } finally {
+      sender.setInSqlTransaction(isWriting());
+    }
+    return isWriting();
   }
 
   /** Returns how the undo insert can commit, after which {@link #commit} sends nothing. */
@@ -565,7 +571,7 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
 
   /** Takes back a statement that has default settings and no open result, and has not failed. */
   public void releaseStatement(String sql, PreparedStatement statement) throws SQLException {
-    sender.releaseStatement(sql, statement);
+    sender.releaseStatement(sql, statement, /* hasParameters= */ true);
   }
 
   private <T extends @Nullable Object> T executeStatement(

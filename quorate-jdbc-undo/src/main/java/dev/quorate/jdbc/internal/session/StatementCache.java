@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.session;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.HashMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.sql.Connection;
@@ -24,20 +27,39 @@ final class StatementCache {
 
   private final Connection driverConnection;
 
-  /** In order of use. A slot is empty during an execution, so two never share a statement. */
-  private final Map<String, Slot> slots =
-      new LinkedHashMap<>(MAX_STATEMENT_COUNT / 4, 0.75f, /* accessOrder= */ true);
+  private final @Nullable SqliteDriverHooks driverHooks;
+
+  /** A slot is empty during an execution, so two never share a statement. */
+  private final Map<String, Slot> slots = new HashMap<>();
+
+  /** Usually the slot of the next returned statement, which then needs no search. */
+  private @Nullable Slot lastTakenSlot;
+
+  private long returnCount;
 
   private static final class Slot {
+    final String sql;
     @Nullable PreparedStatement statement;
+
+    /** The cache's {@code returnCount} at the slot's last use. */
+    long returnIndex;
+
+    Slot(String sql) {
+      this.sql = sql;
+    }
   }
 
   private StatementCache(Connection driverConnection) {
     this.driverConnection = driverConnection;
+    driverHooks = SqliteDriverHooks.findHooks(driverConnection);
   }
 
   static StatementCache forConnection(Connection driverConnection) {
     return CACHES.get(driverConnection, StatementCache::new);
+  }
+
+  @Nullable SqliteDriverHooks findDriverHooks() {
+    return driverHooks;
   }
 
   PreparedStatement takeStatement(String sql) throws SQLException {
@@ -47,25 +69,33 @@ final class StatementCache {
       return driverConnection.prepareStatement(sql);
     }
     slot.statement = null;
+    lastTakenSlot = slot;
     return statement;
   }
 
+  /** The caller has cleared the parameters of {@code statement}. */
   void returnStatement(String sql, PreparedStatement statement) throws SQLException {
-    Slot slot =
-        sql.length() > MAX_SQL_LENGTH ? null : slots.computeIfAbsent(sql, absent -> new Slot());
+    Slot slot = lastTakenSlot;
+    lastTakenSlot = null;
+    if (slot == null || !slot.sql.equals(sql)) {
+      slot = sql.length() > MAX_SQL_LENGTH ? null : slots.computeIfAbsent(sql, Slot::new);
+    }
     if (slot == null || slot.statement != null) {
       statement.close();
       return;
     }
     slot.statement = statement;
-    statement.clearParameters();
+    slot.returnIndex = ++returnCount;
     if (slots.size() > MAX_STATEMENT_COUNT) {
-      Iterator<Slot> oldest = slots.values().iterator();
-      PreparedStatement evicted = oldest.next().statement;
-      oldest.remove();
-      if (evicted != null) {
-        evicted.close();
-      }
+      evictOldestSlot();
+    }
+  }
+
+  private void evictOldestSlot() throws SQLException {
+    Slot oldest = Collections.min(slots.values(), Comparator.comparingLong(slot -> slot.returnIndex));
+    slots.remove(oldest.sql);
+    if (oldest.statement != null) {
+      oldest.statement.close();
     }
   }
 }

@@ -34,6 +34,7 @@ final class StatementSender {
   private final List<LeadingStatements.Entry> leadingStatements = new ArrayList<>(0);
   private int queryTimeoutSeconds;
   private boolean requiresStandby;
+  private @Nullable SqliteDriverHooks suspendedHooks;
   private String currentScript = "";
   private @Nullable CodeGuard codeGuard;
   private @Nullable ExpectedNamespace expectedNamespace;
@@ -64,6 +65,11 @@ final class StatementSender {
       connection.clearWarnings();
       StandbyWaits.checkWarnings(warnings);
     }
+  }
+
+  /** Sets whether the next statements begin, continue or end a transaction of SQLite. */
+  void setInSqlTransaction(boolean isInTransaction) {
+    suspendedHooks = isInTransaction && statementCache != null ? statementCache.findDriverHooks() : null;
   }
 
   void setQueryTimeout(int seconds) {
@@ -191,6 +197,7 @@ final class StatementSender {
 
   void endTransaction() {
     leadingStatements.clear();
+    setInSqlTransaction(false);
     if (expectedNamespace != null) {
       expectedNamespace.allowRepetition();
     }
@@ -230,13 +237,7 @@ final class StatementSender {
       }
       script.bindAll(statement);
       activeStatement = statement;
-      int updateCount;
-      if (kind == Kind.QUERY || !leading.isEmpty()) {
-        updateCount =
-            leading.readResults(statement, statement.execute()) ? -1 : statement.getUpdateCount();
-      } else {
-        updateCount = statement.executeUpdate(); // sqlite-jdbc's getUpdateCount would be stale.
-      }
+      int updateCount = runStatement(statement, kind, leading);
       if (requiresStandby) {
         StandbyWaits.checkWarnings(statement.getWarnings());
       }
@@ -253,9 +254,28 @@ final class StatementSender {
     } finally {
       activeStatement = null;
       if (isReusable) {
-        releaseStatement(text, statement);
+        releaseStatement(text, statement, script.getParameterCount() > 0);
       } else {
         statement.close();
+      }
+    }
+  }
+
+  /** Returns the update count, or -1 for rows. */
+  private int runStatement(PreparedStatement statement, Kind kind, LeadingStatements leading)
+      throws SQLException {
+    SqliteDriverHooks hooks = kind == Kind.UPDATE_WITH_KEYS ? null : suspendedHooks;
+    if (hooks != null) {
+      hooks.setEnabled(false);
+    }
+    try {
+      if (kind == Kind.QUERY || !leading.isEmpty()) {
+        return leading.readResults(statement, statement.execute()) ? -1 : statement.getUpdateCount();
+      }
+      return statement.executeUpdate(); // sqlite-jdbc's getUpdateCount would be stale.
+    } finally {
+      if (hooks != null) {
+        hooks.setEnabled(true);
       }
     }
   }
@@ -359,10 +379,14 @@ final class StatementSender {
         : statementCache.takeStatement(sql);
   }
 
-  void releaseStatement(String sql, PreparedStatement statement) throws SQLException {
+  void releaseStatement(String sql, PreparedStatement statement, boolean hasParameters)
+      throws SQLException {
     if (statementCache == null) {
       statement.close();
     } else {
+      if (hasParameters) {
+        statement.clearParameters();
+      }
       statementCache.returnStatement(sql, statement);
     }
   }

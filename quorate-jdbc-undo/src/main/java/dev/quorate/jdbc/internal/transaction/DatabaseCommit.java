@@ -134,7 +134,7 @@ final class DatabaseCommit {
     CommitPreconditions combined =
         kind == Kind.SCHEMA_CHANGE || hasRejectedPreconditions
             ? null
-            : preconditions.tryCombine(migrationKeys, transaction.getLog().isRecording());
+            : preconditions.tryCombine(migrationKeys, transaction.getLog().isRecording(), hasRecord());
     if (combined == null) {
       verifyPreconditionsSeparately();
     }

@@ -18,23 +18,26 @@ import org.jspecify.annotations.Nullable;
  */
 record DatabasePreconditions(Participant participant, SessionHolder holder) {
   /** Returns null unless the commit can carry the conditions. It runs no SQL. */
-  @Nullable CommitPreconditions tryCombine(MigrationKeys keys, boolean isReplayable)
+  @Nullable CommitPreconditions tryCombine(MigrationKeys keys, boolean isReplayable, boolean hasRecord)
       throws SQLException {
     Session session = holder.getSession();
     CommitSql sql = session.getDialect().getCommitSql();
-    boolean hasStatementSnapshots = holder.hasStatementSnapshots();
+    // A single writer's undo insert carries them, although it does not commit.
+    boolean isSingleWriter = session.getDialect().hasSingleWriter();
+    boolean hasStatement =
+        isSingleWriter ? hasRecord : session.getUndoCommit() != UndoCommit.NONE && canReadCheckpoint();
+    boolean readsLatestRows = isSingleWriter || holder.hasStatementSnapshots();
     // An old snapshot fails in normal operation, which must not cost the transaction.
     if (!session.isWriting()
-        || session.getUndoCommit() == UndoCommit.NONE
-        || !canReadCheckpoint()
-        || (sql.abortsOnFailure() && !(isReplayable && hasStatementSnapshots))) {
+        || !hasStatement
+        || (sql.abortsOnFailure() && !(isReplayable && readsLatestRows))) {
       return null;
     }
     DatabaseGuard.Expectation expected =
         participant
             .guard()
             .createExpectation(
-                session, participant.resource().getMinCheckpoint(), hasStatementSnapshots);
+                session, participant.resource().getMinCheckpoint(), readsLatestRows);
     if (expected == null) {
       return null;
     }

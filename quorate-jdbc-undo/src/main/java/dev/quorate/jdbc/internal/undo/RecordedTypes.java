@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.undo;
 
+import static java.util.Objects.requireNonNull;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.client.PhaseTwoTracing;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
@@ -178,33 +180,79 @@ public final class RecordedTypes {
         .toList();
   }
 
-  /** Returns the types of the columns that the undo of {@code rows} writes. */
+  /** Returns the types and identities of the columns that the undo of {@code rows} writes. */
   static List<Change> listTypes(List<WrittenRow> rows) {
+    List<Change> changes = new ArrayList<>(1);
+    Set<Layout> layouts = new CompactSet<>();
     Map<Table, Set<String>> columnsByTable = new LinkedHashMap<>();
     for (WrittenRow row : rows) {
-      if (row.change().before() != null) {
+      Layout layout = row.change().layout();
+      if (row.change().before() == null || !layouts.add(layout)) {
+        continue;
+      } else if (layout.keyColumnCount() > 0 && row.table().getMetadata().typeNames().isEmpty()) {
+        changes.add(createUntypedIdentities(row.table(), layout));
+      } else {
         columnsByTable
-            .computeIfAbsent(row.table(), absent -> new LinkedHashSet<>())
-            .addAll(row.change().layout().columns());
+            .computeIfAbsent(row.table(), absent -> new CompactSet<>())
+            .addAll(layout.columns());
       }
     }
-    List<Change> changes = new ArrayList<>();
-    columnsByTable.forEach(
-        (table, columns) -> {
-          List<String> names = new ArrayList<>(columns);
-          @Nullable Object[] types = new Object[names.size() + 1];
-          StringJoiner identities = new StringJoiner(",");
-          for (int index = 0; index < names.size(); index++) {
-            types[index] = table.getMetadata().typeNames().get(names.get(index));
-            ColumnIdentity identity = table.getMetadata().columnIdentities().get(names.get(index));
-            identities.add(identity == null ? "" : identity.getText());
-          }
-          types[names.size()] = identities.toString();
-          names.add(IDENTITIES_MARKER);
-          changes.add(
-              new ColumnTypes(new Layout(table.getName(), names, names.size()), new Tuple(types)));
-        });
+    columnsByTable.forEach((table, columns) -> changes.add(createTypes(table, columns)));
     return changes;
+  }
+
+  private static Change createTypes(Table table, Set<String> columns) {
+    List<String> names = new ArrayList<>(columns);
+    @Nullable Object[] types = new Object[names.size() + 1];
+    for (int index = 0; index < names.size(); index++) {
+      types[index] = table.getMetadata().typeNames().get(names.get(index));
+    }
+    types[names.size()] = formatIdentities(table, names);
+    names.add(IDENTITIES_MARKER);
+    return new ColumnTypes(new Layout(table.getName(), names, names.size()), new Tuple(types));
+  }
+
+  /**
+   * Without type names, as on SQLite, the identities replace the first type under the row's own
+   * {@code layout}, which the record then stores once. They are empty if {@code layout} has all
+   * columns in their order, and so implies them. Releases up to 0.4 ignore them.
+   */
+  private static Change createUntypedIdentities(Table table, Layout layout) {
+    Map<String, ColumnIdentity> identities = table.getMetadata().columnIdentities();
+    List<String> names = layout.columns();
+    boolean areImplied = names.size() == identities.size();
+    for (int index = 0; areImplied && index < names.size(); index++) {
+      ColumnIdentity identity = identities.get(names.get(index));
+      areImplied = identity != null && identity.getPosition() == index + 1;
+    }
+    @Nullable Object[] values = new Object[layout.keyColumnCount()];
+    values[0] = areImplied ? "" : formatIdentities(table, names);
+    return new ColumnTypes(layout, new Tuple(values));
+  }
+
+  private static String formatIdentities(Table table, List<String> names) {
+    StringJoiner identities = new StringJoiner(",");
+    for (String name : names) {
+      ColumnIdentity identity = table.getMetadata().columnIdentities().get(name);
+      identities.add(identity == null ? "" : identity.getText());
+    }
+    return identities.toString();
+  }
+
+  /** Returns the identity of each column of {@code recorded}, or nothing if it has none. */
+  private static List<String> listIdentities(ColumnTypes recorded, Table table) {
+    List<String> names = recorded.layout().columns();
+    int lastIndex = names.size() - 1;
+    if (names.get(lastIndex).equals(IDENTITIES_MARKER)) {
+      return List.of(String.valueOf(recorded.key().getValue(lastIndex)).split(",", -1));
+    } else if (!table.getMetadata().typeNames().isEmpty()
+        || !(recorded.key().getValue(0) instanceof String text)) {
+      return List.of();
+    } else if (!text.isEmpty()) {
+      return List.of(text.split(",", -1));
+    }
+    Map<String, ColumnIdentity> implied = ColumnIdentity.numberColumns(names);
+    return names.stream().map(name -> requireNonNull(implied.get(name)).getText()).toList();
   }
 
   /** Describes each column of {@code recorded} that has another meaning in {@code table}. */
@@ -235,27 +283,23 @@ public final class RecordedTypes {
   private static void addChangedIdentities(
       List<String> descriptions, ColumnTypes recorded, Table table) {
     List<String> names = recorded.layout().columns();
-    int columnCount = names.size() - 1;
-    if (!names.get(columnCount).equals(IDENTITIES_MARKER)) {
-      return;
-    }
+    List<String> texts = listIdentities(recorded, table);
     Map<String, ColumnIdentity> identities = table.getMetadata().columnIdentities();
     boolean hasDroppedColumns =
         identities.values().stream().anyMatch(ColumnIdentity::followsDroppedColumn);
-    String[] texts = String.valueOf(recorded.key().getValue(columnCount)).split(",", -1);
-    for (int index = 0; index < columnCount; index++) {
+    for (int index = 0; index < Math.min(names.size(), texts.size()); index++) {
       ColumnIdentity identity = identities.get(names.get(index));
-      if (identity == null || texts[index].isEmpty()) {
+      if (identity == null || texts.get(index).isEmpty()) {
         continue; // The binding of the layout reports a dropped column.
       }
-      String recordedType = String.valueOf(recorded.key().getValue(index));
-      if (!identity.hasPositionOf(texts[index], hasDroppedColumns)
+      String recordedType = index < recorded.key().size() ? String.valueOf(recorded.key().getValue(index)) : "";
+      if (!identity.hasPositionOf(texts.get(index), hasDroppedColumns)
           && !identity.isShiftedFrom(
-              texts[index], name -> hasCompatibleType(table, name, recordedType))) {
+              texts.get(index), name -> hasCompatibleType(table, name, recordedType))) {
         descriptions.add(
             "Column %s of %s has another position, so it may have replaced the recorded column"
                 .formatted(names.get(index), table));
-      } else if (!identity.hasEnumLabelsOf(texts[index])) {
+      } else if (!identity.hasEnumLabelsOf(texts.get(index))) {
         descriptions.add(
             "An enum value of %s in %s was renamed".formatted(names.get(index), table));
       }

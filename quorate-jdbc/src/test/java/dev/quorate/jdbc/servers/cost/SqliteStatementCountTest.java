@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers.cost;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
@@ -29,13 +30,15 @@ final class SqliteStatementCountTest {
       delimiter = '|',
       textBlock =
           """
-          UPDATE stock SET amount = amount - 1 WHERE id = 1 AND amount >= ? | SELECT,UPDATE
-          INSERT INTO stock (amount, id) VALUES (1, ?)                      | INSERT
+          UPDATE stock SET amount = amount - 1 WHERE id = 1 AND amount >= ? | SELECT,UPDATE |
+          UPDATE stock SET amount = amount - 1 WHERE id = 1 AND amount >= ? | PRAGMA,SELECT,UPDATE | REFERENCES stock
+          INSERT INTO stock (amount, id) VALUES (1, ?)                      | INSERT |
           """)
-  void branchRunsPinnedStatementsAndPreparesNone(String sql, String ownVerbs) throws Exception {
+  void branchRunsPinnedStatementsAndPreparesNone(String sql, String ownVerbs, @Nullable String reference) throws Exception {
     ScratchDatabase database = new ScratchDatabase(Engine.SQLITE);
     database.execute(
         "CREATE TABLE stock (id INTEGER PRIMARY KEY, amount BIGINT NOT NULL)",
+        "CREATE TABLE item (stock_id INTEGER " + (reference == null ? "" : reference) + ")",
         "INSERT INTO stock VALUES (1, 1000000)");
     DataSource driver = observeDataSource(database.createDataSource(""));
     try (WrappedDatabase wrapped =
@@ -51,6 +54,31 @@ final class SqliteStatementCountTest {
     }
   }
 
+  /** Larger records split more pages of the undo table, each of which costs two system calls. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id INTEGER PRIMARY KEY, amount BIGINT            | 65
+          id INTEGER PRIMARY KEY, note TEXT, amount BIGINT | 78
+          """)
+  void recordOfAnUpdateStoresItsLayoutOnce(String columns, int maxByteCount) throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.SQLITE)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute(
+          "CREATE TABLE stock (" + columns + ")", "INSERT INTO stock (id, amount) VALUES (1, 9)");
+      GlobalTransaction transaction = wrapped.beginTransaction();
+
+      wrapped.execute(transaction, "UPDATE stock SET amount = 8 WHERE id = 1");
+
+      assertThat(database.queryRows("SELECT length(payload) FROM quorate_undo"))
+          .singleElement()
+          .satisfies(length -> assertThat(Integer.parseInt(length)).isLessThanOrEqualTo(maxByteCount));
+      wrapped.rollBack(transaction);
+    }
+  }
+
   private void assertStatements(WrappedDatabase wrapped, String sql, String ownVerbs)
       throws Exception {
     GlobalTransaction transaction = wrapped.beginTransaction();
@@ -61,11 +89,11 @@ final class SqliteStatementCountTest {
     transaction.commit();
 
     assertThat(preparedStatements).isEmpty();
-    // The schema version precedes the write. The checkpoint and the undo record follow it.
+    // The schema version precedes the write. The undo insert also verifies the checkpoint.
     assertThat(executedStatements.stream().map(text -> text.strip().split("\\s", 2)[0]))
         .as("%s", executedStatements)
         .containsExactly(
-            ("BEGIN,PRAGMA,PRAGMA,SELECT," + ownVerbs + ",SELECT,INSERT,COMMIT").split(",", -1));
+            ("BEGIN,PRAGMA,SELECT," + ownVerbs + ",INSERT,COMMIT").split(",", -1));
   }
 
   private static void runWrite(Connection connection, String sql, int parameter) throws Exception {

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.servers.migrations;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -71,6 +73,22 @@ final class RecordedDefinitionTest extends EngineTest {
         "DELETE FROM product WHERE id = 1",
         "ALTER TABLE product DROP COLUMN price",
         "ALTER TABLE product ADD COLUMN price INT");
+
+    assertThat(wrapped.waitForConflict()).contains("may have replaced the recorded column");
+  }
+
+  /** On SQLite, the record of a table without other columns omits their identities. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", name TEXT"})
+  void replacedColumnOfAnUpdateIsAConflict(String otherColumns) throws SQLException {
+    database.execute(
+        "CREATE TABLE product (id INTEGER PRIMARY KEY, price INT" + otherColumns + ")",
+        "INSERT INTO product (id, price) VALUES (1, 5)");
+
+    rollBackAfterDdl(
+        "UPDATE product SET price = 6 WHERE id = 1",
+        "ALTER TABLE product RENAME COLUMN price TO former_price",
+        "ALTER TABLE product ADD COLUMN price INT DEFAULT 6");
 
     assertThat(wrapped.waitForConflict()).contains("may have replaced the recorded column");
   }

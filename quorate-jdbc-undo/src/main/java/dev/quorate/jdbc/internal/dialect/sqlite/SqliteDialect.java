@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.dialect.sqlite;
 
+import dev.quorate.jdbc.internal.dialect.SchemaVersion;
+import dev.quorate.jdbc.internal.core.CoreSession;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.internal.dialect.Assertion;
@@ -27,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** SQLite has one writer at a time, so a write transaction needs no row locks. */
 final class SqliteDialect extends SqliteCoreDialect implements Dialect {
-  private static final CommitSql COMMIT_SQL = new SqliteCommitSql();
-
   private static final Pattern LOCKING_CLAUSE = Pattern.compile("(?i)\\bFOR\\s+(UPDATE|SHARE)\\b");
 
   static final SqlSyntax SYNTAX =
@@ -37,16 +37,6 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
           Feature.BRACKET_IDENTIFIERS,
           Feature.NAMED_PARAMETERS,
           Feature.TABLE_AFTER_IN);
-
-  /**
-   * Each connection has its own temporary objects, and decides whether foreign keys apply. One
-   * query of the table-valued pragmas would compile each of them again at every execution.
-   */
-  private static final List<String> SCHEMA_VERSION_QUERIES =
-      List.of(
-          "PRAGMA main.schema_version",
-          "PRAGMA foreign_keys",
-          "SELECT group_concat(sql) FROM temp.sqlite_schema");
 
   private static final int MAX_PARAMETER_COUNT = 250_000;
 
@@ -57,7 +47,8 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
   private static final Cache<String, Semaphore> WRITER_PERMITS =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
-  private final SingleWriter singleWriter;
+  private final CommitSql commitSql = new SqliteCommitSql();
+  private final Optional<SingleWriter> singleWriter;
 
   SqliteDialect(Connection connection) throws SQLException {
     super(connection);
@@ -65,10 +56,10 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
         Queries.queryString(
             connection, "SELECT file FROM pragma_database_list WHERE name = 'main'");
     singleWriter =
-        new SingleWriter(
+        Optional.of(new SingleWriter(
             WRITER_PERMITS.get(file, absent -> new Semaphore(1)),
             "BEGIN IMMEDIATE",
-            "UPDATE main.quorate_resource SET term = term WHERE 0");
+            "UPDATE main.quorate_resource SET term = term WHERE 0"));
   }
 
   @Override
@@ -116,8 +107,14 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
   }
 
   @Override
-  public List<String> listSchemaVersionQueries() {
-    return SCHEMA_VERSION_QUERIES;
+  public boolean hasSchemaVersion() {
+    return true;
+  }
+
+  @Override
+  public SchemaVersion readSchemaVersion(CoreSession session, SchemaVersion previous)
+      throws SQLException {
+    return SqliteSchemaVersion.readVersion(session, previous);
   }
 
   @Override
@@ -190,7 +187,7 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
 
   @Override
   public CommitSql getCommitSql() {
-    return COMMIT_SQL;
+    return commitSql;
   }
 
   @Override
@@ -201,7 +198,7 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
 
   @Override
   public Optional<SingleWriter> getSingleWriter() {
-    return Optional.of(singleWriter);
+    return singleWriter;
   }
 
   @Override
