@@ -75,7 +75,7 @@ public final class Capture implements SessionSupplier {
   private final Schema schema;
   private final @Nullable BranchState branch;
   private final LockSet locks = new LockSet();
-  private final List<Change> changes = new ArrayList<>();
+  private final List<Change> changes = new ArrayList<>(0);
   private @Nullable List<Change> statementChanges;
   private @Nullable Action previewCheck;
   private @Nullable LockRequester lockRequester;
@@ -354,7 +354,7 @@ public final class Capture implements SessionSupplier {
     changes.add(change);
     if (branch != null) {
       if (statementChanges == null) {
-        statementChanges = new ArrayList<>();
+        statementChanges = new ArrayList<>(1);
         branch.getUndoRecord().statements().add(statementChanges);
       }
       statementChanges.add(change);

@@ -183,7 +183,8 @@ final class InsertPlan implements Plan.Write {
     if (!dialect.supportsReturning(WriteKind.INSERT) || needsDriverKeys(keyRequest)) {
       return executeAndFind(capture, sql, parameters, keyRequest);
     }
-    // SQLite's definitions are verified before the write, and its RETURNING fills a temporary table.
+    // SQLite's definitions are verified before the write, and its RETURNING fills a temporary
+    // table.
     boolean mayDefer = capture.mayDeferWrite(table);
     Tuple image = mayDefer || dialect.hasSchemaVersion() ? computeOnlyImage(parameters) : null;
     if (image == null) {

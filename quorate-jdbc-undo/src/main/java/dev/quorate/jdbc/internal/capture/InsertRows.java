@@ -29,11 +29,22 @@ final class InsertRows {
   /** For each column of the table, its position in a row of the statement, or -1. */
   private final int[] positions;
 
+  /** The statement up to its rows or query, and up to its conflict clause. */
+  private final SqlFragment target;
+
+  private final SqlFragment head;
+
   InsertRows(Insert statement, Table table, Dialect dialect) throws SQLException {
     this.statement = statement;
     this.table = table;
     zeroGeneratesKey = dialect.getSyntax().hasFeature(Feature.ZERO_GENERATES_KEY);
 
+    target =
+        statement
+            .prefix()
+            .appendFragment(" ", statement.verb())
+            .appendFragment(" ", statement.target());
+    head = target.appendFragment(" ", statement.source());
     positions = new int[table.getColumnCount()];
     Arrays.fill(positions, -1);
     for (int position = 0; position < statement.columns().size(); position++) {
@@ -121,15 +132,13 @@ final class InsertRows {
 
   /** Returns the statement up to its conflict clause. */
   SqlBuilder composeHead(Parameters parameters) throws SQLException {
-    return composeHead(statement.source(), parameters);
+    return new SqlBuilder("").appendFragment("", head, parameters);
   }
 
   /** Like {@link #composeHead(Parameters)}, with {@code source} as its rows or query. */
   SqlBuilder composeHead(SqlFragment source, Parameters parameters) throws SQLException {
     return new SqlBuilder("")
-        .appendFragment("", statement.prefix(), parameters)
-        .appendFragment(" ", statement.verb(), parameters)
-        .appendFragment(" ", statement.target(), parameters)
+        .appendFragment("", target, parameters)
         .appendFragment(" ", source, parameters);
   }
 

@@ -52,6 +52,11 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
   private final String additionColumn;
   private final @Nullable TypedOperands typedOperands;
 
+  /** The clauses from WHERE on, as written, and the whole statement with them. */
+  private final SqlFragment writtenClauses;
+
+  private final SqlFragment writtenSql;
+
   /** Null for any other predicate, which the request after the write validates. */
   private final @Nullable UniqueKeyLocks uniqueKeyLocks;
 
@@ -61,6 +66,14 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     this.selector = selector;
     this.table = selector.getTable();
     this.assignments = assignments;
+    RowSelection selection = statement.selection();
+    writtenClauses =
+        selection
+            .predicate()
+            .enclose(" WHERE ", "")
+            .appendFragment(" ", selection.orderClause())
+            .appendFragment(" ", selection.limitClause());
+    writtenSql = statement.head().appendFragment("", writtenClauses);
     assignsKey = assignments.getValues().keySet().stream().anyMatch(table.getKey()::contains);
     typedOperands = TypedOperands.findOperands(statement, selector, assignments);
     clockTarget =
@@ -206,10 +219,15 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
         statement.kind() == WriteKind.DELETE
             ? null
             : assignments.computeAfterImages(images, parameters);
-    SqlBuilder sql = new SqlBuilder("").appendFragment("", statement.head(), parameters);
+    // The predicate confines the statement if it names keys, all of whose rows are locked.
+    boolean isConfined = keys != null && keys.size() == images.size();
+    SqlBuilder sql = new SqlBuilder("");
     if (clock != null && computed != null && clock.canAssignTime(images, computed)) {
-      clock.appendAssignment(sql);
+      clock.appendAssignment(sql.appendFragment("", statement.head(), parameters));
+      sql.appendFragment("", isConfined ? writtenClauses : SqlFragment.EMPTY, parameters);
       computed = clock.applyTo(computed);
+    } else {
+      sql.appendFragment("", isConfined ? writtenSql : statement.head(), parameters);
     }
     if (computed == null) {
       // The write may overflow, with an error that quotes its operands. A delete may cascade.
@@ -218,8 +236,14 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     if (isTyped && keys == null && images.size() == 1) {
       sql.appendText(" WHERE ").appendText(table.getKeyPredicate());
       table.getKey().bindValues(sql, table.getKey().selectValues(images.get(0)));
-    } else {
+    } else if (!isConfined) {
       appendClauses(sql, session.getDialect(), keys, images, parameters);
+    }
+    if (sql.getParameterCount() > session.getDialect().getMaxParameterCount()) {
+      throw SqlErrors.createRefusal(
+          String.format(
+              "a statement that selects %s rows of %s, whose keys exceed the limit of %s parameters",
+              images.size(), table, session.getDialect().getMaxParameterCount()));
     }
     SqlFragment returningList =
         WriteExecutor.getReturningList(session.getDialect(), statement.returningList(), keyRequest);
@@ -373,42 +397,32 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
             && dialect.locksSubqueriesOfWrites()
             && !selector.getTraits().filter().isAtLeast(Volatility.RANDOM);
     sql.appendText(" WHERE ");
-    if (keys != null && keys.size() == images.size()) {
-      sql.appendFragment("", selection.predicate(), parameters);
-    } else {
-      if ((keepsClauses || keepsScan) && !selection.predicate().isEmpty()) {
-        sql.appendFragment("(", selection.predicate(), parameters).appendText(") AND ");
-      }
-      String confinement =
-          images.size() == 1 && !selection.isJoin()
-              ? table.getKeyPredicate()
-              : table
-                  .getKey()
-                  .formatPredicate(dialect, selector.getQualifier(), table.getKey(), images.size());
-      if (keepsScan) {
-        // The server would evaluate a constant before it examines any row. RAND delays the test
-        // until the last table of a join.
-        confinement =
-            "IF(%1$s <> %1$s OR %2$s, 1, %3$s)"
-                .formatted(
-                    selector.getKeyColumnSql(0),
-                    confinement,
-                    selection.isJoin() ? "RAND() < 0" : "0");
-      }
-      sql.appendText(confinement);
-      images.forEach(image -> table.getKey().bindValues(sql, table.getKey().selectValues(image)));
+    if ((keepsClauses || keepsScan) && !selection.predicate().isEmpty()) {
+      sql.appendFragment("(", selection.predicate(), parameters).appendText(") AND ");
     }
+    String confinement =
+        images.size() == 1 && !selection.isJoin()
+            ? table.getKeyPredicate()
+            : table
+                .getKey()
+                .formatPredicate(dialect, selector.getQualifier(), table.getKey(), images.size());
+    if (keepsScan) {
+      // The server would evaluate a constant before it examines any row. RAND delays the test
+      // until the last table of a join.
+      confinement =
+          "IF(%1$s <> %1$s OR %2$s, 1, %3$s)"
+              .formatted(
+                  selector.getKeyColumnSql(0),
+                  confinement,
+                  selection.isJoin() ? "RAND() < 0" : "0");
+    }
+    sql.appendText(confinement);
+    images.forEach(image -> table.getKey().bindValues(sql, table.getKey().selectValues(image)));
     sql.appendFragment(" ", selection.orderClause(), parameters);
     if (keepsClauses) {
       sql.appendFragment(" ", selection.limitClause(), parameters);
     } else if (!selection.limitClause().isEmpty()) {
       sql.appendText(" LIMIT " + images.size());
-    }
-    if (sql.getParameterCount() > dialect.getMaxParameterCount()) {
-      throw SqlErrors.createRefusal(
-          String.format(
-              "a statement that selects %s rows of %s, whose keys exceed the limit of %s parameters",
-              images.size(), table, dialect.getMaxParameterCount()));
     }
   }
 

@@ -44,6 +44,8 @@ final class RowSelector {
   /** The values to which WHERE restricts each key column; empty unless it restricts all of them. */
   private final List<List<Operand>> keyOperands = new ArrayList<>();
 
+  private final int keyCount;
+
   /** {@code selectList} is what the ORDER BY of a query may refer to. */
   RowSelector(
       Table table,
@@ -72,6 +74,7 @@ final class RowSelector {
         || combinationCount > MAX_KEY_COMBINATION_COUNT) {
       keyOperands.clear();
     }
+    keyCount = (int) combinationCount;
   }
 
   /** Returns a selector that queries with {@code predicate} instead of the statement's. */
@@ -126,23 +129,20 @@ final class RowSelector {
     if (keyOperands.isEmpty()) {
       return null;
     }
-    List<Tuple> keys = List.of(new Tuple(new Object[keyOperands.size()]));
-    for (int position = 0; position < keyOperands.size(); position++) {
-      List<Tuple> extended = new ArrayList<>();
-      for (Operand operand : keyOperands.get(position)) {
-        Object value =
-            table.convertValue(
-                table.getKey().getIndex(position), parameters.evaluateOperand(operand));
-        if (Parameters.UNKNOWN_VALUE.equals(value)) {
+    // The first column varies fastest.
+    List<Tuple> keys = new ArrayList<>(keyCount);
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+      @Nullable Object[] values = new Object[keyOperands.size()];
+      for (int position = 0, quotient = keyIndex; position < values.length; position++) {
+        List<Operand> operands = keyOperands.get(position);
+        Object value = parameters.evaluateOperand(operands.get(quotient % operands.size()));
+        values[position] = table.convertValue(table.getKey().getIndex(position), value);
+        if (Parameters.UNKNOWN_VALUE.equals(values[position])) {
           return null;
         }
-        for (Tuple key : keys) {
-          @Nullable Object[] values = key.copyValues();
-          values[position] = value;
-          extended.add(new Tuple(values));
-        }
+        quotient /= operands.size();
       }
-      keys = extended;
+      keys.add(new Tuple(values));
     }
     return keys.size() == 1 ? keys : List.copyOf(new LinkedHashSet<>(keys));
   }

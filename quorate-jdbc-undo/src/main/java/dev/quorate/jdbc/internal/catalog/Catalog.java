@@ -1,14 +1,13 @@
 package dev.quorate.jdbc.internal.catalog;
 
-import dev.quorate.jdbc.internal.dialect.SchemaVersion;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.SchemaVersion;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -177,7 +176,8 @@ public final class Catalog {
     if (!dialect.hasSchemaVersion()) {
       return getSchema();
     }
-    SchemaVersion version = dialect.readSchemaVersion(session, requireNonNull(current.get()).version);
+    SchemaVersion version =
+        dialect.readSchemaVersion(session, requireNonNull(current.get()).version);
     Generation generation = getGeneration();
     if (!generation.version.equals(version) || generation.schema.hasOtherVersion(version)) {
       return publishSchema(new Schema(dialect, declarations.get(), claims), version);

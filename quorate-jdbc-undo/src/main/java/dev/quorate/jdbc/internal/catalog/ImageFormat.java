@@ -138,7 +138,7 @@ public final class ImageFormat {
   /** Reads the result of a query whose select list is {@link #getSelection}. */
   public List<Tuple> readImages(ResultSet rows) throws SQLException {
     checkResult(rows, /* hasSeparator= */ false);
-    List<Tuple> images = new ArrayList<>();
+    List<Tuple> images = new ArrayList<>(1);
     while (rows.next()) {
       images.add(readImage(rows));
     }

@@ -12,9 +12,9 @@ import java.util.Set;
  * same key.
  */
 public final class LockSet {
-  private final Set<LockKey> writeKeys = new CompactSet<>();
-  private final Set<LockKey> reservationKeys = new CompactSet<>();
-  private final Set<Mark> marks = new CompactSet<>();
+  private final CompactSet<LockKey> writeKeys = new CompactSet<>();
+  private final CompactSet<LockKey> reservationKeys = new CompactSet<>();
+  private final CompactSet<Mark> marks = new CompactSet<>();
   private Set<EscrowEntry> escrowEntries = Set.of();
   private String additionColumn = "";
 
@@ -60,9 +60,15 @@ public final class LockSet {
 
   /** Like {@link #addAll}, without the marks. */
   public void addKeys(LockSet other) {
-    other.writeKeys.forEach(this::addWriteKey);
-    other.reservationKeys.forEach(this::addReservationKey);
-    other.escrowEntries.forEach(this::addEscrowEntry);
+    if (writeKeys.addAll(other.writeKeys) && !reservationKeys.isEmpty()) {
+      other.writeKeys.forEach(reservationKeys::remove);
+    }
+    if (!other.reservationKeys.isEmpty()) {
+      other.reservationKeys.forEach(this::addReservationKey);
+    }
+    if (!other.escrowEntries.isEmpty()) {
+      other.escrowEntries.forEach(this::addEscrowEntry);
+    }
     additionColumn = other.additionColumn.isEmpty() ? additionColumn : other.additionColumn;
   }
 
@@ -114,19 +120,11 @@ public final class LockSet {
   /** Returns the locks of this set that {@code held} does not cover. */
   public LockSet subtractLocks(LockSet held) {
     LockSet missing = new LockSet();
-    for (LockKey key : writeKeys) {
-      if (!held.writeKeys.contains(key)) {
-        missing.writeKeys.add(key);
-      }
-    }
+    missing.writeKeys.addDifference(writeKeys, held.writeKeys);
+    missing.marks.addDifference(marks, held.marks);
     for (LockKey key : reservationKeys) {
       if (!held.writeKeys.contains(key) && !held.reservationKeys.contains(key)) {
         missing.reservationKeys.add(key);
-      }
-    }
-    for (Mark mark : marks) {
-      if (!held.marks.contains(mark)) {
-        missing.marks.add(mark);
       }
     }
     for (EscrowEntry entry : escrowEntries) {

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.catalog;
 
-import dev.quorate.jdbc.internal.dialect.SchemaVersion;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.dialect.SchemaVersion;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.product.Identifier;
@@ -384,7 +384,8 @@ public final class Schema {
 
   private void recordVersion(Connection connection) throws SQLException {
     if (dialect.hasSchemaVersion()) {
-      loadedVersions.addIfAbsent(dialect.readSchemaVersion(() -> connection, SchemaVersion.UNKNOWN));
+      loadedVersions.addIfAbsent(
+          dialect.readSchemaVersion(() -> connection, SchemaVersion.UNKNOWN));
     }
   }
 

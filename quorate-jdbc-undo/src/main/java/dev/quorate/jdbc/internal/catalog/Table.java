@@ -49,6 +49,10 @@ public final class Table {
   private final ExternalReferences externalReferences;
   private final String keyPredicate;
   private final String singleRowSuffix;
+
+  /** Composed at its first use, which follows any {@link ImageFormat#expandWildcard}. */
+  private @Nullable String singleRowQuery;
+
   private final Map<BitSet, ColumnList> changedColumnLists = new ConcurrentHashMap<>();
 
   Table(
@@ -366,9 +370,13 @@ public final class Table {
     if (keys.size() != 1) {
       return readRows(session, key, key, keys, dialect.getLockingClause(null));
     }
+    String query = singleRowQuery;
+    if (query == null) {
+      query = getImageQueryPrefix() + singleRowSuffix;
+      singleRowQuery = query;
+    }
     return session.executeSelect(
-        key.bindValues(new SqlBuilder(getImageQueryPrefix() + singleRowSuffix), keys.get(0)),
-        imageFormat::readImages);
+        key.bindValues(new SqlBuilder(query), keys.get(0)), imageFormat::readImages);
   }
 
   /** Keeps other transactions from adding child rows to the locked rows {@code images}. */

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,11 @@ public final class CompactSet<T> extends AbstractSet<T> {
   }
 
   @Override
+  public boolean isEmpty() {
+    return size() == 0;
+  }
+
+  @Override
   public boolean contains(@Nullable Object element) {
     return largeSet == null ? findIndex(element) >= 0 : largeSet.contains(element);
   }
@@ -57,7 +63,7 @@ public final class CompactSet<T> extends AbstractSet<T> {
       return allElements.add(element);
     }
     if (elementCount == elements.length) {
-      elements = Arrays.copyOf(elements, elementCount == 0 ? 3 : MAX_ARRAY_LENGTH);
+      elements = elementCount == 0 ? new Object[2] : Arrays.copyOf(elements, MAX_ARRAY_LENGTH);
     }
     elements[elementCount++] = element;
     return true;
@@ -74,6 +80,18 @@ public final class CompactSet<T> extends AbstractSet<T> {
       source.forEach(this::add);
     }
     return size() != previousSize;
+  }
+
+  /** Adds the elements of {@code source} that {@code excluded} lacks. */
+  public void addDifference(CompactSet<T> source, CompactSet<T> excluded) {
+    if (source.largeSet != null) {
+      source.largeSet.stream().filter(element -> !excluded.contains(element)).forEach(this::add);
+    }
+    for (int index = 0; index < source.elementCount; index++) {
+      if (!excluded.contains(source.getElement(index))) {
+        add(source.getElement(index));
+      }
+    }
   }
 
   @Override
@@ -128,7 +146,7 @@ public final class CompactSet<T> extends AbstractSet<T> {
 
   private int findIndex(@Nullable Object element) {
     for (int index = 0; index < elementCount; index++) {
-      if (elements[index].equals(element)) {
+      if (Objects.equals(elements[index], element)) {
         return index;
       }
     }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.dialect;
 
+import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ public record Column(
   }
 
   public Column {
-    traits = Set.copyOf(traits);
+    traits = traits.isEmpty() ? EnumSet.noneOf(Trait.class) : EnumSet.copyOf(traits);
   }
 
   public Column(String name, ValueCodec codec, Set<Trait> traits) {

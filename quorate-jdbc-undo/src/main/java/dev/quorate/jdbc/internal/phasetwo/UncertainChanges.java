@@ -83,7 +83,7 @@ final class UncertainChanges {
             .findTable(() -> session, change.layout().table())
             .filter(
                 table ->
-                    !table.getMetadata().undoLimits().uncertainConstraints().isEmpty()
+                    hasUncertainConstraints(table)
                         && (permitsTrial(schema, table)
                             || !listUndeclaredChecks(schema, table).isEmpty())
                         && mayHaveInvalidValue(session, change)
@@ -130,6 +130,11 @@ final class UncertainChanges {
     }
     selected.statements().removeIf(List::isEmpty);
     return selected;
+  }
+
+  /** If no updated or deleted row has such a table, {@link #selectChanges} returns null. */
+  static boolean hasUncertainConstraints(Table table) {
+    return !table.getMetadata().undoLimits().uncertainConstraints().isEmpty();
   }
 
   /** Returns whether every table of {@code record} permits a trial. */

@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.jdbc.internal.undo.WrittenRow;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
@@ -35,21 +36,30 @@ public final class UndoTrial {
   private UndoTrial() {}
 
   /**
-   * Follows {@link UndoRecord#completeRecord}, whose result is {@code mayHideOrphans}. After a
-   * failure the caller must roll back.
+   * Follows {@link UndoRecord#completeRecord}, with its {@code rows} and its result {@code
+   * mayHideOrphans}. After a failure the caller must roll back.
    *
    * @throws SQLFeatureNotSupportedException if the undo fails or is not exact
    */
   public static void verifyUndo(
-      Session session, Schema schema, UndoRecord record, boolean mayHideOrphans)
+      Session session,
+      Schema schema,
+      UndoRecord record,
+      List<WrittenRow> rows,
+      boolean mayHideOrphans)
       throws SQLException {
     UncertainChanges.refuseMutableChecks(session, schema, record);
-    if (mayHideOrphans || needsTrial(session, schema, record)) {
+    if (mayHideOrphans || needsTrial(rows)) {
       runTrial(
           session, schema, record, /* fullRecord= */ null, /* checksDeferredConstraints= */ true);
       return;
     }
-    UndoRecord uncertainChanges = UncertainChanges.selectChanges(session, schema, record);
+    boolean mayBeUncertain = false;
+    for (WrittenRow row : rows) {
+      mayBeUncertain |= UncertainChanges.hasUncertainConstraints(row.table());
+    }
+    UndoRecord uncertainChanges =
+        mayBeUncertain ? UncertainChanges.selectChanges(session, schema, record) : null;
     if (uncertainChanges != null) {
       runTrial(
           session,
@@ -144,29 +154,24 @@ public final class UndoTrial {
     }
   }
 
-  private static boolean needsTrial(Session session, Schema schema, UndoRecord record)
-      throws SQLException {
-    List<Change.RowChange> changes = record.listChanges(Change.RowChange.class);
-    Set<List<Object>> insertedRows = new CompactSet<>();
-    for (Change.RowChange change : changes) {
+  private static boolean needsTrial(List<WrittenRow> rows) {
+    Set<List<Object>> deletedRows = new CompactSet<>();
+    for (WrittenRow row : rows) {
+      Change.RowChange change = row.change();
       if (change.before() == null) {
-        insertedRows.add(getRowIdentity(change));
+        continue;
       }
-    }
-    for (Change.RowChange change : changes) {
-      Table table =
-          change.before() == null
-              ? null
-              : schema.findTable(() -> session, change.layout().table()).orElse(null);
-      boolean isKeyReused = change.after() == null && insertedRows.contains(getRowIdentity(change));
-      if (table != null
-          && (mayTriggerChangeData(table)
-              || changesGeneratedNumber(table, change)
-              || (isKeyReused && mayNeedCyclicUpdate(table)))) {
+      if (mayTriggerChangeData(row.table()) || changesGeneratedNumber(row.table(), change)) {
         return true;
+      } else if (change.after() == null && mayNeedCyclicUpdate(row.table())) {
+        deletedRows.add(getRowIdentity(change));
       }
     }
-    return false;
+    return !deletedRows.isEmpty()
+        && rows.stream()
+            .map(WrittenRow::change)
+            .anyMatch(
+                change -> change.before() == null && deletedRows.contains(getRowIdentity(change)));
   }
 
   static List<Object> getRowIdentity(Change.RowChange change) {
@@ -182,7 +187,8 @@ public final class UndoTrial {
   }
 
   private static boolean mayTriggerChangeData(Table table) {
-    return !table.getPolicy().hasSafeTriggers()
+    return !table.getPolicy().triggerColumns().isEmpty()
+        && !table.getPolicy().hasSafeTriggers()
         && !table
             .getPolicy()
             .triggers()

@@ -65,6 +65,9 @@ public record BufferedRows(List<ColumnDescription> columns, List<List<Cell>> row
 
   /** Returns the rows of all {@code parts}, which have the same columns unless they are empty. */
   public static BufferedRows concatenate(List<BufferedRows> parts) {
+    if (parts.size() == 1) {
+      return parts.get(0);
+    }
     List<ColumnDescription> columns = List.of();
     List<List<Cell>> rows = new ArrayList<>();
     for (BufferedRows part : parts) {
@@ -82,7 +85,11 @@ public record BufferedRows(List<ColumnDescription> columns, List<List<Cell>> row
   }
 
   public BufferedRows selectRows(int firstIndex, long maxRowCount) {
-    return new BufferedRows(columns, rows.stream().skip(firstIndex).limit(maxRowCount).toList());
+    int startIndex = Math.min(firstIndex, rows.size());
+    int rowCount = (int) Math.min(rows.size() - startIndex, maxRowCount);
+    return rowCount == rows.size()
+        ? this
+        : new BufferedRows(columns, List.copyOf(rows.subList(startIndex, startIndex + rowCount)));
   }
 
   public void addCurrentRow(ResultSet source, int firstIndex) throws SQLException {

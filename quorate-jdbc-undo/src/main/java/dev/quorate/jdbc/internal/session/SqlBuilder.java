@@ -4,34 +4,35 @@ import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Composes a statement and its bindings. Values are always bound, never written into the text. */
 public final class SqlBuilder {
-  private static final int INITIAL_PART_COUNT = 12;
+  private static final Binding[] NO_BINDINGS = {};
+  private static final int INITIAL_BINDING_COUNT = 5;
 
-  private final List<Binding> bindings = new ArrayList<>();
+  private Binding[] bindings = NO_BINDINGS;
+  private int bindingCount;
 
-  /** Its concatenation is the text. It is copied once, and a single part keeps its hash code. */
-  private String[] parts = new String[INITIAL_PART_COUNT];
+  /** The whole text unless there is a {@link #buffer}. A single part keeps its hash code. */
+  private String text;
 
-  private int partCount;
-
+  private @Nullable StringBuilder buffer;
   private boolean hasApplicationWrite;
 
   public SqlBuilder(String initialText) {
-    appendText(initialText);
+    text = initialText;
   }
 
   public SqlBuilder appendText(String sql) {
-    if (!sql.isEmpty()) {
-      if (partCount == parts.length) {
-        parts = Arrays.copyOf(parts, 2 * partCount);
-      }
-      parts[partCount++] = sql;
+    if (buffer != null) {
+      buffer.append(sql);
+    } else if (text.isEmpty()) {
+      text = sql;
+    } else if (!sql.isEmpty()) {
+      buffer = new StringBuilder(2 * (text.length() + sql.length()) + 32).append(text).append(sql);
     }
     return this;
   }
@@ -41,8 +42,9 @@ public final class SqlBuilder {
       throws SQLException {
     if (!fragment.isEmpty()) {
       appendText(separator).appendText(fragment.text());
-      for (int parameterIndex : fragment.parameterIndexes()) {
-        bindings.add(parameters.getArgument(parameterIndex).binding());
+      List<Integer> indexes = fragment.parameterIndexes();
+      for (int position = 0; position < indexes.size(); position++) {
+        addBinding(parameters.getArgument(indexes.get(position)).binding());
       }
     }
     return this;
@@ -50,13 +52,21 @@ public final class SqlBuilder {
 
   /** Binds the next placeholder of the text. */
   public SqlBuilder addBinding(Binding binding) {
-    bindings.add(binding);
+    if (bindingCount == bindings.length) {
+      bindings =
+          bindingCount == 0
+              ? new Binding[INITIAL_BINDING_COUNT]
+              : Arrays.copyOf(bindings, 2 * bindingCount);
+    }
+    bindings[bindingCount++] = binding;
     return this;
   }
 
   /** Binds the next placeholders, which are those of the text of {@code part}. */
   public SqlBuilder addBindings(SqlBuilder part) {
-    bindings.addAll(part.bindings);
+    for (int index = 0, count = part.bindingCount; index < count; index++) {
+      addBinding(part.bindings[index]);
+    }
     hasApplicationWrite |= part.hasApplicationWrite;
     return this;
   }
@@ -84,20 +94,20 @@ public final class SqlBuilder {
   }
 
   public int getParameterCount() {
-    return bindings.size();
+    return bindingCount;
   }
 
   public String getText() {
-    if (partCount > 1) {
-      parts[0] = String.join("", Arrays.copyOf(parts, partCount));
-      partCount = 1;
+    if (buffer != null) {
+      text = buffer.toString();
+      buffer = null;
     }
-    return partCount == 0 ? "" : parts[0];
+    return text;
   }
 
   public void bindAll(PreparedStatement statement) throws SQLException {
-    for (int index = 0; index < bindings.size(); index++) {
-      bindings.get(index).bindTo(statement, index + 1);
+    for (int index = 0; index < bindingCount; index++) {
+      bindings[index].bindTo(statement, index + 1);
     }
   }
 

@@ -56,7 +56,8 @@ record SqliteDriverHooks(
         keyQuerySetter.invokeExact(driverConfig, isEnabled);
       }
     } catch (Throwable failure) {
-      throw new IllegalStateException("A setter of " + driverConfig.getClass() + " failed", failure);
+      throw new IllegalStateException(
+          "A setter of " + driverConfig.getClass() + " failed", failure);
     }
   }
 

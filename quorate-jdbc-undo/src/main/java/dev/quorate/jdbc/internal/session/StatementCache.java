@@ -1,15 +1,13 @@
 package dev.quorate.jdbc.internal.session;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.HashMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +90,8 @@ final class StatementCache {
   }
 
   private void evictOldestSlot() throws SQLException {
-    Slot oldest = Collections.min(slots.values(), Comparator.comparingLong(slot -> slot.returnIndex));
+    Slot oldest =
+        Collections.min(slots.values(), Comparator.comparingLong(slot -> slot.returnIndex));
     slots.remove(oldest.sql);
     if (oldest.statement != null) {
       oldest.statement.close();

@@ -69,7 +69,8 @@ final class StatementSender {
 
   /** Sets whether the next statements begin, continue or end a transaction of SQLite. */
   void setInSqlTransaction(boolean isInTransaction) {
-    suspendedHooks = isInTransaction && statementCache != null ? statementCache.findDriverHooks() : null;
+    suspendedHooks =
+        isInTransaction && statementCache != null ? statementCache.findDriverHooks() : null;
   }
 
   void setQueryTimeout(int seconds) {
@@ -270,7 +271,9 @@ final class StatementSender {
     }
     try {
       if (kind == Kind.QUERY || !leading.isEmpty()) {
-        return leading.readResults(statement, statement.execute()) ? -1 : statement.getUpdateCount();
+        return leading.readResults(statement, statement.execute())
+            ? -1
+            : statement.getUpdateCount();
       }
       return statement.executeUpdate(); // sqlite-jdbc's getUpdateCount would be stale.
     } finally {

@@ -37,6 +37,7 @@ import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.jdbc.internal.undo.WideRows;
 import dev.quorate.jdbc.internal.undo.WriteHashes;
+import dev.quorate.jdbc.internal.undo.WrittenRow;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.TransactionIds;
@@ -340,8 +341,9 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   /** See {@link UndoRecord#completeRecord}. */
-  boolean completeUndoRecord(Session session, Schema schema) throws SQLException {
-    return undoRecord.completeRecord(session, schema, assignedKeyTables, outsideReader);
+  boolean completeUndoRecord(Session session, Schema schema, List<WrittenRow> rows)
+      throws SQLException {
+    return undoRecord.completeRecord(session, schema, rows, assignedKeyTables, outsideReader);
   }
 
   @Override

@@ -18,10 +18,12 @@ import dev.quorate.jdbc.internal.session.WrittenTables;
 import dev.quorate.jdbc.internal.undo.HazardousChanges;
 import dev.quorate.jdbc.internal.undo.MigrationFenceException;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
+import dev.quorate.jdbc.internal.undo.WrittenRow;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransactionRollbackException;
 import java.sql.SQLTransientException;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +136,8 @@ final class DatabaseCommit {
     CommitPreconditions combined =
         kind == Kind.SCHEMA_CHANGE || hasRejectedPreconditions
             ? null
-            : preconditions.tryCombine(migrationKeys, transaction.getLog().isRecording(), hasRecord());
+            : preconditions.tryCombine(
+                migrationKeys, transaction.getLog().isRecording(), hasRecord());
     if (combined == null) {
       verifyPreconditionsSeparately();
     }
@@ -169,8 +172,9 @@ final class DatabaseCommit {
     Session session = holder.getSession();
     if (branch != null) {
       Schema schema = participant.catalog().getSchema();
-      boolean mayHideOrphans = branch.completeUndoRecord(session, schema);
-      UndoTrial.verifyUndo(session, schema, branch.getUndoRecord(), mayHideOrphans);
+      List<WrittenRow> rows = branch.getUndoRecord().completeRows(session, schema);
+      boolean mayHideOrphans = branch.completeUndoRecord(session, schema, rows);
+      UndoTrial.verifyUndo(session, schema, branch.getUndoRecord(), rows, mayHideOrphans);
       if (session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL
           && HazardousChanges.addOrphanKeys(migrationKeys, branch.getUndoRecord())) {
         verifyPreconditionsSeparately();

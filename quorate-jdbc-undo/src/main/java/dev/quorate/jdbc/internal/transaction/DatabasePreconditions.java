@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 record DatabasePreconditions(Participant participant, SessionHolder holder) {
   /** Returns null unless the commit can carry the conditions. It runs no SQL. */
-  @Nullable CommitPreconditions tryCombine(MigrationKeys keys, boolean isReplayable, boolean hasRecord)
-      throws SQLException {
+  @Nullable CommitPreconditions tryCombine(
+      MigrationKeys keys, boolean isReplayable, boolean hasRecord) throws SQLException {
     Session session = holder.getSession();
     CommitSql sql = session.getDialect().getCommitSql();
     // A single writer's undo insert carries them, although it does not commit.
     boolean isSingleWriter = session.getDialect().hasSingleWriter();
     boolean hasStatement =
-        isSingleWriter ? hasRecord : session.getUndoCommit() != UndoCommit.NONE && canReadCheckpoint();
+        isSingleWriter
+            ? hasRecord
+            : session.getUndoCommit() != UndoCommit.NONE && canReadCheckpoint();
     boolean readsLatestRows = isSingleWriter || holder.hasStatementSnapshots();
     // An old snapshot fails in normal operation, which must not cost the transaction.
     if (!session.isWriting()
@@ -36,8 +38,7 @@ record DatabasePreconditions(Participant participant, SessionHolder holder) {
     DatabaseGuard.Expectation expected =
         participant
             .guard()
-            .createExpectation(
-                session, participant.resource().getMinCheckpoint(), readsLatestRows);
+            .createExpectation(session, participant.resource().getMinCheckpoint(), readsLatestRows);
     if (expected == null) {
       return null;
     }

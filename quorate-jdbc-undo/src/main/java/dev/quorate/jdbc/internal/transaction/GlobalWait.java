@@ -75,7 +75,7 @@ final class GlobalWait {
     boolean isConfirmed =
         (CommitConditions.isEmpty(awaited) && requests.isEmpty())
             || awaitConfirmation(awaited, requests);
-    if (reads.stream().anyMatch(RecordedRead::isStale)) {
+    if (!reads.isEmpty() && reads.stream().anyMatch(RecordedRead::isStale)) {
       awaitScanValidations(tracker);
       return false;
     }

@@ -23,11 +23,17 @@ final class PendingReads {
   }
 
   synchronized List<RecordedRead> listReads() {
-    if (reads.isEmpty()) {
-      return new ArrayList<>();
+    List<RecordedRead> pending = new ArrayList<>(0);
+    addReadsTo(pending);
+    return pending;
+  }
+
+  /** Appends the result of {@link #listReads} to {@code target}. */
+  synchronized void addReadsTo(List<RecordedRead> target) {
+    if (!reads.isEmpty()) {
+      reads.removeIf(RecordedRead::isComplete);
+      reads.forEach(target::add);
     }
-    reads.removeIf(RecordedRead::isComplete);
-    return new ArrayList<>(reads);
   }
 
   /** Bounds the memory of reads that no replay repeats. The first read takes over the others. */

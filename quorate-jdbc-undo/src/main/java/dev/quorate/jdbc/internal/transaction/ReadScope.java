@@ -125,6 +125,9 @@ final class ReadScope {
 
   /** Precedes a write in the transaction of {@code tracker}. */
   void addReadsTo(ReadTracker tracker, SessionSupplier sessions) throws SQLException {
+    if (queries.isEmpty()) {
+      return;
+    }
     removeObsoleteQueries();
     for (EarlierQuery query : queries.keySet()) {
       if (query.getState() != EarlierQuery.TransactionState.OPEN) {

@@ -298,7 +298,9 @@ public final class ReadTracker {
 
   /** Makes the reads of {@code tables} depend on undecided debits, which they otherwise ignore. */
   void recordCounterAssignment(Set<TableName> tables) {
-    assignedTables.addAll(tables);
+    if (!tables.isEmpty()) {
+      assignedTables.addAll(tables);
+    }
   }
 
   void joinContext(TransactionContext context) {
@@ -422,9 +424,9 @@ public final class ReadTracker {
 
   List<RecordedRead> listReads() {
     List<RecordedRead> reads = ownReads.listReads();
-    reads.addAll(threadReads.listReads());
+    threadReads.addReadsTo(reads);
     if (contextReads != null) {
-      reads.addAll(contextReads.getEndedReads().listReads());
+      contextReads.getEndedReads().addReadsTo(reads);
     }
     return reads;
   }

@@ -11,7 +11,7 @@ import java.util.List;
  * the key.
  */
 public final class ReceivedColumns {
-  private final BitSet columnIndexes = new BitSet();
+  private final BitSet columnIndexes = new BitSet(0);
   private boolean isClosed;
 
   public void addColumn(int columnIndex) {

@@ -394,6 +394,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     boolean keepsSnapshot =
         current.isInTransaction()
             || (current.getDialect().getSingleWriter().isPresent()
+                && !cursors.isEmpty()
                 && cursors.stream().anyMatch(Cursor::keepsSnapshot));
     ServerState previousServer = server;
     server = participant.queryValidator().prepareServer(current, hasRunStatement);

@@ -20,14 +20,16 @@ public final class HashPrefix {
 
   private HashPrefix() {}
 
-  public static byte[] addPrefix(WriteHashes hashes, byte[] record) {
-    ByteBuffer payload =
-        ByteBuffer.allocate(HEADER_BYTES + hashes.getHashCount() * Long.BYTES + record.length);
-    payload.put(TAG).putInt(hashes.getHashCount());
+  static int countBytes(WriteHashes hashes) {
+    return HEADER_BYTES + hashes.getHashCount() * Long.BYTES;
+  }
+
+  /** Fills the first {@link #countBytes} of {@code payload}. */
+  static void writePrefix(WriteHashes hashes, byte[] payload) {
+    ByteBuffer output = ByteBuffer.wrap(payload).put(TAG).putInt(hashes.getHashCount());
     for (int index = 0; index < hashes.getHashCount(); index++) {
-      payload.putLong(hashes.getHash(index));
+      output.putLong(hashes.getHash(index));
     }
-    return payload.put(record).array();
   }
 
   /** Returns the prefix of {@code payload}, if any, followed by {@code record}. */

@@ -83,7 +83,7 @@ public final class MigrationKeys {
   }
 
   public List<Long> listKeys() {
-    return List.copyOf(keys);
+    return keys.isEmpty() ? List.of() : List.copyOf(keys);
   }
 
   /**

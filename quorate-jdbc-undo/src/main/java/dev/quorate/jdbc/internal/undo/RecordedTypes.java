@@ -1,11 +1,12 @@
 package dev.quorate.jdbc.internal.undo;
 
 import static java.util.Objects.requireNonNull;
-import dev.quorate.jdbc.internal.collection.CompactSet;
+
 import dev.quorate.client.PhaseTwoTracing;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ColumnIdentity;
@@ -19,7 +20,6 @@ import dev.quorate.jdbc.internal.undo.Change.Layout;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,6 +98,9 @@ public final class RecordedTypes {
   /** Returns the mark for {@link #findTimeZone}, if a check of a written table uses the zone. */
   static List<Change> listCheckTimeZoneMarks(Session session, Schema schema, UndoRecord record)
       throws SQLException {
+    if (session.getDialect().getConstraintControl() != ConstraintControl.POSTGRESQL) {
+      return List.of();
+    }
     for (List<Change> statement : record.statements()) {
       for (Change change : statement) {
         Table table = schema.findTable(() -> session, change.layout().table()).orElse(null);
@@ -180,16 +183,16 @@ public final class RecordedTypes {
         .toList();
   }
 
-  /** Returns the types and identities of the columns that the undo of {@code rows} writes. */
-  static List<Change> listTypes(List<WrittenRow> rows) {
-    List<Change> changes = new ArrayList<>(1);
+  /** Adds the types and identities of the columns that the undo of {@code rows} writes. */
+  static void addTypes(List<WrittenRow> rows, List<Change> changes) {
     Set<Layout> layouts = new CompactSet<>();
     Map<Table, Set<String>> columnsByTable = new LinkedHashMap<>();
     for (WrittenRow row : rows) {
       Layout layout = row.change().layout();
       if (row.change().before() == null || !layouts.add(layout)) {
         continue;
-      } else if (layout.keyColumnCount() > 0 && row.table().getMetadata().typeNames().isEmpty()) {
+      }
+      if (layout.keyColumnCount() > 0 && row.table().getMetadata().typeNames().isEmpty()) {
         changes.add(createUntypedIdentities(row.table(), layout));
       } else {
         columnsByTable
@@ -198,7 +201,6 @@ public final class RecordedTypes {
       }
     }
     columnsByTable.forEach((table, columns) -> changes.add(createTypes(table, columns)));
-    return changes;
   }
 
   private static Change createTypes(Table table, Set<String> columns) {
@@ -292,7 +294,8 @@ public final class RecordedTypes {
       if (identity == null || texts.get(index).isEmpty()) {
         continue; // The binding of the layout reports a dropped column.
       }
-      String recordedType = index < recorded.key().size() ? String.valueOf(recorded.key().getValue(index)) : "";
+      String recordedType =
+          index < recorded.key().size() ? String.valueOf(recorded.key().getValue(index)) : "";
       if (!identity.hasPositionOf(texts.get(index), hasDroppedColumns)
           && !identity.isShiftedFrom(
               texts.get(index), name -> hasCompatibleType(table, name, recordedType))) {

@@ -1,7 +1,6 @@
 package dev.quorate.jdbc.internal.undo;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
@@ -10,9 +9,7 @@ import dev.quorate.jdbc.internal.undo.Change.Layout;
 import dev.quorate.jdbc.internal.undo.Change.OrphanedValue;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.Change.VersionChange;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.SQLDataException;
@@ -20,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class UndoEncoding {
   private static final int VERSION_WITHOUT_HOME_SCHEMA = 1;
   private static final int VERSION = 2;
-  private static final int BUFFER_BYTES = 128;
 
   private static final int INSERT = 0;
   private static final int DELETE = 1;
@@ -69,6 +66,26 @@ public final class UndoEncoding {
     }
   }
 
+  /** Numbers the layouts of one record. Most have only one, which is then never hashed. */
+  private static final class LayoutIndexes {
+    private @Nullable Layout firstLayout;
+    private Map<Layout, Integer> laterIndexes = Map.of();
+
+    int getCount() {
+      return firstLayout == null ? 0 : 1 + laterIndexes.size();
+    }
+
+    int addLayout(Layout layout) {
+      if (firstLayout == null || Objects.equals(firstLayout, layout)) {
+        firstLayout = layout;
+        return 0;
+      } else if (laterIndexes.isEmpty()) {
+        laterIndexes = new HashMap<>();
+      }
+      return laterIndexes.computeIfAbsent(layout, absent -> getCount());
+    }
+  }
+
   private UndoEncoding() {}
 
   /** Encodes {@code record} without a home schema, as releases 0.1 and 0.2 stored it. */
@@ -78,31 +95,30 @@ public final class UndoEncoding {
 
   /** {@code homeSchema} is the schema of the {@code quorate_undo} that the branch wrote. */
   public static byte[] encodeRecord(UndoRecord record, @Nullable String homeSchema) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
-    CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
-    Map<Layout, Integer> layoutIndexes = new HashMap<>(2);
-    try {
-      if (homeSchema == null) {
-        output.writeUInt32NoTag(VERSION_WITHOUT_HOME_SCHEMA);
-      } else {
-        output.writeUInt32NoTag(VERSION);
-        output.writeStringNoTag(homeSchema);
-      }
-      output.writeUInt32NoTag(record.statements().size());
-      for (List<Change> statement : record.statements()) {
-        output.writeUInt32NoTag(statement.size());
-        for (Change change : statement) {
-          writeChange(output, change, layoutIndexes);
-        }
-      }
-      if (record.conflictDigest() != null) {
-        output.writeStringNoTag(record.conflictDigest());
-      }
-      output.flush();
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
+    return encodeRecord(record, homeSchema, /* prefixBytes= */ 0);
+  }
+
+  /** Leaves {@code prefixBytes} of the result for a {@link HashPrefix}. */
+  static byte[] encodeRecord(UndoRecord record, @Nullable String homeSchema, int prefixBytes) {
+    RecordOutput output = new RecordOutput(prefixBytes);
+    LayoutIndexes layoutIndexes = new LayoutIndexes();
+    if (homeSchema == null) {
+      output.writeUnsigned(VERSION_WITHOUT_HOME_SCHEMA);
+    } else {
+      output.writeUnsigned(VERSION);
+      output.writeText(homeSchema);
     }
-    return bytes.toByteArray();
+    output.writeUnsigned(record.statements().size());
+    for (List<Change> statement : record.statements()) {
+      output.writeUnsigned(statement.size());
+      for (Change change : statement) {
+        writeChange(output, change, layoutIndexes);
+      }
+    }
+    if (record.conflictDigest() != null) {
+      output.writeText(record.conflictDigest());
+    }
+    return output.toByteArray();
   }
 
   /**
@@ -173,22 +189,19 @@ public final class UndoEncoding {
     return version == VERSION ? input.readString() : null;
   }
 
-  private static void writeChange(
-      CodedOutputStream output, Change change, Map<Layout, Integer> layoutIndexes)
-      throws IOException {
+  private static void writeChange(RecordOutput output, Change change, LayoutIndexes layoutIndexes) {
     if (change instanceof CounterChange delta) {
-      output.writeUInt32NoTag(delta.isDeferred() ? DEFERRED_DELTA : APPLIED_DELTA);
+      output.writeUnsigned(delta.isDeferred() ? DEFERRED_DELTA : APPLIED_DELTA);
       writeLayout(output, delta.layout(), layoutIndexes);
       writeValues(output, delta.key(), 0);
       writeDecimal(output, delta.amount());
     } else if (change instanceof RowChange row) {
-      output.writeUInt32NoTag(
-          row.before() == null ? INSERT : row.after() == null ? DELETE : UPDATE);
+      output.writeUnsigned(row.before() == null ? INSERT : row.after() == null ? DELETE : UPDATE);
       writeLayout(output, row.layout(), layoutIndexes);
       writeValues(output, row.before(), 0);
       writeValues(output, row.after(), row.before() == null ? 0 : row.layout().keyColumnCount());
     } else {
-      output.writeUInt32NoTag(
+      output.writeUnsigned(
           change instanceof VersionChange
               ? VERSION_CHANGE
               : change instanceof OrphanedValue
@@ -231,19 +244,17 @@ public final class UndoEncoding {
     return readValues(input, new Object[layout.keyColumnCount()], 0);
   }
 
-  private static void writeLayout(
-      CodedOutputStream output, Layout layout, Map<Layout, Integer> layoutIndexes)
-      throws IOException {
-    int nextIndex = layoutIndexes.size();
-    Integer knownIndex = layoutIndexes.putIfAbsent(layout, nextIndex);
-    output.writeUInt32NoTag(knownIndex == null ? nextIndex : knownIndex);
-    if (knownIndex == null) {
-      output.writeStringNoTag(layout.table().schema());
-      output.writeStringNoTag(layout.table().name());
-      output.writeUInt32NoTag(layout.keyColumnCount());
-      output.writeUInt32NoTag(layout.columns().size());
+  private static void writeLayout(RecordOutput output, Layout layout, LayoutIndexes layoutIndexes) {
+    int nextIndex = layoutIndexes.getCount();
+    int index = layoutIndexes.addLayout(layout);
+    output.writeUnsigned(index);
+    if (index == nextIndex) {
+      output.writeText(layout.table().schema());
+      output.writeText(layout.table().name());
+      output.writeUnsigned(layout.keyColumnCount());
+      output.writeUnsigned(layout.columns().size());
       for (String column : layout.columns()) {
-        output.writeStringNoTag(column);
+        output.writeText(column);
       }
     }
   }
@@ -269,27 +280,26 @@ public final class UndoEncoding {
     return layouts.get(index);
   }
 
-  private static void writeValues(CodedOutputStream output, @Nullable Tuple tuple, int firstIndex)
-      throws IOException {
+  private static void writeValues(RecordOutput output, @Nullable Tuple tuple, int firstIndex) {
     for (int index = firstIndex; tuple != null && index < tuple.size(); index++) {
       Object value = tuple.getValue(index);
       if (value == null) {
-        output.writeUInt32NoTag(NULL);
+        output.writeUnsigned(NULL);
       } else if (value instanceof Long number) {
-        output.writeUInt32NoTag(LONG);
-        output.writeSInt64NoTag(number);
+        output.writeUnsigned(LONG);
+        output.writeSigned(number);
       } else if (value instanceof String text) {
-        output.writeUInt32NoTag(TEXT);
-        output.writeStringNoTag(text);
+        output.writeUnsigned(TEXT);
+        output.writeText(text);
       } else if (value instanceof Double number) {
-        output.writeUInt32NoTag(DOUBLE);
-        output.writeDoubleNoTag(number);
+        output.writeUnsigned(DOUBLE);
+        output.writeDouble(number);
       } else if (value instanceof BigDecimal number) {
-        output.writeUInt32NoTag(DECIMAL);
+        output.writeUnsigned(DECIMAL);
         writeDecimal(output, number);
       } else if (value instanceof byte[] bytes) {
-        output.writeUInt32NoTag(BYTES);
-        output.writeByteArrayNoTag(bytes);
+        output.writeUnsigned(BYTES);
+        output.writeBytes(bytes);
       } else {
         throw new IllegalArgumentException(value.getClass() + " is not an image value type");
       }
@@ -317,9 +327,9 @@ public final class UndoEncoding {
     };
   }
 
-  private static void writeDecimal(CodedOutputStream output, BigDecimal number) throws IOException {
-    output.writeByteArrayNoTag(number.unscaledValue().toByteArray());
-    output.writeSInt32NoTag(number.scale());
+  private static void writeDecimal(RecordOutput output, BigDecimal number) {
+    output.writeBytes(number.unscaledValue().toByteArray());
+    output.writeSigned(number.scale());
   }
 
   private static BigDecimal readDecimal(CodedInputStream input) throws IOException {

@@ -129,20 +129,29 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     return versions;
   }
 
+  /** Completes the row images after the branch's last statement, and returns them. */
+  public List<WrittenRow> completeRows(Session session, Schema schema) throws SQLException {
+    UpdateTimes.readTimes(session, schema, this);
+    return WrittenRow.listRows(session, schema, this);
+  }
+
   /**
    * Adds what the undo needs beside the row images. It runs after the branch's last statement,
    * where its queries cannot fix a snapshot for the application's reads.
    *
+   * @param rows the result of {@link #completeRows}
    * @param assignedKeyTables the tables in which an insert may have supplied an auto-increment
    *     value
    * @return whether a new parent may have orphans that only a trial of the undo reveals
    * @throws java.sql.SQLFeatureNotSupportedException if the account could not apply the undo
    */
   public boolean completeRecord(
-      Session session, Schema schema, Set<TableName> assignedKeyTables, CatalogReader outsideReader)
+      Session session,
+      Schema schema,
+      List<WrittenRow> rows,
+      Set<TableName> assignedKeyTables,
+      CatalogReader outsideReader)
       throws SQLException {
-    UpdateTimes.readTimes(session, schema, this);
-    List<WrittenRow> rows = WrittenRow.listRows(session, schema, this);
     List<Change> additions = LargeObjects.findCreatedObjects(session, rows);
     OrphanSearch search = new OrphanSearch(session, schema, rows, assignedKeyTables, outsideReader);
     additions.addAll(search.findOrphanedValues());
@@ -157,7 +166,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
       }
     }
     additions.addAll(versions);
-    additions.addAll(RecordedTypes.listTypes(rows));
+    RecordedTypes.addTypes(rows, additions);
     additions.addAll(RecordedTypes.listSafeTriggerMarks(tables));
     additions.addAll(RecordedTypes.listTimeZoneMarks(session.getDialect(), tables));
     additions.addAll(RecordedTypes.listCheckTimeZoneMarks(session, schema, this));

@@ -55,9 +55,16 @@ public final class UndoTable {
       long transactionId, long branchId, UndoRecord record, @Nullable WriteHashes hashes) {
     /** Omits hashes that exceed the database's limit; the record then matches every read. */
     byte[] encodePayload(Dialect dialect) {
-      byte[] encoded = UndoEncoding.encodeRecord(record, dialect.getHomeSchema());
-      byte[] payload = hashes == null ? encoded : HashPrefix.addPrefix(hashes, encoded);
-      return payload.length > dialect.getMaxUndoPayloadBytes() ? encoded : payload;
+      if (hashes != null) {
+        byte[] payload =
+            UndoEncoding.encodeRecord(
+                record, dialect.getHomeSchema(), HashPrefix.countBytes(hashes));
+        HashPrefix.writePrefix(hashes, payload);
+        if (payload.length <= dialect.getMaxUndoPayloadBytes()) {
+          return payload;
+        }
+      }
+      return UndoEncoding.encodeRecord(record, dialect.getHomeSchema());
     }
   }
 

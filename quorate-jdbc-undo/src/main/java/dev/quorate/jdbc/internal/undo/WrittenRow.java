@@ -11,11 +11,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A row change with the definition of its table. */
-record WrittenRow(Table table, RowChange change, int statementIndex) {
+public record WrittenRow(Table table, RowChange change, int statementIndex) {
   /** Returns the row changes of {@code record} in execution order, except in dropped tables. */
   static List<WrittenRow> listRows(Session session, Schema schema, UndoRecord record)
       throws SQLException {
-    List<WrittenRow> rows = new ArrayList<>();
+    List<WrittenRow> rows = new ArrayList<>(record.statements().size());
     for (int index = 0; index < record.statements().size(); index++) {
       for (Change change : record.statements().get(index)) {
         if (change instanceof RowChange row) {

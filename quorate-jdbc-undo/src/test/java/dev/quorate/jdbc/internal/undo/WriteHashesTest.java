@@ -25,7 +25,9 @@ class WriteHashesTest {
         locks.addMark(Mark.ofCounter(drawKey("value")));
         locks.addMark(Mark.ofTable(drawKey("table"), drawIndexListHash()));
       }
-      byte[] payload = HashPrefix.addPrefix(WriteHashes.hashLocks(locks), new byte[3]);
+      WriteHashes written = WriteHashes.hashLocks(locks);
+      byte[] payload = new byte[HashPrefix.countBytes(written) + 3];
+      HashPrefix.writePrefix(written, payload);
       LongStream.Builder stored = LongStream.builder();
       HashPrefix.readHashes(HashPrefix.replaceRecord(payload, new byte[20]), stored);
       WriteHashes hashes = new WriteHashes(stored.build().toArray());

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.servers.cost;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
@@ -15,6 +14,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,7 +34,8 @@ final class SqliteStatementCountTest {
           UPDATE stock SET amount = amount - 1 WHERE id = 1 AND amount >= ? | PRAGMA,SELECT,UPDATE | REFERENCES stock
           INSERT INTO stock (amount, id) VALUES (1, ?)                      | INSERT |
           """)
-  void branchRunsPinnedStatementsAndPreparesNone(String sql, String ownVerbs, @Nullable String reference) throws Exception {
+  void branchRunsPinnedStatementsAndPreparesNone(
+      String sql, String ownVerbs, @Nullable String reference) throws Exception {
     ScratchDatabase database = new ScratchDatabase(Engine.SQLITE);
     database.execute(
         "CREATE TABLE stock (id INTEGER PRIMARY KEY, amount BIGINT NOT NULL)",
@@ -74,7 +75,8 @@ final class SqliteStatementCountTest {
 
       assertThat(database.queryRows("SELECT length(payload) FROM quorate_undo"))
           .singleElement()
-          .satisfies(length -> assertThat(Integer.parseInt(length)).isLessThanOrEqualTo(maxByteCount));
+          .satisfies(
+              length -> assertThat(Integer.parseInt(length)).isLessThanOrEqualTo(maxByteCount));
       wrapped.rollBack(transaction);
     }
   }
@@ -92,8 +94,7 @@ final class SqliteStatementCountTest {
     // The schema version precedes the write. The undo insert also verifies the checkpoint.
     assertThat(executedStatements.stream().map(text -> text.strip().split("\\s", 2)[0]))
         .as("%s", executedStatements)
-        .containsExactly(
-            ("BEGIN,PRAGMA,SELECT," + ownVerbs + ",INSERT,COMMIT").split(",", -1));
+        .containsExactly(("BEGIN,PRAGMA,SELECT," + ownVerbs + ",INSERT,COMMIT").split(",", -1));
   }
 
   private static void runWrite(Connection connection, String sql, int parameter) throws Exception {

@@ -35,7 +35,11 @@ final class SqliteCommitSql implements CommitSql {
         : new BoundSql(
             getCheckedSql(range),
             List.of(
-                record.transactionId(), record.branchId(), record.payload(), range.min(), range.max()),
+                record.transactionId(),
+                record.branchId(),
+                record.payload(),
+                range.min(),
+                range.max()),
             /* returnsRows= */ false);
   }
 
@@ -57,10 +61,11 @@ final class SqliteCommitSql implements CommitSql {
         || !insert.clusterId.equals(range.clusterId())) {
       // The primary key rejects the NULL of a checkpoint outside its range.
       String branchId =
-          "CASE WHEN coalesce((SELECT log_index FROM main.quorate_checkpoint WHERE resource_name = %s AND cluster_id = %s), 0) BETWEEN ?4 AND ?5 THEN ?2 END".formatted(
-              quoteText(range.resourceName()), quoteText(range.clusterId()));
+          "CASE WHEN coalesce((SELECT log_index FROM main.quorate_checkpoint WHERE resource_name = %s AND cluster_id = %s), 0) BETWEEN ?4 AND ?5 THEN ?2 END"
+              .formatted(quoteText(range.resourceName()), quoteText(range.clusterId()));
       insert =
-          new CheckedInsert(range.resourceName(), range.clusterId(), INSERT_FORMAT.formatted(branchId));
+          new CheckedInsert(
+              range.resourceName(), range.clusterId(), INSERT_FORMAT.formatted(branchId));
       cachedInsert = insert;
     }
     return insert.sql;

@@ -1,14 +1,14 @@
 package dev.quorate.jdbc.internal.dialect.sqlite;
 
-import dev.quorate.jdbc.internal.dialect.SchemaVersion;
-import dev.quorate.jdbc.internal.core.CoreSession;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.jdbc.internal.core.CoreSession;
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.CommitSql;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.SchemaVersion;
 import dev.quorate.jdbc.internal.dialect.SingleWriter;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
@@ -56,10 +56,11 @@ final class SqliteDialect extends SqliteCoreDialect implements Dialect {
         Queries.queryString(
             connection, "SELECT file FROM pragma_database_list WHERE name = 'main'");
     singleWriter =
-        Optional.of(new SingleWriter(
-            WRITER_PERMITS.get(file, absent -> new Semaphore(1)),
-            "BEGIN IMMEDIATE",
-            "UPDATE main.quorate_resource SET term = term WHERE 0"));
+        Optional.of(
+            new SingleWriter(
+                WRITER_PERMITS.get(file, absent -> new Semaphore(1)),
+                "BEGIN IMMEDIATE",
+                "UPDATE main.quorate_resource SET term = term WHERE 0"));
   }
 
   @Override

@@ -15,7 +15,8 @@ final class SqliteSchemaVersionTest {
   void eachChangeOfDefinitionsOrOfTheirEnforcementChangesTheVersion() throws SQLException {
     try (Connection connection = DriverManager.getConnection("jdbc:sqlite::memory:");
         Statement statement = connection.createStatement()) {
-      SchemaVersion previous = SqliteSchemaVersion.readVersion(() -> connection, SchemaVersion.UNKNOWN);
+      SchemaVersion previous =
+          SqliteSchemaVersion.readVersion(() -> connection, SchemaVersion.UNKNOWN);
       for (String sql :
           List.of(
               "CREATE TABLE parent (id INTEGER PRIMARY KEY)",
