@@ -10,4 +10,4 @@
 
 **Cost.** Such a rollback costs an insert, a durable commit and a deletion in phase two, and waits for a running migration. After a failed statement, a savepoint or a setting it also repeats the queries. It costs nothing if the global transaction is already marked for rollback.
 
-**Open, by reading.** A transaction that cannot be replayed has no record between its rollback and the insert. A rollback while the global transaction is not bound to the thread writes none, and neither does a read-only connection.
+Three cases remained, and are [fixed separately](lock-holder-without-record.md).

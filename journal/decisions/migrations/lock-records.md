@@ -17,13 +17,13 @@ All options were judged on paper.
 The mark is a `ColumnTypes` change of a column `~lock`, which earlier releases ignore. It is written for a locking read, for `lockRows`, and for an update that matched rows without changing them.
 A table that the branch or an earlier one of its call has written needs none, so a checkout that locks and then updates a row in one local transaction costs nothing more.
 
-A branch that only locks now votes `PREPARED`, and costs an insert, a durable commit and a deletion in phase two. A read-only connection writes no record.
+A branch that only locks now votes `PREPARED`, and costs an insert, a durable commit and a deletion in phase two.
 
 A local rollback keeps the global locks, so it commits the record too ([upgrade-04](../../bugs/migrations/upgrade-04-lock-after-local-rollback.md)). These options were judged on paper.
 
 | Option at a local rollback | Verdict |
 |---|---|
 | Fail the global transaction | Rejected. Closing a connection after a query is ordinary use |
-| Roll back, and then insert the record | Only for a transaction that cannot be replayed. A migration that waits for the row can finish between the two |
+| Roll back, and then insert the record | Rejected, [at first only for a transaction that can be replayed](../../bugs/migrations/lock-holder-without-record.md). A migration that waits for the row can finish between the two |
 | Insert it on a second connection first | Rejected. It can exhaust the pool, and SQLite has one writer |
 | **Commit instead, if the transaction has only queried and locked. Otherwise roll back, replay the queries and locks, and commit** | Chosen. The replay notices a row that has changed in between |

@@ -607,10 +607,15 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
     if (owner.isReadOnlyAutoCommit()) {
       restoreIdleMode();
       if (dialect.ignoresReadOnlyFlag(connection)) {
-        connection.setReadOnly(false);
-        isReadOnlyFlagSuspended = true;
+        suspendReadOnlyFlag();
       }
     }
+  }
+
+  /** Lets the next transaction of a read-only connection write. None may be open. */
+  public void suspendReadOnlyFlag() throws SQLException {
+    connection.setReadOnly(false);
+    isReadOnlyFlagSuspended = true;
   }
 
   private void restoreIdleMode() throws SQLException {

@@ -360,9 +360,11 @@ public final class LocalTransaction {
   private void acquireRemainingLocks() throws SQLException {
     if (branch != null) {
       events.requireMembership(this, branch);
-      if (!hasAttemptedWrite
-          && !branch.listUnrecordedTables().isEmpty()
-          && !holder.getSession().getConnectionForSettings().isReadOnly()) {
+      if (!hasAttemptedWrite && !branch.listUnrecordedTables().isEmpty()) {
+        if (holder.getSession().getConnectionForSettings().isReadOnly()) {
+          suspendForReplay();
+          holder.getSession().suspendReadOnlyFlag();
+        }
         runStep(new EmptyStep(Access.WRITE), /* precedesCommit= */ true); // For the lock marks.
       }
     }
@@ -434,8 +436,10 @@ public final class LocalTransaction {
 
   /** Rolls back. If the transaction is a branch that tried to write, the global one rolls back. */
   public void rollback() throws SQLException {
-    if (state != State.ENDED && needsLockRecord()) {
-      commitLockRecord();
+    if (state != State.ENDED && branch != null && needsLockRecord(branch)) {
+      try (TransactionContext.Scope ignored = branch.getContext().bind()) {
+        commitLockRecord();
+      }
     } else if (state != State.ENDED) {
       try {
         try {
@@ -454,14 +458,10 @@ public final class LocalTransaction {
   }
 
   /** The global locks outlast a local rollback, and a migration sees only undo records. */
-  private boolean needsLockRecord() {
-    if (branch == null || hasAttemptedWrite || branch.listUnrecordedTables().isEmpty()) {
-      return false;
-    }
-    TransactionContext context = TransactionContext.getCurrent();
-    return context != null
-        && context.hasSameTransaction(branch.getContext())
-        && !context.isRollbackOnly();
+  private boolean needsLockRecord(BranchLocks branchLocks) {
+    return !hasAttemptedWrite
+        && !branchLocks.listUnrecordedTables().isEmpty()
+        && !branchLocks.getContext().isRollbackOnly();
   }
 
   /**
@@ -476,12 +476,17 @@ public final class LocalTransaction {
             !(step instanceof FailedStep)
                 && (step.getAccess() != Access.READ || (retainsQueries && step.getRead() != null));
     try {
-      if (!retainsQueries || !log.hasOnlySteps(isRetained)) {
+      if (!log.isRecording()) {
+        // It keeps its row locks, and a commit differs from a rollback only in its settings.
+        if (!retainsQueries && participant.sessions().getDialect().hasTransactionalSettings()) {
+          log.checkReplayable(null);
+        }
+      } else if (!retainsQueries || !log.hasOnlySteps(isRetained)) {
         // The replay fails if a migration changes a locked row after this rollback.
         holder.prepareReplay();
         holder.rollBackSession();
         log.retainSteps(isRetained);
-        setSuspended(log.isRecording());
+        setSuspended(true);
       }
       commit();
     } catch (SQLException failure) {

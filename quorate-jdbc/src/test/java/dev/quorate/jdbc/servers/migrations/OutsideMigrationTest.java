@@ -4,6 +4,7 @@ import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -36,7 +37,9 @@ import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code quorate migrate} does around a migration that bypasses the wrapper. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -218,6 +221,88 @@ final class OutsideMigrationTest extends EngineTest {
       transaction.commit();
       wrapped.waitUntilSettled();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void migrationWaitsForALockHolderOnAReadOnlyConnection(boolean commits) throws Exception {
+    assumeTrue(engine != Engine.SQLITE, "SQLite cannot change that flag");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setReadOnly(true);
+          // PostgreSQL locks no row in a read-only transaction.
+          connection.setAutoCommit(engine == Engine.POSTGRESQL);
+          Queries.queryString(
+              connection,
+              "SELECT id FROM stock WHERE id = 1 " + chooseSql("FOR SHARE", "LOCK IN SHARE MODE"));
+          if (commits) {
+            connection.setAutoCommit(true);
+          } else if (!connection.getAutoCommit()) {
+            connection.rollback();
+          }
+          if (engine.isMysql()) {
+            assertThat(Queries.queryString(connection, "SELECT @@transaction_read_only"))
+                .isEqualTo("1");
+          }
+        });
+
+    assertMigrationWaits(transaction);
+  }
+
+  @Test
+  void migrationWaitsForALockHolderThatRollsBackOutsideItsScope() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      transaction
+          .getContext()
+          .callBound(
+              () ->
+                  Queries.queryString(connection, "SELECT id FROM stock WHERE id = 1 FOR UPDATE"));
+      connection.rollback();
+    }
+
+    assertMigrationWaits(transaction);
+  }
+
+  /** A migration could change the row between a rollback and the insert of the record. */
+  @Test
+  void lockHolderThatCannotBeReplayedKeepsItsRowLockUntilItsRecord() throws Exception {
+    assumeTrue(engine.isMysqlFamily());
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    List<Throwable> lockFailures = new ArrayList<>();
+    String lockSql = "SELECT id FROM stock WHERE id = 1 FOR UPDATE";
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          Queries.queryString(connection, lockSql);
+          Queries.queryString(connection, "SELECT GET_LOCK('report', 0) + RELEASE_LOCK('report')");
+          wrapped
+              .getInstance()
+              .getPausePoint()
+              .setExecutionListener(
+                  sql -> {
+                    if (sql.contains("quorate_") && !sql.startsWith("SELECT")) {
+                      lockFailures.add(
+                          catchThrowable(() -> database.queryRows(lockSql + " NOWAIT")));
+                    }
+                  });
+          connection.rollback();
+          wrapped.getInstance().getPausePoint().setExecutionListener(sql -> {});
+        });
+
+    assertThat(lockFailures).first().isInstanceOf(SQLException.class);
+    assertMigrationWaits(transaction);
+  }
+
+  private void assertMigrationWaits(GlobalTransaction transaction) {
+    assertThatThrownBy(() -> runMigration(Duration.ofMillis(100), () -> fail("The migration ran")))
+        .hasMessageContaining("could invalidate the undo");
+    transaction.commit();
+    wrapped.waitUntilSettled();
   }
 
   @Test
