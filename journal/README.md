@@ -171,6 +171,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Pacing event loops and connections](decisions/runtime/pacing.md) (superseded)
 - [Reconnecting 400 TLS clients](decisions/runtime/reconnection.md)
 - [Admission in a Spring service](decisions/runtime/service-admission.md)
+- [Serving input while a turn waits](decisions/runtime/serving-between-turns.md)
 - [Event loops that share a thread](decisions/runtime/shared-threads.md)
 - [A limit on the turns of a thread](decisions/runtime/wake-ups.md) (partly superseded)
 
