@@ -135,7 +135,6 @@ public final class LockService {
 
   private void requestKeys(
       PendingAcquire pending, Acquire command, @Nullable AcquireOutcome earlier) {
-    AcquireRequest acquire = pending.message;
     if (earlier instanceof Waiter waiter) {
       pending.priority = waiter.request().priority();
       submitAcquire(pending, command);
