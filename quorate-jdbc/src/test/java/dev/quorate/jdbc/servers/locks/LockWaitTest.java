@@ -210,6 +210,47 @@ final class LockWaitTest extends EngineTest {
   }
 
   @Test
+  void defaultQueryAfterAWriteWaitsForTheUndoOfItsRow() throws Exception {
+    GlobalTransaction waiter = wrapped.beginTransaction();
+    undoHolderDuring(
+        waiter,
+        connection -> {
+          connection.setAutoCommit(false);
+          executeSql(connection, "UPDATE stock SET quantity = 0 WHERE id = 2");
+          String quantity = queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
+          executeSql(connection, "UPDATE stock SET quantity = " + quantity + " - 1 WHERE id = 1");
+          connection.commit();
+        });
+    waiter.commit();
+
+    wrapped.waitUntilSettled();
+    assertThat(readQuantities()).containsExactly("9", "0", "30");
+  }
+
+  @Test
+  void replayWithAnotherResultOfADefaultQueryFails() throws Exception {
+    GlobalTransaction waiter = wrapped.beginTransaction();
+    CompletableFuture<Void> branch =
+        wrapped.runAsync(
+            waiter,
+            connection -> {
+              connection.setAutoCommit(false);
+              executeSql(connection, "UPDATE stock SET quantity = 0 WHERE id = 2");
+              String quantity = queryString(connection, "SELECT quantity FROM stock WHERE id = 3");
+              executeSql(connection, "UPDATE stock SET quantity = " + quantity + " WHERE id = 1");
+              connection.commit();
+            });
+    waitForWaiters(1, branch);
+    database.execute("UPDATE stock SET quantity = 31 WHERE id = 3");
+    holder.rollback();
+
+    assertThatThrownBy(branch::join).cause().extracting("SQLState").isEqualTo("40001");
+    assertThatThrownBy(waiter::commit).isInstanceOf(TransactionRolledBackException.class);
+    wrapped.waitUntilSettled();
+    assertThat(readQuantities()).containsExactly("10", "20", "31");
+  }
+
+  @Test
   void declaredRowsAreLockedBeforeAnyStatement() throws Exception {
     GlobalTransaction waiter = wrapped.beginTransaction();
     undoHolderDuring(

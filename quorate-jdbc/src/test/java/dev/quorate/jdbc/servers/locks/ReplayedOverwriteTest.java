@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.Engine;
-import dev.quorate.jdbc.servers.ProvisionalReads;
 import dev.quorate.jdbc.servers.reads.UndecidedWriteTest;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -23,9 +22,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under READ COMMITTED, a row changes between its read and the replay of its write. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
-@ProvisionalReads
 final class ReplayedOverwriteTest extends UndecidedWriteTest {
   private static final String QUERY = "SELECT cents FROM wallet WHERE id = 1";
+  private static final String COUNTER_QUERY = "SELECT cents, write_count FROM wallet";
+  private static final String HOLDER_SQL = "UPDATE wallet SET write_count = 1 WHERE id = 1";
+  private static final String CHANGE_SQL = "UPDATE wallet SET cents = 150 WHERE id = 1";
+  private static final String RESET_SQL =
+      "UPDATE wallet SET cents = 100, write_count = 0, changed = NULL";
 
   @BeforeEach
   void createWallet() throws SQLException {
@@ -96,7 +99,7 @@ final class ReplayedOverwriteTest extends UndecidedWriteTest {
     replayWrite(sql);
     List<String> wrappedRows = database.dumpTable("wallet");
 
-    database.execute("UPDATE wallet SET cents = 100, write_count = 0, changed = NULL");
+    database.execute(RESET_SQL);
     try (Connection connection = DriverManager.getConnection(database.getUrl())) {
       connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
       connection.setAutoCommit(false);
@@ -108,20 +111,48 @@ final class ReplayedOverwriteTest extends UndecidedWriteTest {
     assertThat(wrappedRows).isEqualTo(database.dumpTable("wallet"));
   }
 
+  /** Runs {@code sql} after a default query and after a provisional one, with equal results. */
   private void replayWrite(String sql) throws SQLException {
-    GlobalTransaction holder = beginWriter("UPDATE wallet SET write_count = 1 WHERE id = 1");
+    replayWriteAfterDecidedQuery(sql);
+    List<String> expectedRows = database.queryRows(COUNTER_QUERY);
+    database.execute(RESET_SQL);
+
+    GlobalTransaction holder = beginWriter(HOLDER_SQL);
     CompletableFuture<Void> waiter =
         startWaiter(
             Scope.GLOBAL,
             connection -> {
-              connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-              connection.setAutoCommit(false);
-              assertThat(queryString(connection, QUERY)).isEqualTo("100");
+              readWallet(connection, QUERY + " /* quorate:provisional */");
               executeSql(connection, sql);
               connection.commit();
             });
-    database.execute("UPDATE wallet SET cents = 150 WHERE id = 1");
+    // A second branch of the holder would make the provisional read stale.
+    database.execute(CHANGE_SQL);
     holder.commit();
     waiter.join();
+    assertThat(database.queryRows(COUNTER_QUERY)).isEqualTo(expectedRows);
+  }
+
+  private void replayWriteAfterDecidedQuery(String sql) throws SQLException {
+    GlobalTransaction holder = wrapped.beginTransaction();
+    CompletableFuture<Void> waiter =
+        startWaiter(
+            Scope.GLOBAL,
+            connection -> {
+              readWallet(connection, QUERY);
+              wrapped.executeAsync(holder, HOLDER_SQL).join();
+              executeSql(connection, sql);
+              connection.commit();
+            });
+    wrapped.execute(holder, CHANGE_SQL);
+    holder.commit();
+    waiter.join();
+    wrapped.waitUntilSettled();
+  }
+
+  private static void readWallet(Connection connection, String query) throws SQLException {
+    connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+    connection.setAutoCommit(false);
+    assertThat(queryString(connection, query)).isEqualTo("100");
   }
 }

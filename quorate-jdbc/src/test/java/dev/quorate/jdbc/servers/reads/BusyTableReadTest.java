@@ -71,6 +71,11 @@ final class BusyTableReadTest extends UndecidedWriteTest {
   @Test
   void exportEndsAlthoughEveryRunContainsAnUndoneUpdate() throws Exception {
     createStock();
+    AtomicInteger runCount = new AtomicInteger();
+    wrapped
+        .getInstance()
+        .getPausePoint()
+        .setExecutionListener(sql -> runCount.addAndGet(sql.contains(LATEST.strip()) ? 1 : 0));
     runBesideRollbacks(
         index -> UPDATE + (index % 3 + 1),
         connection -> {
@@ -81,6 +86,9 @@ final class BusyTableReadTest extends UndecidedWriteTest {
           }
         });
     assertThat(values).containsExactly("30", "20", "10");
+    assertThat(runCount)
+        .as("at most four runs before the pause, and one in it")
+        .hasValueBetween(3, 5);
   }
 
   @Test
@@ -122,6 +130,45 @@ final class BusyTableReadTest extends UndecidedWriteTest {
         collectRows(
             "SELECT COALESCE(n.id, s.quantity) FROM stock s LEFT JOIN note n ON n.stock_id = s.id ORDER BY s.id"));
     assertThat(values).containsExactly("10", "20", "30");
+  }
+
+  /** The first report loses its snapshot, and so tells the second which table to validate. */
+  @Test
+  void repeatableReadKeepsItsSnapshotAfterAnUndoneInsert() throws Exception {
+    createStock();
+    assertSerializationFailure(
+        () -> runAfterUndo(formatInsert(0), Scope.LOCAL, this::runRepeatableReport));
+    database.execute("UPDATE stock SET quantity = 20 WHERE id = 2");
+    values.clear();
+
+    runAfterUndo(formatInsert(0), Scope.LOCAL, this::runRepeatableReport);
+
+    assertThat(values).containsExactly("20", "30", "20");
+  }
+
+  @Test
+  void lastQueryOfARepeatableReadNeedsNoPermit() throws Exception {
+    createStock();
+    database.execute("CREATE TABLE note (id INT PRIMARY KEY)");
+    GlobalTransaction blocker = beginWriter(UPDATE + 1);
+    List<CompletableFuture<?>> permitHolders = startPermitHolders();
+    GlobalTransaction writer = beginWriter("INSERT INTO note VALUES (7)");
+    CompletableFuture<Void> report =
+        startReader(
+            Scope.LOCAL, connection -> runRepeatableReport(connection, "SELECT id FROM note"));
+    // The report has released its connection when only phase two and the permit holders have one.
+    createWait()
+        .until(
+            () ->
+                !values.isEmpty()
+                    && wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections()
+                        == permitHolders.size() + 1);
+    database.execute("INSERT INTO note VALUES (8)");
+    writer.commit();
+    report.join();
+    blocker.commit();
+    permitHolders.forEach(CompletableFuture::join);
+    assertThat(values).containsExactly("20", "7");
   }
 
   @Test
@@ -251,6 +298,19 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     } finally {
       wrapped.rollBack(writer);
     }
+  }
+
+  private void runRepeatableReport(Connection connection) throws SQLException {
+    runRepeatableReport(connection, LATEST + "LIMIT 2");
+  }
+
+  private void runRepeatableReport(Connection connection, String lastQuery) throws SQLException {
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    connection.setAutoCommit(false);
+    values.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 2"));
+    database.execute("UPDATE stock SET quantity = 21 WHERE id = 2");
+    values.addAll(queryStrings(connection, lastQuery));
+    connection.commit();
   }
 
   private static void readBesideOpenResult(Connection connection) throws SQLException {
