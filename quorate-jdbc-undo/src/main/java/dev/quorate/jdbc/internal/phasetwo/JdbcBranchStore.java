@@ -47,6 +47,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   private final PhaseTwoSession owner;
   private final SessionSource sessions;
   private final DatabaseGuard guard;
+  private final BatchCheckpoints checkpoints;
   private final Session session;
   private final Catalog catalog;
   private final UndoTable undoTable;
@@ -74,6 +75,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   JdbcBranchStore(
       PhaseTwoSession owner,
       DatabaseGuard guard,
+      BatchCheckpoints checkpoints,
       Session session,
       Catalog catalog,
       UndoTable undoTable,
@@ -88,6 +90,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     this.owner = owner;
     sessions = owner.getSessions();
     this.guard = guard;
+    this.checkpoints = checkpoints;
     this.session = session;
     this.catalog = catalog;
     this.undoTable = undoTable;
@@ -109,6 +112,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
       catalog.invalidateSchema();
     }
     try {
+      checkpoints.prepareTransaction(session);
       long storedTerm = lockTerm(term);
       owner.verifySettings();
       return storedTerm;
@@ -135,7 +139,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
           }
           session.getWrittenTables().verifyDefinitions(null, null);
           guard.verifyTransaction(session);
-          session.commit();
+          checkpoints.commitTransaction(session);
         });
   }
 
@@ -318,6 +322,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     }
     // Two holders of the shared lock would deadlock if both upgraded it.
     session.rollback();
+    checkpoints.writeDeferredBinding(session);
     session.beginWrite(WRITER_TIMEOUT);
     stalledBlockers.runUndo(
         session, StalledBlockers.TERM_ID, () -> resourceTable.raiseTerm(session, term));

@@ -8,7 +8,6 @@ import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.core.BatchRunner;
 import dev.quorate.jdbc.internal.core.DatabaseGuard;
 import dev.quorate.jdbc.internal.core.ResourceTable;
-import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.sql.SQLException;
@@ -71,33 +70,33 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
   }
 
   private PhaseTwoReport executeBatch(PhaseTwoSession owner, PhaseTwoBatch batch) {
+    BatchCheckpoints checkpoints =
+        new BatchCheckpoints(guard, batch, owner.getSessions().getDialect().hasSingleWriter());
     return BatchRunner.runBatch(
         owner,
         guard,
         batch,
-        this::applyBinding,
-        session ->
-            BatchExecution.applyBatch(
-                new JdbcBranchStore(
-                    owner,
-                    guard,
-                    session,
-                    catalog,
-                    undoTable,
-                    resourceTable,
-                    stalledBlockers,
-                    attempts,
-                    owner.equals(phaseTwoSession) ? backgroundUndo : null),
-                batch,
-                System::nanoTime));
-  }
-
-  /** Autocommit keeps a paused instance from holding the row, but a single writer has to queue. */
-  private void applyBinding(Session session, PhaseTwoBatch.Binding binding) throws SQLException {
-    if (session.getDialect().getSingleWriter().isPresent()) {
-      session.beginWrite(JdbcBranchStore.WRITER_TIMEOUT);
-    }
-    guard.applyBinding(session, binding);
-    session.commit();
+        checkpoints::writeBinding,
+        session -> {
+          PhaseTwoReport report =
+              BatchExecution.applyBatch(
+                  new JdbcBranchStore(
+                      owner,
+                      guard,
+                      checkpoints,
+                      session,
+                      catalog,
+                      undoTable,
+                      resourceTable,
+                      stalledBlockers,
+                      attempts,
+                      owner.equals(phaseTwoSession) ? backgroundUndo : null),
+                  batch,
+                  System::nanoTime);
+          if (!(report instanceof PhaseTwoReport.Failed)) {
+            checkpoints.writeDeferredBinding(session); // No transaction may have committed.
+          }
+          return report;
+        });
   }
 }

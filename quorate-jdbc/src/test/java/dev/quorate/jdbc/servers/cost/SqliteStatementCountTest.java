@@ -13,8 +13,10 @@ import java.sql.PreparedStatement;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +25,7 @@ final class SqliteStatementCountTest {
   private final Thread branchThread = Thread.currentThread();
   private final List<String> executedStatements = new ArrayList<>();
   private final List<String> preparedStatements = new ArrayList<>();
+  private final List<String> phaseTwoStatements = new CopyOnWriteArrayList<>();
   private int nextParameter = 2;
 
   @ParameterizedTest
@@ -52,6 +55,28 @@ final class SqliteStatementCountTest {
             DataSourceOptions.builder())) {
       // The first branches load definitions and prepare their statements.
       WrappedDatabase.createWait().untilAsserted(() -> assertStatements(wrapped, sql, ownVerbs));
+    }
+  }
+
+  @Test
+  void undoSharesItsCommitWithItsCheckpoint() throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.SQLITE);
+    database.execute("CREATE TABLE stock (id INTEGER PRIMARY KEY)");
+    DataSource driver = observeDataSource(database.createDataSource(""));
+    try (WrappedDatabase wrapped =
+        new WrappedDatabase(
+            database, pool -> pool.setDataSource(driver), DataSourceOptions.builder())) {
+      // The first batch raises the term in a transaction of its own.
+      wrapped.assertUndone("stock", "INSERT INTO stock VALUES (1)");
+      phaseTwoStatements.clear();
+
+      wrapped.assertUndone("stock", "INSERT INTO stock VALUES (2)");
+
+      assertThat(
+              phaseTwoStatements.stream()
+                  .dropWhile(sql -> !sql.contains("SET payload = NULL"))
+                  .takeWhile(sql -> !sql.equals("COMMIT")))
+          .anyMatch(sql -> sql.contains("quorate_checkpoint` SET log_index"));
     }
   }
 
@@ -137,7 +162,8 @@ final class SqliteStatementCountTest {
         target,
         (method, arguments, invocation) -> {
           if (method.getName().startsWith("execute")) {
-            recordStatement(executedStatements, sql);
+            (Thread.currentThread().equals(branchThread) ? executedStatements : phaseTwoStatements)
+                .add(sql);
           }
           return invocation.call();
         });
