@@ -200,6 +200,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Modification times are declared, not guessed](decisions/undo/modification-times.md)
 - [Tables that only some instances refuse](decisions/undo/refused-tables.md)
 - [Undos that the server would reject](decisions/undo/rejected-undos.md)
+- [Fewer statements in a SQLite branch](decisions/undo/sqlite-statements.md)
 - [Capturing exactly the rows that a statement changes](decisions/undo/statement-capture.md)
 - [Undo and constraints](decisions/undo/undo-and-constraints.md)
 - [Leads on undo, DDL and durability](decisions/undo/undo-leads.md)

@@ -1,5 +1,7 @@
 # Fewer statements in a SQLite branch
 
+Status: current.
+
 This continues [sqlite-service-cpu.md](../../measurements/sqlite-service-cpu.md).
 
 ## What the fixes of release 0.5 had cost
