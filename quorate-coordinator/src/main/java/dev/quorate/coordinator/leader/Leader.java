@@ -55,6 +55,7 @@ public final class Leader {
         new ClientSessions(
             context.contention.getUrgentTransactionIds(),
             () -> context.nowMs,
+            context.runtime::getMonotonicTimeUs,
             context.runtime::getClusterFormatVersion,
             context.runtime::getBatchLevel,
             signer,

@@ -36,6 +36,31 @@ class FramePacingTest {
   }
 
   @Test
+  void slowReplicationHoldsNoRequest() {
+    beginTransaction();
+    cluster.replicationUs = 10_000;
+
+    assertThat(measureFrameSizes()).hasSize(100).containsOnly(1);
+  }
+
+  @Test
+  void frameIntervalFollowsTheQueueOnThePath() {
+    beginTransaction();
+    cluster.replicationUs = 10_000;
+    cluster.oneWayDelayNanos += 750_000;
+
+    assertThat(measureFrameSizes()).hasSizeBetween(22, 25);
+  }
+
+  @Test
+  void leaderWithoutAnEchoGetsOneFrameInFlight() {
+    cluster.scripts[0].echoesSendTime = false;
+    addQueueDelay(10);
+
+    assertThat(measureFrameSizes()).hasSize(10).containsOnly(10);
+  }
+
+  @Test
   void congestedConnectionHasOneFrameInFlightUntilTheQueueEnds() {
     addQueueDelay(10);
     assertThat(measureFrameSizes()).hasSize(10).containsOnly(10);
@@ -58,12 +83,12 @@ class FramePacingTest {
   void requestDoesNotWaitForADistantReply() {
     cluster.oneWayDelayNanos = MILLISECONDS.toNanos(10);
     GlobalTransaction transaction = beginTransaction();
-    addQueueDelay(21);
+    cluster.oneWayDelayNanos += 250_000;
     for (int count = 0; count < 50; count++) {
       beginTransaction();
     }
 
-    assertThat(measureCommitBehindAFrameMs(transaction)).isEqualTo(21);
+    assertThat(measureCommitBehindAFrameMs(transaction)).isEqualTo(20);
   }
 
   @Test
@@ -154,6 +179,17 @@ class FramePacingTest {
     assertThat(cluster.leaderFrames)
         .extracting(RequestBatch::getVotesCount, RequestBatch::getBeginsCount)
         .containsExactly(tuple(1, 1));
+  }
+
+  @Test
+  void impliedVoteWaitsLongerOnALongerPath() {
+    cluster.oneWayDelayNanos = 1_000_000;
+    openGrantedBranch(/* frameGapMs= */ 1).vote(BranchVote.PREPARED);
+
+    cluster.runFor(6);
+    assertThat(cluster.leaderFrames).isEmpty();
+    cluster.runFor(1);
+    assertThat(cluster.leaderFrames).extracting(RequestBatch::getVotesCount).containsExactly(1);
   }
 
   @ParameterizedTest

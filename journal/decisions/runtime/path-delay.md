@@ -1,0 +1,68 @@
+# Pacing frames by the queue on the path
+
+Status: current.
+
+It replaces the signal and the limit of [clocking frames by replies](frame-pacing.md), and explains the tail of [the frame interval](frame-interval.md).
+
+Figures are for `checkout.toml --participants memory --tls` with fsync, on virtual machines, over `scripts/add-round-trip`. Unless stated, the variants of one table took turns every 1.5 to 3 s within one warm run, so its rows compare
+and tables do not. A cell is p50, p99 in ms; TCP segments per checkout. Each variant had only 4 to 11 s, so differences of the p99 under a third are noise.
+
+## Problem
+
+A request waited 2.7 to 4.5 ms for its frame on a 1 ms link, six times per checkout. The pacer took the whole response time above its minimum for congestion. But most of that is replication, which fewer frames do not shorten:
+of about 3 ms, only 0.8 to 1.3 ms were spent in the network and in front of the two event loops. So a slow disk or a busy host held requests on an empty network, and nothing told a full link from those.
+
+## The signal
+
+A request frame carries the client's clock, and the next reply frame returns it plus the time since the leader started to serve that frame. That is 5 bytes each way, and needs no synchronized clocks.
+
+| Signal | Verdict |
+|---|---|
+| The round trip of `TCP_INFO` | Not built. An acknowledgement rides on the reply, so it includes replication |
+| The round trip between nodes | Not built. It misses a client's own queue, and takes 160 ms for its 16 pings |
+| **The echo** | Chosen. It includes the waits for both event loops, which fewer frames also shorten |
+
+## Why the earlier interval raised the p99
+
+A trace recorded the lateness of each queue of the link every 10 ms, and all collections. It ran the rule of commit 7ed0816c at 40,000/s on 32 cores, with six link threads.
+
+The link carried 488,000 packets/s on average, and 550,000 to 600,000 when it was never idle. **Seven of the eight slowest episodes followed a link queue of 9 to 20 ms** that lasted 100 to 200 ms. Four of those seven had no collection in the preceding 350 ms.
+The rule was no cause by itself: any rule that fills the link leaves no capacity to drain a queue.
+
+## Options
+
+q is the estimated queueing delay, and the interval counts from the previous frame. Every variant sends at once if no reply is due.
+
+| 40,000/s, 32 cores | 1 ms, 6 link threads | 1 ms, 10 threads, busy host | 2.6 ms, 3 threads (full) |
+|---|---|---|---|
+| The previous rule | 56, 95; 8.5 | 79, 126; 6.0 | 99, 487 at the p90; 4.6 |
+| No interval | 217, 854; 17 (another run) | 82, 171; 13.1 | |
+| 6 (q - 0.5 ms), with q the smoothed minimum of 4 samples | 52, 102; 13.5 | 69, 113; 11.8 | 149, 313 at the p90; 6.7 |
+| The same from 2 samples, with a gain of 1/2 | 50, 96; 13.4 | | |
+| 3 (q - 0.6 ms), where q rises fast and falls slowly | 54, 119; 11.5 | | 99, 258 at the p90; 5.7 |
+| 3 ms + 4 (q - 0.5 ms) | 53, 96; 10.1 | | |
+
+**My first rule was linear in the minimum of four samples, and failed on full links.** There it read 2.7 ms while the mean excess was 7.9: a held connection has a sample every 20 ms, and the queue empties in between.
+On separate machines at full size it gave a p50 of 284 ms against 262, and shorter intervals gave up to 324.
+
+So the rule takes the minimum of two samples, rises with a gain of 1/2 and falls with 1/8. With e = q - 0.7 ms, the interval is 4 e + e² / 0.5 ms, which reaches one frame in flight at a q of about 3 ms.
+
+| 10 busy cores, scale 0.25, 1 ms, 2 link threads, logs in memory | 10,000/s | 20,000/s, which saturates the nodes |
+|---|---|---|
+| The previous rule | 55, 109; 8.1 | 106, 281; 2.3 |
+| **This rule** | 46, 98; 11.8 | 104, 216; 2.9 |
+| With e = q - 1 ms | 46, 152; 12.1 | |
+| With 3 ms more | 52, 108; 9.7 | |
+| No interval | 45, 152; 13.8 | 102, 385; 6.1 |
+
+An implied vote now waits for two round trips more than 2 ms. A limit of 6 ms cut the frames that carry only votes from 0.6 to 0.2 per checkout, and 12 ms to 0.1. That changed no latency beyond the noise.
+
+## What gained nothing
+
+| Attempt | Result |
+|---|---|
+| No held replies | 64, 136 against 60, 122 on 10 cores, and 291 against 299 at full size. Smaller frames already shorten that wait |
+| Turns 0.12 ms apart | 81, 222 against 82, 171, and 1.6 more cores |
+| Real-time priority for the link's threads | A p50 of 170 to 190 ms on 10 cores, although the link was punctual. They probably preempted the loops |
+| Six cores for the link alone | Its queues stayed as long, so they are not caused by preemption |
+| Avoiding pure acknowledgements | Not built. Linux sends one when a read empties the socket after two small segments, and only leaving data unread prevents that |
