@@ -62,9 +62,11 @@ final class EarlyAcceptances {
     }
   }
 
-  /** Follows the append of the turn's entry, so no entry of a prediction has a later time. */
+  /**
+   * Waits until all commands are appended, so no entry of a prediction has a later index or time.
+   */
   void flush() {
-    if (unsent.isEmpty()) {
+    if (unsent.isEmpty() || !context.proposals.isEmpty()) {
       return;
     }
     long nowMs = context.runtime.getTimeMs();
