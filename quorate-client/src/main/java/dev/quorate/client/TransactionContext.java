@@ -299,8 +299,9 @@ public final class TransactionContext {
    * after a write, the transaction rolls back.
    */
   public static Runnable wrap(Runnable task) {
-    BoundTask bound = BoundTask.beginTask(task);
-    return () -> bound.runBound(task);
+    BoundTask bound = BoundTask.beginTask();
+    Runnable observed = bound.observeRunnable(task);
+    return () -> bound.runBound(observed);
   }
 
   /**

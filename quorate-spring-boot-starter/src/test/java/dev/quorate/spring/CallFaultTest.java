@@ -963,6 +963,19 @@ class CallFaultTest {
         });
   }
 
+  @Test
+  void chainThatIsAssembledOutsideHasTheSubscribersTransaction() throws Exception {
+    WebClient client = caller.getBean(WebClient.class);
+    Flux<String> ids =
+        client.get().uri(baseUrl + "/context").retrieve().bodyToFlux(String.class).repeat(2);
+
+    transactions.runGlobal(
+        () ->
+            assertThat(ids.toStream().toList())
+                .hasSize(3)
+                .containsOnly(TransactionContext.getCurrent().toString()));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"RestClient", "interceptor", "WebClient", "HttpClient", "Feign"})
   void forwardedHeaderDoesNotReachExternalHost(String client) throws Exception {

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import org.springframework.core.task.AsyncTaskExecutor;
+import org.springframework.core.task.SimpleAsyncTaskExecutor;
+import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
+import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
@@ -129,6 +133,16 @@ class LostResultTest {
     @Bean
     static ExecutorService jdkPool() {
       return Executors.newCachedThreadPool();
+    }
+
+    @Bean("ThreadPoolTaskExecutor")
+    static ThreadPoolTaskExecutor createPooledExecutor() {
+      return new ThreadPoolTaskExecutor();
+    }
+
+    @Bean("SimpleAsyncTaskExecutor")
+    static SimpleAsyncTaskExecutor createSimpleExecutor() {
+      return new SimpleAsyncTaskExecutor();
     }
 
     @Bean
@@ -295,22 +309,60 @@ class LostResultTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"runAsync", "WebClient", "ThreadPoolTaskExecutor", "SimpleAsyncTaskExecutor"})
+  void timedGetOfPlainFutureWhoseTaskEndsDuringTheFallbackRollsBack(String source) {
+    assertUndone(() -> runSlowFallback(startSlowDebit(source), "get"));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "A timed get leaves no trace in a future that the application has created",
-      withExceptions = AssertionError.class)
-  void timedGetOfPlainFutureWhoseTaskEndsDuringTheFallbackRollsBack() {
+  void waitOfFallbackForAnotherFutureDeliversNoResult() {
     assertUndone(
         () -> {
           CompletableFuture<?> debit = (CompletableFuture<?>) startSlowDebit("runAsync");
+          CompletableFuture<Boolean> fallbackResult = new CompletableFuture<>();
+          var unused = debit.thenRun(() -> {});
+          TransactionContext context = TransactionContext.getCurrent();
+          new Thread(
+                  () -> {
+                    try {
+                      Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
+                      PendingWork.waitUntilFinished(context);
+                    } finally {
+                      fallbackResult.complete(true);
+                    }
+                  })
+              .start();
           waitForTimeout(debit, "get");
           release.complete(true);
-          Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
+          fallbackResult.join();
         });
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"HttpClient", "@Async stage", "@Async future", "submit", "runAsync"})
+  @ValueSource(strings = {"allOf", "orTimeout on a stage"})
+  @ExpectedToFail(
+      value = "A timeout of a stage leaves no trace in a future that the application has created",
+      withExceptions = AssertionError.class)
+  void timeoutOfStageWhoseTaskEndsDuringTheFallbackRollsBack(String timeout) {
+    assertUndone(() -> runSlowFallback(startSlowDebit("runAsync"), timeout));
+  }
+
+  @Test
+  void timeoutOfLookupKeepsTheResultOfAnotherTask() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          Future<?> debit = startSlowDebit("runAsync");
+          waitForTimeout(CompletableFuture.supplyAsync(release::join, getPool()), "get");
+          release.complete(true);
+          Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HttpClient", "@Async stage", "@Async future", "submit", "runAsync", "ThreadPoolTaskExecutor"})
   void callerThatPollsUntilTheResultCommits(String source) throws Exception {
     transactions.runGlobal(
         () -> {
@@ -469,6 +521,8 @@ class LostResultTest {
       case "@Async stage" -> application.getBean(Tasks.class).startWithStage(this::debitSlowly);
       case "@Async future" -> application.getBean(Tasks.class).startWithFuture(this::debitSlowly);
       case "submit" -> getPool().submit(this::debitSlowly);
+      case "ThreadPoolTaskExecutor", "SimpleAsyncTaskExecutor" ->
+          application.getBean(source, AsyncTaskExecutor.class).submit(this::debitSlowly);
       case "wrapCallable" -> {
         FutureTask<Object> task =
             new FutureTask<>(
@@ -482,6 +536,20 @@ class LostResultTest {
         yield debit;
       }
     };
+  }
+
+  /** The fallback waits without a call of {@code debit}, whose {@code isDone} may be observed. */
+  private void runSlowFallback(Future<?> debit, String timeout) {
+    waitForTimeout(debit, timeout);
+    release.complete(true);
+    waitForDebit();
+    Applications.waitUntilAsserted(
+        () ->
+            assertThat(
+                    debit instanceof CompletableFuture<?>
+                        ? debit.isDone()
+                        : debit.toString().contains("Completed"))
+                .isTrue());
   }
 
   private static void waitForTimeout(Future<?> result, String timeout) {

@@ -3,6 +3,9 @@ package dev.quorate.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import reactor.core.Disposable;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.PendingWork;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -106,17 +108,97 @@ class ScheduledResultTest {
         });
   }
 
-  @Test
-  void reactorTimeoutWithFallbackPublisherRollsBackOnExecutorService() {
-    assertUndone(() -> runWithFallbackPublisher(/* usesFutures= */ true));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reactorTimeoutWithFallbackPublisherRollsBack(boolean usesFutures) {
+    assertUndone(() -> runWithFallbackPublisher(usesFutures));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dispose", "or", "timeout after a value", "assembled outside"})
+  void cancellationOfRunningDebitRollsBack(String cause) {
+    Mono<Boolean> trigger = Mono.fromFuture(debitWrite).publishOn(Schedulers.parallel());
+    Mono<Boolean> outside =
+        createSlowDebit(/* usesFutures= */ false).timeout(trigger, Mono.just(false));
+
+    assertUndone(
+        () -> {
+          Mono<Boolean> debit = createSlowDebit(/* usesFutures= */ false);
+          switch (cause) {
+            case "dispose" -> {
+              Disposable subscription = debit.subscribe();
+              debitWrite.join();
+              subscription.dispose();
+            }
+            case "or" -> debit.or(trigger).block();
+            case "assembled outside" -> outside.block();
+            default ->
+                Flux.just(false, true)
+                    .publishOn(createScheduler(/* usesFutures= */ false))
+                    .map(writes -> writes && writeDebitAndWait())
+                    .timeout(Mono.never(), value -> trigger, Mono.just(false))
+                    .blockLast();
+          }
+          release.complete(true);
+        });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The operator signals no error, and the task has no future to cancel",
-      withExceptions = AssertionError.class)
-  void reactorTimeoutWithFallbackPublisherRollsBackOnPlainExecutor() {
-    assertUndone(() -> runWithFallbackPublisher(/* usesFutures= */ false));
+  void fallbackPublisherOfLookupCommitsItsWrite() throws Exception {
+    Scheduler scheduler = createScheduler(/* usesFutures= */ false);
+
+    transactions.runGlobal(
+        () -> {
+          Mono.fromCallable(() -> debitWrite.complete(true) && release.join())
+              .subscribeOn(scheduler)
+              .timeout(
+                  Mono.fromFuture(debitWrite).publishOn(Schedulers.parallel()),
+                  Mono.fromCallable(this::writeDebit).subscribeOn(scheduler))
+              .block();
+          release.complete(true);
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"blockFirst", "next", "zip", "toFuture"})
+  void cancellationAfterDeliveryCommits(String operator) throws Exception {
+    transactions.runGlobal(
+        () -> {
+          Mono<Boolean> debit =
+              Mono.fromCallable(this::writeDebit)
+                  .subscribeOn(createScheduler(/* usesFutures= */ false))
+                  .timeout(Applications.TIMEOUT, Mono.just(false));
+          Flux<Boolean> values = debit.concatWith(Mono.never()).timeout(Applications.TIMEOUT);
+          switch (operator) {
+            case "blockFirst" -> values.publishOn(Schedulers.parallel()).blockFirst();
+            case "next" -> values.next().block();
+            case "zip" -> debit.zipWith(Mono.just(1).publishOn(Schedulers.parallel())).block();
+            default -> debit.toFuture().join();
+          }
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @Test
+  void substituteValueWhoseCallbacksFollowTheTaskRollsBack() {
+    assertUndone(
+        () -> {
+          CompletableFuture<Boolean> debit =
+              CompletableFuture.supplyAsync(this::writeDebitAndWait, pool);
+          debitWrite.join();
+          TransactionContext context = TransactionContext.getCurrent();
+          // The latest callback runs first.
+          var unused =
+              debit.thenRun(
+                  () -> {
+                    release.complete(true);
+                    PendingWork.waitUntilFinished(context);
+                  });
+          debit.complete(false);
+        });
   }
 
   @ParameterizedTest

@@ -74,10 +74,11 @@ public final class ExecutorPostProcessor implements BeanPostProcessor {
    */
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
-    if (!(bean instanceof Executor executor)
-        || bean instanceof TaskScheduler
-        || hasDecorator(bean)) {
+    if (!(bean instanceof Executor executor) || bean instanceof TaskScheduler) {
       return bean;
+    }
+    if (hasDecorator(bean)) {
+      return FutureObservingExecutors.observeFutures((AsyncTaskExecutor) bean);
     }
     if (bean instanceof ExecutorService service) {
       return hasInterfaceType(beanName) ? new PropagatingExecutorService(service) : bean;
@@ -164,7 +165,7 @@ public final class ExecutorPostProcessor implements BeanPostProcessor {
   private static TaskDecorator extendDecorator(Object executor) {
     return new DirectFieldAccessor(executor).getPropertyValue("taskDecorator")
             instanceof TaskDecorator existing
-        ? task -> new PropagatedTask(task, existing.decorate(task))
+        ? task -> new PropagatedTask(task, existing)
         : PropagatedTask::new;
   }
 

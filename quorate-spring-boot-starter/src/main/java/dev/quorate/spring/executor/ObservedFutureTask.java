@@ -1,5 +1,6 @@
 package dev.quorate.spring.executor;
 
+import java.util.concurrent.RunnableFuture;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.PendingWork;
 import java.util.concurrent.Callable;
@@ -10,9 +11,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** A task that records whether its consumer has gone on without its result. */
-final class ObservedFutureTask<T extends @Nullable Object> extends FutureTask<T>
-    implements PendingWork.ObservedResult {
+/**
+ * A task that records whether its consumer has gone on without its result. It does not extend
+ * {@link FutureTask}, whose {@code state} and {@code resultNow} of Java 19 bypass {@link #isDone}.
+ */
+final class ObservedFutureTask<T extends @Nullable Object> implements RunnableFuture<T>, PendingWork.ObservedResult {
+  private final FutureTask<T> delegate;
   private final @Nullable PendingWork submitter = findRunningTask();
   private volatile @Nullable Thread runningThread;
   private volatile boolean isAbandoned;
@@ -28,7 +32,14 @@ final class ObservedFutureTask<T extends @Nullable Object> extends FutureTask<T>
   private volatile boolean isSelfCancelled;
 
   ObservedFutureTask(Callable<T> task) {
-    super(task);
+    delegate =
+        new FutureTask<>(task) {
+          @Override
+          protected void setException(Throwable failure) {
+            recordException();
+            super.setException(failure);
+          }
+        };
   }
 
   @Override
@@ -40,7 +51,7 @@ final class ObservedFutureTask<T extends @Nullable Object> extends FutureTask<T>
   public void run() {
     runningThread = Thread.currentThread();
     try {
-      super.run();
+      delegate.run();
     } finally {
       runningThread = null;
     }
@@ -48,29 +59,32 @@ final class ObservedFutureTask<T extends @Nullable Object> extends FutureTask<T>
 
   @Override
   public synchronized boolean cancel(boolean mayInterruptIfRunning) {
-    if (!super.isDone() && Thread.currentThread().equals(runningThread)) {
+    if (!delegate.isDone() && Thread.currentThread().equals(runningThread)) {
       isSelfCancelled = true;
     }
-    return super.cancel(mayInterruptIfRunning);
+    return delegate.cancel(mayInterruptIfRunning);
+  }
+
+  @Override
+  public boolean isCancelled() {
+    return delegate.isCancelled();
   }
 
   @Override
   public boolean isDone() {
-    boolean isDone = super.isDone();
+    boolean isDone = delegate.isDone();
     isPollPending = !isDone;
     return isDone;
   }
 
   /** A completion service hides this task from the executor, in a future that always succeeds. */
-  @Override
-  protected void setException(Throwable failure) {
+  private void recordException() {
     hasThrown = true;
     PendingWork work = findRunningTask();
     // A task that leaves the transaction starts in the scope of its submitter.
     if (work != null && !work.equals(submitter)) {
       work.recordFailure();
     }
-    super.setException(failure);
   }
 
   @Override
@@ -81,7 +95,7 @@ final class ObservedFutureTask<T extends @Nullable Object> extends FutureTask<T>
   @Override
   public T get() throws InterruptedException, ExecutionException {
     try {
-      return recordDelivery(super.get());
+      return recordDelivery(delegate.get());
     } catch (InterruptedException | CancellationException earlyEnd) {
       isAbandoned = true;
       throw earlyEnd;
@@ -92,11 +106,16 @@ final class ObservedFutureTask<T extends @Nullable Object> extends FutureTask<T>
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
     try {
-      return recordDelivery(super.get(timeout, unit));
+      return recordDelivery(delegate.get(timeout, unit));
     } catch (InterruptedException | TimeoutException | CancellationException earlyEnd) {
       isAbandoned = true;
       throw earlyEnd;
     }
+  }
+
+  @Override
+  public String toString() {
+    return delegate.toString();
   }
 
   private T recordDelivery(T value) {

@@ -1,5 +1,6 @@
 package dev.quorate.spring.executor;
 
+import org.springframework.core.task.TaskDecorator;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.BoundTask;
 import dev.quorate.spring.internal.context.CallbackTasks;
@@ -11,17 +12,20 @@ import org.jspecify.annotations.Nullable;
 /** A task that belongs to the global transaction of the thread that creates it, or to none. */
 final class PropagatedTask implements Runnable {
   private final CompletableFuture<Boolean> completion = CallbackTasks.registerTask();
-  private final BoundTask task;
+  private final BoundTask task = BoundTask.beginTask();
   private final Runnable delegate;
 
-  PropagatedTask(Runnable delegate) {
-    this(delegate, delegate);
+  PropagatedTask(Runnable submittedTask) {
+    delegate = task.observeRunnable(submittedTask);
   }
 
-  /** {@code delegate} decorates {@code submittedTask}, which may have a future. */
-  PropagatedTask(Runnable submittedTask, Runnable delegate) {
-    task = BoundTask.beginTask(submittedTask);
-    this.delegate = delegate;
+  PropagatedTask(Runnable submittedTask, TaskDecorator decorator) {
+    try {
+      delegate = decorator.decorate(task.observeRunnable(submittedTask));
+    } catch (RuntimeException rejection) {
+      recordRejection();
+      throw rejection;
+    }
   }
 
   void submitTo(Executor executor) {

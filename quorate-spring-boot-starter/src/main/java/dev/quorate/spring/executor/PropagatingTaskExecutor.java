@@ -8,7 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.RunnableFuture;
 import java.util.function.UnaryOperator;
 import org.springframework.core.task.AsyncTaskExecutor;
 
@@ -26,7 +26,7 @@ record PropagatingTaskExecutor(AsyncTaskExecutor delegate, UnaryOperator<Executo
   /** The future is inside the propagated task, which therefore also ends after a cancellation. */
   @Override
   public <T> Future<T> submit(Callable<T> task) {
-    FutureTask<T> future = new ObservedFutureTask<>(task);
+    RunnableFuture<T> future = new ObservedFutureTask<>(task);
     propagation
         .apply(
             propagated -> {

@@ -1,5 +1,11 @@
 package dev.quorate.spring.http;
 
+import reactor.core.publisher.Operators;
+import java.util.concurrent.Future;
+import dev.quorate.client.internal.participant.TimeoutProbe;
+import java.util.concurrent.CompletableFuture;
+import reactor.core.Fuseable;
+import reactor.core.publisher.Mono;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.PendingWork;
 import java.util.Optional;
@@ -13,9 +19,10 @@ import reactor.util.context.Context;
 import reactor.util.context.ContextView;
 
 /**
- * The tasks and calls upstream of one point of a Reactor chain. An error signal at that point
- * replaces their results. The points are the subscriber, and each {@code timeout}, {@code
- * subscribeOn} and {@code publishOn}. It is thread-safe.
+ * The tasks and calls upstream of one point of a Reactor chain. Their results are lost if that
+ * point gets an error signal, or is cancelled while it waits for a value. The points are the
+ * subscriber, each {@code subscribeOn} and {@code publishOn}, and both sides of each {@code
+ * timeout}. It is thread-safe.
  */
 final class ChainWork {
   private final TransactionContext transaction;
@@ -26,6 +33,7 @@ final class ChainWork {
 
   private final Set<PendingWork> upstreamWork = ConcurrentHashMap.newKeySet();
   private volatile boolean hasFailed;
+  private volatile boolean isCancelled;
 
   private ChainWork(TransactionContext transaction, @Nullable ChainWork downstream) {
     this.transaction = transaction;
@@ -37,12 +45,21 @@ final class ChainWork {
     return view.getOrEmpty(ChainWork.class);
   }
 
-  /** Observes the final {@code subscriber} of a chain, if the calling thread has a transaction. */
-  static CoreSubscriber<? super Object> observeChain(CoreSubscriber<? super Object> subscriber) {
+  /**
+   * Observes the final {@code subscriber} of a chain, if the calling thread has a transaction.
+   *
+   * @param future the result of {@code toFuture}, which {@code subscriber} completes
+   */
+  static CoreSubscriber<? super Object> observeChain(
+      Publisher<?> operator, CoreSubscriber<? super Object> subscriber, @Nullable Future<?> future) {
     TransactionContext transaction = TransactionContext.getCurrent();
     return transaction == null
         ? subscriber
-        : new ChainWork(transaction, null).wrapSubscriber(subscriber);
+        : new SignalObserver(
+            new ChainWork(transaction, null),
+            subscriber,
+            /* expectsAllValues= */ !(operator instanceof Mono),
+            future instanceof CompletableFuture<?> result ? new TimeoutProbe(result) : null);
   }
 
   /** Runs when {@code subscriber} subscribes to {@code operator}, on a scheduler's task too. */
@@ -55,10 +72,16 @@ final class ChainWork {
     chain.addRunningTask();
     // The operators' classes are not public.
     String className = operator.getClass().getName();
-    return className.endsWith("Timeout")
+    boolean precedesTimeout = subscriber.getClass().getName().endsWith("$TimeoutMainSubscriber");
+    return precedesTimeout
+            || className.endsWith("Timeout")
             || className.contains("SubscribeOn")
             || className.endsWith("PublishOn")
-        ? new ChainWork(chain.transaction, chain).wrapSubscriber(subscriber)
+        ? new SignalObserver(
+            new ChainWork(chain.transaction, chain),
+            subscriber,
+            /* expectsAllValues= */ precedesTimeout && !(operator instanceof Mono),
+            null)
         : subscriber;
   }
 
@@ -77,35 +100,132 @@ final class ChainWork {
     }
   }
 
-  private CoreSubscriber<Object> wrapSubscriber(CoreSubscriber<? super Object> delegate) {
-    return new ErrorObserver(this, delegate, delegate.currentContext().put(ChainWork.class, this));
+  private void recordFailure() {
+    hasFailed = true;
+    upstreamWork.forEach(PendingWork::recordFailure);
   }
 
-  private record ErrorObserver(
-      ChainWork chain, CoreSubscriber<? super Object> delegate, Context currentContext)
-      implements CoreSubscriber<Object> {
+  /** Returns false if a later point has already judged the cancellation, for this one too. */
+  private boolean beginCancellation() {
+    isCancelled = true;
+    for (ChainWork chain = downstream; chain != null; chain = chain.downstream) {
+      if (chain.isCancelled) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** It refuses fusion, which would let values bypass it. */
+  private static final class SignalObserver
+      implements CoreSubscriber<Object>, Fuseable.QueueSubscription<Object> {
+    private final ChainWork chain;
+    private final CoreSubscriber<? super Object> delegate;
+    private final Context context;
+
+    /** Whether a cancellation after the first value is a loss too, unless a value has caused it. */
+    private final boolean expectsAllValues;
+
+    private final @Nullable TimeoutProbe probe;
+    private volatile Subscription upstream = Operators.emptySubscription();
+    private volatile boolean isWaiting = true;
+    private volatile @Nullable Thread emittingThread;
+
+    SignalObserver(
+        ChainWork chain,
+        CoreSubscriber<? super Object> delegate,
+        boolean expectsAllValues,
+        @Nullable TimeoutProbe probe) {
+      this.chain = chain;
+      this.delegate = delegate;
+      this.expectsAllValues = expectsAllValues;
+      this.probe = probe;
+      context = delegate.currentContext().put(ChainWork.class, chain);
+    }
+
+    @Override
+    public Context currentContext() {
+      return context;
+    }
+
     @Override
     public void onSubscribe(Subscription subscription) {
-      delegate.onSubscribe(subscription);
+      upstream = subscription;
+      delegate.onSubscribe(this);
     }
 
     @Override
     public void onNext(Object value) {
       chain.addRunningTask();
-      delegate.onNext(value);
+      if (!expectsAllValues) {
+        isWaiting = false;
+      }
+      emittingThread = Thread.currentThread();
+      try {
+        sendSignal(() -> delegate.onNext(value));
+      } finally {
+        emittingThread = null;
+      }
     }
 
     @Override
     public void onError(Throwable failure) {
       chain.addRunningTask();
-      chain.hasFailed = true;
-      chain.upstreamWork.forEach(PendingWork::recordFailure);
+      chain.recordFailure();
       delegate.onError(failure);
     }
 
     @Override
     public void onComplete() {
-      delegate.onComplete();
+      isWaiting = false;
+      sendSignal(delegate::onComplete);
+    }
+
+    @Override
+    public void request(long valueCount) {
+      upstream.request(valueCount);
+    }
+
+    @Override
+    public void cancel() {
+      if (!chain.isCancelled
+          && chain.beginCancellation()
+          && isWaiting
+          && !Thread.currentThread().equals(emittingThread)) {
+        chain.recordFailure();
+      }
+      upstream.cancel();
+    }
+
+    @Override
+    public int requestFusion(int requestedMode) {
+      return Fuseable.NONE;
+    }
+
+    @Override
+    public @Nullable Object poll() {
+      return null;
+    }
+
+    @Override
+    public int size() {
+      return 0;
+    }
+
+    @Override
+    public boolean isEmpty() {
+      return true;
+    }
+
+    @Override
+    public void clear() {}
+
+    private void sendSignal(Runnable signal) {
+      if (probe == null) {
+        signal.run();
+      } else {
+        probe.completeFuture(signal, chain::recordFailure);
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.spring.http;
 
+import reactor.core.scheduler.Schedulers;
 import dev.quorate.client.TransactionContext;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -27,12 +28,12 @@ record SubscriberBinding(
     @Nullable Future<?> future) {
   private static final Function<? super Publisher<Object>, ? extends Publisher<Object>> LIFTER =
       Operators.<Object, Object>liftPublisher(
-          (publisher, subscriber) -> ChainWork.observeOperator(publisher, addBinding(subscriber)));
+          (publisher, subscriber) -> ChainWork.observeOperator(publisher, addBinding(publisher, subscriber)));
 
   /**
    * Reactor skips the hook of the last operator for {@code toStream}, {@code toIterable} and any
-   * {@code CoreSubscriber}, and {@code contextWrite} can replace the context. So each operator that
-   * a transaction's thread assembles also adds a missing binding.
+   * {@code CoreSubscriber}, and {@code contextWrite} can replace the context. So each operator
+   * also adds a missing binding. Those that an event loop assembles are inside a chain that has one.
    */
   static void installHooks() {
     String key = SubscriberBinding.class.getName();
@@ -40,7 +41,8 @@ record SubscriberBinding(
     Hooks.onEachOperator(
         key,
         publisher ->
-            TransactionContext.getCurrent() == null || publisher instanceof Fuseable.ScalarCallable
+            publisher instanceof Fuseable.ScalarCallable
+                    || (Schedulers.isInNonBlockingThread() && TransactionContext.getCurrent() == null)
                 ? publisher
                 : LIFTER.apply(publisher));
   }
@@ -59,7 +61,7 @@ record SubscriberBinding(
 
   /** An inner subscription keeps its chain's transaction, whichever thread makes it. */
   private static CoreSubscriber<? super Object> addBinding(
-      CoreSubscriber<? super Object> subscriber) {
+      Publisher<?> publisher, CoreSubscriber<? super Object> subscriber) {
     Context context = subscriber.currentContext();
     if (context.hasKey(SubscriberBinding.class)) {
       return subscriber;
@@ -67,7 +69,9 @@ record SubscriberBinding(
     SubscriberBinding binding =
         captureBinding(subscriber instanceof Future<?> result ? result : null);
     return ChainWork.observeChain(
-        new ContextSubscriber(subscriber, context.put(SubscriberBinding.class, binding)));
+        publisher,
+        new ContextSubscriber(subscriber, context.put(SubscriberBinding.class, binding)),
+        binding.future());
   }
 
   /** Gives the operators above {@code delegate} another context. */

@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.participant;
 
+import java.util.concurrent.CompletableFuture;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionContext.LocalCallable;
 import dev.quorate.client.TransactionContext.Scope;
@@ -32,16 +33,6 @@ public final class BoundTask {
     return task;
   }
 
-  /** Like {@link #beginTask()}, for a {@code runnable} that may complete a future. */
-  public static BoundTask beginTask(Runnable runnable) {
-    BoundTask task = beginTask();
-    Future<?> future = task.work == null ? null : TaskFutures.findFuture(runnable);
-    if (future != null) {
-      task.setFuture(future);
-    }
-    return task;
-  }
-
   /** For code whose caller blocks until it has ended, or else rolls the transaction back. */
   public static BoundTask createBlockingTask() {
     return new BoundTask(/* isBlocking= */ true);
@@ -49,9 +40,10 @@ public final class BoundTask {
 
   /** Runs {@code runnable} on {@code executor} as a task of the calling thread. */
   public static void submitTask(Executor executor, Runnable runnable) {
-    BoundTask task = beginTask(runnable);
+    BoundTask task = beginTask();
+    Runnable observed = task.observeRunnable(runnable);
     try {
-      executor.execute(() -> task.runBound(runnable));
+      executor.execute(() -> task.runBound(observed));
     } catch (RuntimeException | Error rejection) {
       task.recordRejection();
       throw rejection;
@@ -60,6 +52,22 @@ public final class BoundTask {
 
   public @Nullable TransactionContext getContext() {
     return context;
+  }
+
+  /** Returns the code to run instead of {@code runnable}, which may complete a future. */
+  public Runnable observeRunnable(Runnable runnable) {
+    TaskFutures.TaskParts parts = work == null ? null : TaskFutures.findParts(runnable);
+    if (work == null || parts == null) {
+      return runnable;
+    }
+    Supplier<?> function = parts.function();
+    // A subclass can override the methods with which a replacement would complete it.
+    if (function == null || parts.future().getClass() != CompletableFuture.class) {
+      work.setFuture(parts.future());
+      return runnable;
+    }
+    work.setOwnFuture(parts.future());
+    return new ObservedAsyncTask(work, (CompletableFuture<?>) parts.future(), function);
   }
 
   /** See {@link PendingWork#setFuture}. */

@@ -194,6 +194,16 @@ public final class PendingWork {
     }
   }
 
+  /** Like {@link #setFuture}, for a task that completes {@code future} and reports a substitute. */
+  void setOwnFuture(Future<?> future) {
+    this.future = future;
+  }
+
+  /** Returns whether this work has written, and its caller can still get the result and commit. */
+  boolean hasDeliverableWrites() {
+    return hasWrites && abandonment == null && !context.isRollbackOnly();
+  }
+
   /** Notes that the calling thread performs this work until it ends. */
   public void assignCallingThread() {
     runningThread = Thread.currentThread();

@@ -1,5 +1,7 @@
 package dev.quorate.client.internal.participant;
 
+import java.io.Serializable;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
@@ -9,13 +11,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the future from which the submitter of a task gets its result. */
 public final class TaskFutures {
+  private static final String SUPPLY_TASK_CLASS = CompletableFuture.class.getName() + "$AsyncSupply";
+  private static final String RUN_TASK_CLASS = CompletableFuture.class.getName() + "$AsyncRun";
+
   /**
-   * A task of {@link CompletableFuture} has no accessor for its future. It is serializable, and
-   * that future is the first one among its fields.
+   * The future of a task, and for a task of {@code supplyAsync} or {@code runAsync}, the function
+   * that computes its value.
+   */
+  record TaskParts(Future<?> future, @Nullable Supplier<?> function) {}
+
+  /**
+   * A task of {@link CompletableFuture} has no accessor for its future or its function. It is
+   * serializable, and that future is the first one among its fields.
    */
   private static final class FieldReader extends ObjectOutputStream {
     private final Runnable task;
     private @Nullable CompletableFuture<?> future;
+
+    /** The last field, unless it is serializable, and so may have replaced itself. */
+    private @Nullable Object lastField;
 
     FieldReader(Runnable task) throws IOException {
       super(OutputStream.nullOutputStream());
@@ -29,7 +43,22 @@ public final class TaskFutures {
       if (future == null && value instanceof CompletableFuture<?> field) {
         future = field;
       }
+      lastField = value instanceof Serializable ? null : value;
       return value == task ? task : null;
+    }
+
+    @Nullable Supplier<?> findFunction() {
+      String className = task.getClass().getName();
+      if (className.equals(SUPPLY_TASK_CLASS) && lastField instanceof Supplier<?> supplier) {
+        return supplier;
+      } else if (className.equals(RUN_TASK_CLASS) && lastField instanceof Runnable runnable) {
+        return (Supplier<@Nullable Object>)
+            () -> {
+              runnable.run();
+              return null;
+            };
+      }
+      return null;
     }
   }
 
@@ -64,13 +93,13 @@ public final class TaskFutures {
   }
 
   /** Returns null if {@code task} has no future, as after {@code Executor.execute}. */
-  public static @Nullable Future<?> findFuture(Runnable task) {
+  static @Nullable TaskParts findParts(Runnable task) {
     if (!(task instanceof CompletableFuture.AsynchronousCompletionTask)) {
-      return task instanceof Future<?> future ? future : null;
+      return task instanceof Future<?> future ? new TaskParts(future, null) : null;
     }
     try (FieldReader reader = new FieldReader(task)) {
       reader.writeObject(task);
-      return reader.future;
+      return reader.future == null ? null : new TaskParts(reader.future, reader.findFunction());
     } catch (IOException notSerializable) {
       return null;
     }
