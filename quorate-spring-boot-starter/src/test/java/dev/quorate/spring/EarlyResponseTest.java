@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import jakarta.servlet.http.Cookie;
+import org.springframework.web.bind.annotation.GetMapping;
 import com.google.protobuf.StringValue;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.async.IndependentResult;
@@ -395,6 +397,26 @@ class EarlyResponseTest {
       return result;
     }
 
+    @GetMapping("/headers/{timing}/{fails}")
+    void setHeadersAsInitiator(
+        @PathVariable String timing, @PathVariable boolean fails, HttpServletResponse response)
+        throws Exception {
+      response.setHeader("Order-State", "new");
+      transactions.runGlobal(
+          () -> {
+            response.setHeader("Order-State", "paid");
+            response.addIntHeader("Order-Id", 7);
+            response.addCookie(new Cookie("order", "7"));
+            assertThat(response.getHeaders("order-state")).containsExactly("paid");
+            if (timing.equals("flush")) {
+              response.flushBuffer();
+            }
+            if (fails) {
+              TransactionContext.getCurrent().markRollbackOnly();
+            }
+          });
+    }
+
     private static void startInitiator(
         Consumer<Exception> failureHandler, Transactions.Work response) {
       Runnable lastStep = afterResponse;
@@ -693,6 +715,21 @@ class EarlyResponseTest {
   void messageAfterTheEndOfGrpcStreamRollsBack() throws Exception {
     transactions.runGlobal(() -> sendMessages(1));
     transactions.assertRollback(() -> sendMessages(2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"return, false", "flush, false", "return, true", "flush, true"})
+  void headersFollowTheOutcome(String timing, boolean fails) throws Exception {
+    URI url = URI.create(Applications.getBaseUrl(application) + "/headers/" + timing + "/" + fails);
+
+    HttpResponse<String> response =
+        HttpClient.newHttpClient()
+            .send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
+
+    assertThat(response.statusCode()).isEqualTo(fails ? 500 : 200);
+    assertThat(response.headers().allValues("Order-State")).containsExactly(fails ? "new" : "paid");
+    assertThat(response.headers().firstValue("Order-Id").orElse("")).isEqualTo(fails ? "" : "7");
+    assertThat(response.headers().allValues("Set-Cookie").contains("order=7")).isEqualTo(!fails);
   }
 
   private static void sendMessages(int messageCount) {

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.micrometer.observation.Observation;
+import io.micrometer.observation.ObservationHandler;
+import io.micrometer.observation.ObservationRegistry;
 import org.springframework.core.task.AsyncTaskExecutor;
 import org.springframework.core.task.SimpleAsyncTaskExecutor;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
@@ -271,12 +276,44 @@ class LostResultTest {
         });
   }
 
+  @Test
+  void undecodableResponseRollsBackIfItsObservationIsDisabled() {
+    List<String> observedNames = new CopyOnWriteArrayList<>();
+    ObservationRegistry registry = ObservationRegistry.create();
+    registry
+        .observationConfig()
+        .observationPredicate((name, context) -> !name.equals("http.client.requests"))
+        .observationHandler(
+            new ObservationHandler<>() {
+              @Override
+              public boolean supportsContext(Observation.Context context) {
+                return true;
+              }
+
+              @Override
+              public void onStop(Observation.Context context) {
+                observedNames.add(context.getName());
+              }
+            });
+    RestClient client =
+        application.getBean(RestClient.Builder.class).observationRegistry(registry).build();
+
+    assertUndone(
+        () ->
+            assertThatThrownBy(
+                () -> client.get().uri(createUrl("/debit/")).retrieve().body(Debit.class)));
+
+    Observation.start("other", registry).stop();
+    assertThat(observedNames).containsExactly("other");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "HttpClient, get",
     "HttpClient, orTimeout on a stage",
     "HttpClient, completeOnTimeout on a stage",
     "WebClient, orTimeout",
+    "WebClient, completeOnTimeout",
     "@Async stage, get",
     "@Async stage, orTimeout on a stage",
     "@Async future, get",
@@ -321,7 +358,6 @@ class LostResultTest {
         () -> {
           CompletableFuture<?> debit = (CompletableFuture<?>) startSlowDebit("runAsync");
           CompletableFuture<Boolean> fallbackResult = new CompletableFuture<>();
-          var unused = debit.thenRun(() -> {});
           TransactionContext context = TransactionContext.getCurrent();
           new Thread(
                   () -> {
@@ -334,18 +370,18 @@ class LostResultTest {
                   })
               .start();
           waitForTimeout(debit, "get");
+          var unused = debit.thenRun(() -> {});
           release.complete(true);
           fallbackResult.join();
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"allOf", "orTimeout on a stage"})
+  @Test
   @ExpectedToFail(
       value = "A timeout of a stage leaves no trace in a future that the application has created",
       withExceptions = AssertionError.class)
-  void timeoutOfStageWhoseTaskEndsDuringTheFallbackRollsBack(String timeout) {
-    assertUndone(() -> runSlowFallback(startSlowDebit("runAsync"), timeout));
+  void timeoutOfStageWhoseTaskEndsDuringTheFallbackRollsBack() {
+    assertUndone(() -> runSlowFallback(startSlowDebit("runAsync"), "orTimeout on a stage"));
   }
 
   @Test
@@ -561,6 +597,7 @@ class LostResultTest {
     CompletableFuture<?> limited =
         switch (timeout) {
           case "orTimeout" -> future.orTimeout(1, MILLISECONDS);
+          case "completeOnTimeout" -> future.completeOnTimeout(null, 1, MILLISECONDS);
           case "allOf" -> CompletableFuture.allOf(future).orTimeout(1, MILLISECONDS);
           case "orTimeout on a stage" ->
               future.thenApply(String::valueOf).orTimeout(1, MILLISECONDS);

@@ -59,7 +59,7 @@ final class ChainWork {
             new ChainWork(transaction, null),
             subscriber,
             /* expectsAllValues= */ !(operator instanceof Mono),
-            future instanceof CompletableFuture<?> result ? new TimeoutProbe(result) : null);
+            future instanceof CompletableFuture<?> result ? result : null);
   }
 
   /** Runs when {@code subscriber} subscribes to {@code operator}, on a scheduler's task too. */
@@ -135,11 +135,15 @@ final class ChainWork {
         ChainWork chain,
         CoreSubscriber<? super Object> delegate,
         boolean expectsAllValues,
-        @Nullable TimeoutProbe probe) {
+        @Nullable CompletableFuture<?> future) {
       this.chain = chain;
       this.delegate = delegate;
       this.expectsAllValues = expectsAllValues;
-      this.probe = probe;
+      if (future != null) {
+        // It precedes the probe, whose markers a later dependent would hide.
+        var unused = future.whenComplete((value, failure) -> recordLossIfWaiting());
+      }
+      probe = future == null ? null : new TimeoutProbe(future);
       context = delegate.currentContext().put(ChainWork.class, chain);
     }
 
@@ -188,11 +192,8 @@ final class ChainWork {
 
     @Override
     public void cancel() {
-      if (!chain.isCancelled
-          && chain.beginCancellation()
-          && isWaiting
-          && !Thread.currentThread().equals(emittingThread)) {
-        chain.recordFailure();
+      if (!chain.isCancelled && chain.beginCancellation()) {
+        recordLossIfWaiting();
       }
       upstream.cancel();
     }
@@ -219,6 +220,12 @@ final class ChainWork {
 
     @Override
     public void clear() {}
+
+    private void recordLossIfWaiting() {
+      if (isWaiting && !Thread.currentThread().equals(emittingThread)) {
+        chain.recordFailure();
+      }
+    }
 
     private void sendSignal(Runnable signal) {
       if (probe == null) {

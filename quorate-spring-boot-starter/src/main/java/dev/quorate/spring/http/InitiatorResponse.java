@@ -32,6 +32,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
 
   private final Lock lock = new ReentrantLock();
   private final Thread requestThread = Thread.currentThread();
+  private final DeferredHeaders headers;
   private DeferredBody body = new DeferredBody();
 
   /** The body of an unknown outcome, which a retry may confirm before the first dispatch ends. */
@@ -60,7 +61,12 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   }
 
   InitiatorResponse(HttpServletResponse response) {
-    super(response);
+    this(new DeferredHeaders(response));
+  }
+
+  private InitiatorResponse(DeferredHeaders headers) {
+    super(headers);
+    this.headers = headers;
   }
 
   @Override
@@ -115,7 +121,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   void endRequest(boolean isSuccess) {
     lock.lock();
     try {
-
+      headers.endRequest(isSuccess);
       if (deferredOutputs != null) {
         sendOrDiscardOutput(isSuccess);
       }
@@ -181,6 +187,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     Consumer<Boolean> decisionListener =
         isTransactionCommitted -> {
           if (isTransactionCommitted) {
+            headers.applyCommittedChanges();
             end.run();
           } else {
             super.resetBuffer();
@@ -329,6 +336,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   }
 
   private void sendOutput(DeferredBody bytes, List<Output> outputs) throws IOException {
+    headers.applyCommittedChanges();
     if (bytes.getByteCount() > 0) {
       bytes.writeTo(super.getOutputStream());
     }

@@ -96,7 +96,7 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
           ChainWork.findChain(view).ifPresent(chain -> chain.addWork(call.getWork()));
           Future<?> future = subscriber.future();
           if (future != null) {
-            call.setFuture(future);
+            call.getWork().setOwnFuture(future); // ChainWork observes it.
           }
           return exchangeInTransaction(request, next, call);
         });

@@ -194,8 +194,8 @@ public final class PendingWork {
     }
   }
 
-  /** Like {@link #setFuture}, for a task that completes {@code future} and reports a substitute. */
-  void setOwnFuture(Future<?> future) {
+  /** Like {@link #setFuture}, if the code that completes {@code future} reports a substitute. */
+  public void setOwnFuture(Future<?> future) {
     this.future = future;
   }
 

@@ -79,6 +79,11 @@ public final class DecisionListeners {
     return decision.isDone();
   }
 
+  /** Returns whether the listeners have been notified of a confirmed commit. */
+  public boolean isCommitted() {
+    return decision.getNow(false);
+  }
+
   /** Returns false after a commit and after an unknown outcome. */
   public boolean isRolledBack() {
     return isRolledBack;

@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import org.springframework.expression.spel.SpelNode;
 import java.lang.reflect.Method;
 import java.util.Objects;
 import java.util.Set;
@@ -54,7 +55,7 @@ final class KeyExpression {
   private enum AbsencePolicy {
     /** Null removes the key, as in a concatenation. */
     REMOVE_KEY,
-    /** A property has the text "null". A parameter may be an id or a detail, so it is refused. */
+    /** A parameter, or a property that names an id, is refused. Others have the text "null". */
     FORMAT_NULL,
     /** The expression supplies a default. */
     USE_DEFAULT
@@ -204,6 +205,28 @@ final class KeyExpression {
             .formatted(name));
   }
 
+  /** Returns whether {@code node} ends with a property or an accessor of an identifier. */
+  private static boolean namesIdentifier(SpelNodeImpl node) {
+    SpelNode last =
+        node instanceof CompoundExpression ? node.getChild(node.getChildCount() - 1) : node;
+    return (last instanceof PropertyOrFieldReference property
+            && KeyOperands.isIdentifierName(property.getName()))
+        || (last instanceof MethodReference call && KeyOperands.isIdentifierName(call.getName()));
+  }
+
+  private static void requireIdentifiers(@Nullable Object value, boolean trustsToString) {
+    String name = KeyOperands.findAbsentIdentifier(value, trustsToString);
+    if (name != null) {
+      throw createAbsenceRefusal("The record component " + name);
+    }
+  }
+
+  private static IllegalArgumentException createAbsenceRefusal(String operand) {
+    return new IllegalArgumentException(
+        "%s has no value. Give it a default with ?: or T(java.util.Objects).toString(value, default) to keep the key, or make the expression null for a call without a key"
+            .formatted(operand));
+  }
+
   /** A value that becomes text. */
   private final class Operand extends SpelNodeImpl {
     private final SpelNodeImpl node;
@@ -228,11 +251,11 @@ final class KeyExpression {
       if (isAbsent && policy != AbsencePolicy.USE_DEFAULT) {
         if (hasSingleReference || (isNull && policy == AbsencePolicy.REMOVE_KEY)) {
           throw new AbsentOperandException();
-        } else if (findParameterIndex(node) >= 0) {
-          throw new IllegalArgumentException(
-              "%s has no value. Give it a default with ?: to keep the key, or make the expression null for a call without a key"
-                  .formatted(node.toStringAST()));
+        } else if (findParameterIndex(node) >= 0 || namesIdentifier(node)) {
+          throw createAbsenceRefusal(node.toStringAST());
         }
+      } else if (policy != AbsencePolicy.USE_DEFAULT) {
+        requireIdentifiers(value, /* trustsToString= */ false);
       }
       // The declared type can have a format, which the conversion to text applies.
       return Objects.equals(value, result.getValue()) ? result : new TypedValue(value);
@@ -262,6 +285,7 @@ final class KeyExpression {
           && (receiver == null || hasSingleReference)) {
         throw new AbsentOperandException();
       }
+      requireIdentifiers(receiver, /* trustsToString= */ true);
       return new TypedValue(requireNonNull(receiver).toString());
     }
 

@@ -1,5 +1,7 @@
 package dev.quorate.spring.internal.transaction;
 
+import java.util.Objects;
+import java.util.regex.Pattern;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
@@ -33,7 +35,46 @@ final class KeyOperands {
   private static final List<Class<?>> CONTAINER_TYPES =
       List.of(Optional.class, OptionalInt.class, OptionalLong.class, Record.class, List.class);
 
+  /** Names whose last word, in camel case or snake case, denotes an identifier. */
+  private static final Pattern IDENTIFIER_NAME =
+      Pattern.compile(
+          "(^|.*_|.*[a-z0-9](?=[A-Z]))(?i:id|uuid|guid|key|token|nonce|ref|reference|number|no)");
+
   private KeyOperands() {}
+
+  /**
+   * Returns whether {@code name} suggests that its value tells requests apart. Nothing else
+   * distinguishes an optional id from an optional detail, such as a coupon.
+   */
+  static boolean isIdentifierName(String name) {
+    return IDENTIFIER_NAME.matcher(name).matches();
+  }
+
+  /** Returns the name of an identifier without a value in the records of {@code operand}, or null. */
+  static @Nullable String findAbsentIdentifier(@Nullable Object operand, boolean trustsToString) {
+    Object value = unwrapOptional(operand);
+    if (value instanceof List<?> elements) {
+      return elements.stream()
+          .map(element -> findAbsentIdentifier(element, trustsToString))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElse(null);
+    } else if (!(value instanceof Record)
+        || (trustsToString && hasExplicitToString(value.getClass()))) {
+      return null;
+    }
+    for (RecordComponent component : value.getClass().getRecordComponents()) {
+      Object part = readComponent(component, value);
+      String name =
+          isIdentifierName(component.getName()) && isAbsent(part, trustsToString)
+              ? component.getName()
+              : findAbsentIdentifier(part, trustsToString);
+      if (name != null) {
+        return name;
+      }
+    }
+    return null;
+  }
 
   /** Throws {@link IllegalArgumentException} if no instance of {@code type} has a stable text. */
   static void checkDeclaredType(Class<?> type) {
@@ -84,17 +125,21 @@ final class KeyOperands {
       }
     } else if (type.isRecord() && !(trustsToString && hasExplicitToString(type))) {
       for (RecordComponent component : type.getRecordComponents()) {
-        Method accessor = component.getAccessor();
-        ReflectionUtils.makeAccessible(accessor);
         componentCount++;
         areComponentsAbsent &=
-            isAbsent(ReflectionUtils.invokeMethod(accessor, value), trustsToString);
+            isAbsent(readComponent(component, value), trustsToString);
       }
     } else if (!isScalar(type)
         && (!trustsToString || value instanceof Collection || value instanceof Map)) {
       throw createRefusal(type);
     }
     return componentCount > 0 && areComponentsAbsent;
+  }
+
+  private static @Nullable Object readComponent(RecordComponent component, Object value) {
+    Method accessor = component.getAccessor();
+    ReflectionUtils.makeAccessible(accessor);
+    return ReflectionUtils.invokeMethod(accessor, value);
   }
 
   private static boolean isScalar(Class<?> type) {

@@ -3,6 +3,8 @@ package dev.quorate.spring.internal.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +32,10 @@ class KeyExpressionTest {
   public record Order(OpaqueId id) {}
 
   public record Purchase(String id, String coupon) {}
+
+  public record Checkout(String customer, Object requestId) {}
+
+  public record Payment(String customer, String attempt) {}
 
   public interface Handler {
     void placeOrder(Object value, @RequestHeader String header, Order order);
@@ -83,6 +89,37 @@ class KeyExpressionTest {
     assertThat(evaluateKey("#p0.id + T(java.util.Objects).toString(#p0.coupon, '/none')", purchase))
         .isEqualTo("7/none");
     assertThat(evaluateKey("T(java.util.Objects).toString(#p0, 'none')", null)).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'a/' + #p0",
+        "#p0.toString()",
+        "'a/' + {1, #p0}",
+        "'a/%s/%s'.formatted(#p0.customer, #p0.requestId)",
+        "'a/%s/%s'.formatted(#p0.customer(), #p0.requestId())"
+      })
+  void absentIdBesideAnotherValueIsRefused(String source) {
+    assertThat(evaluateKey(source, new Checkout("ann", 7))).contains("ann", "7");
+    for (Object id : Arrays.asList(null, Optional.empty(), new OrderId(null))) {
+      assertThatThrownBy(() -> evaluateKey(source, new Checkout("ann", id)))
+          .hasMessageContainingAll("requestId", "has no value");
+    }
+  }
+
+  @Test
+  void defaultKeepsTheTextOfRecordWithAbsentId() {
+    assertThat(evaluateKey("T(java.util.Objects).toString(#p0, '')", new Checkout("ann", null)))
+        .isEqualTo("Checkout[customer=ann, requestId=null]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only its name distinguishes an optional id from an optional detail",
+      withExceptions = AssertionError.class)
+  void absentIdWithAnotherNameIsRefused() {
+    assertThatThrownBy(() -> evaluateKey("'a/' + #p0", new Payment("ann", null)));
   }
 
   @Test
