@@ -1,6 +1,7 @@
 package dev.quorate.spring;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -352,6 +353,50 @@ class LostResultTest {
     assertUndone(() -> runSlowFallback(startSlowDebit(source), "get"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "runAsync, get of allOf",
+    "runAsync, get of a stage",
+    "runAsync, get beside a stage",
+    "@Async stage, get of allOf",
+    "HttpClient, get of allOf",
+    "WebClient, get of allOf"
+  })
+  void timedGetOfStageWhoseWorkEndsDuringTheFallbackRollsBack(String source, String timeout) {
+    assertUndone(() -> runSlowFallback(startSlowDebit(source), timeout));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitForAllOfCommitsAnEarlierTask(boolean timesOutFirst) throws Exception {
+    transactions.runGlobal(
+        () -> {
+          CompletableFuture<?> debit = (CompletableFuture<?>) startSlowDebit("runAsync");
+          CompletableFuture<?> all =
+              CompletableFuture.allOf(debit, CompletableFuture.runAsync(debit::join, getPool()));
+          if (timesOutFirst) {
+            waitForSampledTimeout(all);
+          }
+          release.complete(true);
+          all.get(1, MINUTES);
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @Test
+  void timedWaitThatGetsItsResultKeepsThatOfAnotherTask() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          Future<?> debit = ((CompletableFuture<?>) startSlowDebit("runAsync")).thenRun(() -> {});
+          new CompletableFuture<>().completeOnTimeout(true, 100, MILLISECONDS).get(1, MINUTES);
+          release.complete(true);
+          Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
   @Test
   void waitOfFallbackForAnotherFutureDeliversNoResult() {
     assertUndone(
@@ -361,12 +406,8 @@ class LostResultTest {
           TransactionContext context = TransactionContext.getCurrent();
           new Thread(
                   () -> {
-                    try {
-                      Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
-                      PendingWork.waitUntilFinished(context);
-                    } finally {
-                      fallbackResult.complete(true);
-                    }
+                    PendingWork.waitUntilFinished(context);
+                    fallbackResult.complete(true);
                   })
               .start();
           waitForTimeout(debit, "get");
@@ -378,7 +419,7 @@ class LostResultTest {
 
   @Test
   @ExpectedToFail(
-      value = "A timeout of a stage leaves no trace in a future that the application has created",
+      value = "The caller's wait for a stage with orTimeout ends like any other",
       withExceptions = AssertionError.class)
   void timeoutOfStageWhoseTaskEndsDuringTheFallbackRollsBack() {
     assertUndone(() -> runSlowFallback(startSlowDebit("runAsync"), "orTimeout on a stage"));
@@ -594,6 +635,14 @@ class LostResultTest {
       return;
     }
     CompletableFuture<?> future = (CompletableFuture<?>) result;
+    if (timeout.startsWith("get ")) {
+      CompletableFuture<?> stage =
+          timeout.endsWith("allOf")
+              ? CompletableFuture.allOf(future, new CompletableFuture<>())
+              : future.thenApply(String::valueOf);
+      waitForSampledTimeout(timeout.contains("beside") ? future : stage);
+      return;
+    }
     CompletableFuture<?> limited =
         switch (timeout) {
           case "orTimeout" -> future.orTimeout(1, MILLISECONDS);
@@ -604,6 +653,11 @@ class LostResultTest {
           default -> future.thenApply(String::valueOf).completeOnTimeout("", 1, MILLISECONDS);
         };
     limited.handle((value, failure) -> true).join();
+  }
+
+  /** The timeout spans 100 intervals of the sampler. */
+  private static void waitForSampledTimeout(Future<?> result) {
+    assertThatThrownBy(() -> result.get(500, MILLISECONDS)).isInstanceOf(TimeoutException.class);
   }
 
   private void debitSlowly() {

@@ -3,6 +3,14 @@ package dev.quorate.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.reactivex.rxjava3.core.Completable;
+import io.reactivex.rxjava3.core.Flowable;
+import io.reactivex.rxjava3.core.Maybe;
+import io.reactivex.rxjava3.core.Observable;
+import io.reactivex.rxjava3.core.Single;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import io.reactivex.rxjava3.schedulers.TestScheduler;
 import reactor.core.Disposable;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.PendingWork;
@@ -282,6 +290,50 @@ class ScheduledResultTest {
         });
 
     Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Single", "Maybe", "Completable", "Observable", "Flowable", "observeOn"})
+  void rxJavaTaskCommitsOnlyIfItsResultIsDelivered(String source) throws Exception {
+    TestScheduler clock = new TestScheduler();
+    var unused = debitWrite.thenRunAsync(() -> clock.advanceTimeBy(1, TimeUnit.SECONDS));
+
+    assertUndone(
+        () -> {
+          createRxJavaDebit(source, this::writeDebitAndWait)
+              .timeout(1, TimeUnit.SECONDS, clock, Single.just(false))
+              .blockingGet();
+          release.complete(true);
+        });
+    if (!source.equals("observeOn")) {
+      assertUndone(
+          () ->
+              createRxJavaDebit(source, this::writeDebitAndFail)
+                  .onErrorReturnItem(false)
+                  .blockingGet());
+    }
+    transactions.runGlobal(
+        () ->
+            createRxJavaDebit(source, this::writeDebit)
+                .timeout(1, TimeUnit.MINUTES, Single.just(false))
+                .toObservable()
+                .blockingFirst());
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @SuppressWarnings("UnnecessaryMethodReference") // It hides the type of the pool.
+  private static Single<Boolean> createRxJavaDebit(String source, Callable<Boolean> debit) {
+    var scheduler = io.reactivex.rxjava3.schedulers.Schedulers.from(pool::execute);
+    return switch (source) {
+      case "Single" -> Single.fromCallable(debit).subscribeOn(scheduler);
+      case "Maybe" -> Maybe.fromCallable(debit).subscribeOn(scheduler).toSingle();
+      case "Completable" ->
+          Completable.fromCallable(debit).subscribeOn(scheduler).toSingleDefault(true);
+      case "Observable" -> Observable.fromCallable(debit).subscribeOn(scheduler).firstOrError();
+      case "Flowable" -> Flowable.fromCallable(debit).subscribeOn(scheduler).firstOrError();
+      default -> Single.just(1).observeOn(scheduler).map(element -> debit.call());
+    };
   }
 
   private void runWithFallbackPublisher(boolean usesFutures) {

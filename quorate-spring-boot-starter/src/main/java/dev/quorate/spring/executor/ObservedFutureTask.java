@@ -93,6 +93,11 @@ final class ObservedFutureTask<T extends @Nullable Object> implements RunnableFu
   }
 
   @Override
+  public boolean isDelivered() {
+    return delegate.isDone() && !isAbandoned();
+  }
+
+  @Override
   public T get() throws InterruptedException, ExecutionException {
     try {
       return recordDelivery(delegate.get());

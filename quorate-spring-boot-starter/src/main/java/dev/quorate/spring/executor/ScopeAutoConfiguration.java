@@ -1,5 +1,6 @@
 package dev.quorate.spring.executor;
 
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import dev.quorate.spring.internal.transaction.InitializerPostProcessor;
 import org.springframework.aop.Advisor;
 import org.springframework.beans.factory.config.BeanDefinition;
@@ -31,6 +32,12 @@ public final class ScopeAutoConfiguration {
   @ConditionalOnClass(name = "kotlinx.coroutines.ThreadContextElement")
   static Advisor quorateCoroutineAdvisor() {
     return new CoroutineAdvisor();
+  }
+
+  @Bean
+  @ConditionalOnClass(name = "io.reactivex.rxjava3.plugins.RxJavaPlugins")
+  static BeanFactoryPostProcessor quorateRxJavaHookInstaller() {
+    return beanFactory -> RxJavaHooks.installHooks();
   }
 
   @Bean

@@ -35,6 +35,9 @@ final class ChainWork {
   private volatile boolean hasFailed;
   private volatile boolean isCancelled;
 
+  /** Only the subscriber of {@code toFuture} has one. */
+  private volatile @Nullable TimeoutProbe probe;
+
   private ChainWork(TransactionContext transaction, @Nullable ChainWork downstream) {
     this.transaction = transaction;
     this.downstream = downstream;
@@ -87,7 +90,14 @@ final class ChainWork {
 
   void addWork(PendingWork work) {
     for (ChainWork chain = this; chain != null; chain = chain.downstream) {
-      if (!work.equals(chain.subscribingTask) && chain.upstreamWork.add(work) && chain.hasFailed) {
+      if (work.equals(chain.subscribingTask) || !chain.upstreamWork.add(work)) {
+        continue;
+      }
+      TimeoutProbe chainProbe = chain.probe;
+      if (chainProbe != null) {
+        work.setProbe(chainProbe);
+      }
+      if (chain.hasFailed) {
         work.recordFailure();
       }
     }
@@ -126,7 +136,6 @@ final class ChainWork {
     /** Whether a cancellation after the first value is a loss too, unless a value has caused it. */
     private final boolean expectsAllValues;
 
-    private final @Nullable TimeoutProbe probe;
     private volatile Subscription upstream = Operators.emptySubscription();
     private volatile boolean isWaiting = true;
     private volatile @Nullable Thread emittingThread;
@@ -143,7 +152,7 @@ final class ChainWork {
         // It precedes the probe, whose markers a later dependent would hide.
         var unused = future.whenComplete((value, failure) -> recordLossIfWaiting());
       }
-      probe = future == null ? null : new TimeoutProbe(future);
+      chain.probe = future == null ? null : TimeoutProbe.startProbe(chain.transaction, future);
       context = delegate.currentContext().put(ChainWork.class, chain);
     }
 
@@ -228,10 +237,11 @@ final class ChainWork {
     }
 
     private void sendSignal(Runnable signal) {
+      TimeoutProbe probe = chain.probe;
       if (probe == null) {
         signal.run();
       } else {
-        probe.completeFuture(signal, chain::recordFailure);
+        probe.completeFuture(signal);
       }
     }
   }

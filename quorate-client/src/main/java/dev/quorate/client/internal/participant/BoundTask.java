@@ -61,8 +61,10 @@ public final class BoundTask {
       return runnable;
     }
     Supplier<?> function = parts.function();
-    // A subclass can override the methods with which a replacement would complete it.
-    if (function == null || parts.future().getClass() != CompletableFuture.class) {
+    // Another subclass can override the methods with which a replacement would complete it.
+    if (function == null
+        || !(parts.future().getClass() == CompletableFuture.class
+            || parts.future() instanceof PendingWork.ObservedResult)) {
       work.setFuture(parts.future());
       return runnable;
     }

@@ -36,7 +36,16 @@ public final class FutureWaits {
         throw new TimeoutException();
       }
     }
-    return future.get(timeout, unit);
+    WaitSampler.Caller caller = future.isDone() ? null : WaitSampler.findCaller();
+    if (caller == null) {
+      return future.get(timeout, unit);
+    }
+    caller.isInOwnWait = true;
+    try {
+      return future.get(timeout, unit);
+    } finally {
+      caller.isInOwnWait = false;
+    }
   }
 
   /** Like {@link CompletableFuture#join}, which keeps an interrupt pending. */

@@ -21,7 +21,7 @@ final class ObservedAsyncTask implements Runnable, CompletableFuture.Asynchronou
     this.work = work;
     this.future = (CompletableFuture<@Nullable Object>) future;
     this.function = function;
-    probe = new TimeoutProbe(future);
+    probe = work.startProbe(future);
   }
 
   @Override
@@ -38,12 +38,15 @@ final class ObservedAsyncTask implements Runnable, CompletableFuture.Asynchronou
       return;
     }
     probe.waitForCaller(work::hasDeliverableWrites);
-    probe.completeFuture(
-        () -> {
-          if (!future.complete(value)) {
-            work.recordFailure();
-          }
-        },
-        work::recordFailure);
+    probe.completeFuture(() -> completeFuture(value));
+  }
+
+  private void completeFuture(@Nullable Object value) {
+    if (future instanceof PendingWork.ObservedResult) {
+      // It takes each call of complete for a substitute, and reports that itself.
+      var unused = future.completeAsync(() -> value, Runnable::run);
+    } else if (!future.complete(value)) {
+      work.recordFailure();
+    }
   }
 }

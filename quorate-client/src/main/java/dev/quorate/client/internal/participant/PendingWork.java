@@ -1,5 +1,7 @@
 package dev.quorate.client.internal.participant;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.quorate.client.TransactionContext;
 import java.util.HashSet;
 import java.util.Queue;
@@ -47,6 +49,9 @@ public final class PendingWork {
      * true, {@link #isAbandoned} also covers failure and cancellation.
      */
     boolean observesAllWaits();
+
+    /** Returns whether a consumer's last wait has got the result, or that of a stage. */
+    boolean isDelivered();
   }
 
   /** The work of one context that nobody has waited for yet. */
@@ -63,6 +68,7 @@ public final class PendingWork {
 
   private volatile @Nullable Thread runningThread;
   private volatile @Nullable Future<?> future;
+  private volatile @Nullable TimeoutProbe probe;
   private volatile @Nullable Abandonment abandonment;
   private volatile @Nullable String lossReason;
   private volatile boolean hasWrites;
@@ -162,18 +168,21 @@ public final class PendingWork {
         work.checkFuture(); // The rollback need not wait for the work.
       }
     }
+    List<PendingWork> endedWork = new ArrayList<>();
     for (PendingWork work = queue.peek();
         work != null && !context.isRollbackOnly();
         work = queue.peek()) {
       if (work.isEnded() || context.waitForWork(work.completion)) {
         work.checkFuture();
         queue.remove(work);
+        endedWork.add(work);
       } else if (context.getRemainingTime().isZero()) {
         LOGGER.warn(
             "Transaction {} timed out while waiting for a task or call that it started. Start work that outlives it from an after-commit listener or a NOT_SUPPORTED method",
             context);
       }
     }
+    endedWork.forEach(PendingWork::checkProbe);
   }
 
   /** Gives this work the {@code future} from which its caller gets the result. */
@@ -197,6 +206,18 @@ public final class PendingWork {
   /** Like {@link #setFuture}, if the code that completes {@code future} reports a substitute. */
   public void setOwnFuture(Future<?> future) {
     this.future = future;
+  }
+
+  /** See {@link TimeoutProbe#startProbe}. */
+  public TimeoutProbe startProbe(CompletableFuture<?> result) {
+    TimeoutProbe started = TimeoutProbe.startProbe(context, result);
+    setProbe(started);
+    return started;
+  }
+
+  /** Gives this work the probe of a future whose value depends on its result. */
+  public void setProbe(TimeoutProbe probe) {
+    this.probe = probe;
   }
 
   /** Returns whether this work has written, and its caller can still get the result and commit. */
@@ -270,6 +291,15 @@ public final class PendingWork {
     if (result != null
         && ((result instanceof ObservedResult observed && observed.isAbandoned())
             || (hasUnobservedFuture() && hasFailed(result)))) {
+      recordFailure();
+    }
+  }
+
+  private void checkProbe() {
+    TimeoutProbe resultProbe = probe;
+    if (resultProbe != null
+        && resultProbe.isResultLost()
+        && !(future instanceof ObservedResult observed && observed.isDelivered())) {
       recordFailure();
     }
   }

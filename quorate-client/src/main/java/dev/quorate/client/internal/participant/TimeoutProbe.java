@@ -1,39 +1,82 @@
 package dev.quorate.client.internal.participant;
 
+import dev.quorate.client.TransactionContext;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool.ManagedBlocker;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects that a wait for a {@link CompletableFuture} of the application has ended without the
- * result. Such a wait removes the future's dead dependents, so the probe adds some and counts them.
- * Afterwards the result counts as delivered only if it wakes the thread that has created the probe.
- * See journal/decisions/spring/lost-results.md.
+ * Detects that a wait for a {@link CompletableFuture}, or for a stage of it, has ended without the
+ * result. Afterwards the result counts as delivered only if it wakes the thread that has created
+ * the probe. Thread-safe. See journal/decisions/spring/lost-results.md.
+ *
+ * <p>A wait that ends early removes the dead dependents at the top of its future's stack, so the
+ * probe adds some as markers. That is exact for a future without stages. For one with stages,
+ * {@link WaitSampler} looks for any timed wait of the caller.
  */
 public final class TimeoutProbe {
-  /** As many dependents of the application would hide a timeout. */
-  private static final int MARKER_COUNT = 16;
+  /** As many later dependents would hide the removal. */
+  private static final int MARKER_COUNT = 8;
 
   private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  private final Thread caller = Thread.currentThread();
+  private final WaitSampler.Caller caller = WaitSampler.getCaller();
+  private final TransactionContext context;
   private final CompletableFuture<?> future;
+  private final int initialDependentCount;
 
-  /** It is false if the JDK has removed the markers at once. */
-  private final boolean hasMarkers;
+  /** The caller's first sampled wait that has expired, or else its latest one. */
+  private volatile @Nullable SampledWait timedWait;
 
-  /** The calling thread is the consumer of {@code future}, and has not waited for it yet. */
-  public TimeoutProbe(CompletableFuture<?> future) {
+  private volatile boolean hasExpiredWait;
+  private volatile Delivery delivery = Delivery.ASSUMED;
+
+  private enum Delivery {
+    ASSUMED,
+    /** The caller was waiting, but was not woken, as in an {@code allOf} with a slower task. */
+    INDIRECT,
+    MISSED
+  }
+
+  private TimeoutProbe(TransactionContext context, CompletableFuture<?> future) {
+    this.context = context;
     this.future = future;
     CompletableFuture<?>[] sources = new CompletableFuture<?>[MARKER_COUNT];
     Arrays.fill(sources, future);
     CompletableFuture.anyOf(sources).complete(true);
-    hasMarkers = future.getNumberOfDependents() >= MARKER_COUNT;
+    initialDependentCount = future.getNumberOfDependents();
+  }
+
+  /** The calling thread is the consumer of {@code future}, and has not waited for it yet. */
+  public static TimeoutProbe startProbe(TransactionContext context, CompletableFuture<?> future) {
+    TimeoutProbe probe = new TimeoutProbe(context, future);
+    WaitSampler.addProbe(probe);
+    return probe;
+  }
+
+  /** Runs {@code completion}, which completes the future. */
+  public void completeFuture(Runnable completion) {
+    if (!hasTimedOut()) {
+      completion.run();
+      return;
+    }
+    // Each verdict precedes the completion, after which the caller can commit.
+    SampledWait wait = findWait();
+    if (wait == null) {
+      delivery = Delivery.MISSED;
+      completion.run();
+      return;
+    }
+    addDeliveries(1);
+    completion.run();
+    if (!wait.isReleased()) {
+      addDeliveries(-1);
+      delivery = Delivery.INDIRECT;
+    }
   }
 
   /**
@@ -51,46 +94,54 @@ public final class TimeoutProbe {
     }
   }
 
-  /**
-   * Runs {@code completion}, which completes the future, and {@code lossListener} if the caller has
-   * gone on without the result.
-   */
-  public void completeFuture(Runnable completion, Runnable lossListener) {
-    if (!hasTimedOut()) {
-      completion.run();
-      return;
+  /** It is final once all tasks and calls of the transaction have ended. */
+  boolean isResultLost() {
+    SampledWait expired = hasExpiredWait ? timedWait : null;
+    return delivery == Delivery.MISSED
+        || (delivery == Delivery.INDIRECT && (expired == null || expired.deliveryCount.get() == 0));
+  }
+
+  /** For {@link WaitSampler}. Returns false if no further sample is needed. */
+  boolean sampleCaller() {
+    if (future.isDone() || context.getRemainingTime().isZero()) {
+      return false;
     }
-    ManagedBlocker wait = findWait();
-    if (wait == null) {
-      lossListener.run(); // It precedes a return of the caller that finds the future complete.
+    // In this order, so that the previous wait has ended before a new one replaces it.
+    SampledWait wait = caller.findTimedWait();
+    if (checkExpiry()) {
+      return false;
+    } else if (wait == null || !wait.equals(timedWait)) {
+      timedWait = future.getNumberOfDependents() > initialDependentCount ? wait : null;
     }
-    completion.run();
-    if (wait != null && !hasEnded(wait)) {
-      lossListener.run();
-    }
+    return true;
   }
 
   private boolean hasTimedOut() {
     // In this order, because a completion removes the markers too.
-    return hasMarkers && future.getNumberOfDependents() < MARKER_COUNT && !future.isDone();
+    return (checkExpiry() || hasLostMarkers()) && !future.isDone();
+  }
+
+  private boolean hasLostMarkers() {
+    return initialDependentCount >= MARKER_COUNT && future.getNumberOfDependents() < MARKER_COUNT;
+  }
+
+  private boolean checkExpiry() {
+    SampledWait wait = timedWait;
+    if (!hasExpiredWait && wait != null && wait.hasExpired()) {
+      hasExpiredWait = true;
+    }
+    return hasExpiredWait;
+  }
+
+  private void addDeliveries(int count) {
+    SampledWait wait = timedWait;
+    if (hasExpiredWait && wait != null) {
+      wait.deliveryCount.addAndGet(count);
+    }
   }
 
   /** Returns the caller's current wait, if it may be one for the future or for a stage of it. */
-  private @Nullable ManagedBlocker findWait() {
-    return LockSupport.getBlocker(caller) instanceof ManagedBlocker wait
-            && wait.getClass().getNestHost() == CompletableFuture.class
-            && future.getNumberOfDependents() > 0
-        ? wait
-        : null;
-  }
-
-  /** {@code isReleasable} would take the calling thread's interrupt for that of the waiter. */
-  private static boolean hasEnded(ManagedBlocker wait) {
-    boolean wasInterrupted = Thread.interrupted();
-    boolean hasEnded = wait.isReleasable();
-    if (wasInterrupted) {
-      Thread.currentThread().interrupt();
-    }
-    return hasEnded;
+  private @Nullable SampledWait findWait() {
+    return future.getNumberOfDependents() > 0 ? SampledWait.findWait(caller.thread) : null;
   }
 }

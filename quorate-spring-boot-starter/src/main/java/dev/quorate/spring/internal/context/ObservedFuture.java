@@ -1,5 +1,6 @@
 package dev.quorate.spring.internal.context;
 
+import dev.quorate.client.internal.participant.TimeoutProbe;
 import dev.quorate.client.internal.participant.PendingWork;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,8 @@ public final class ObservedFuture<T extends @Nullable Object> extends Completabl
     /** Whether the last wait has ended early. A consumer that polls gets the result later. */
     volatile boolean hasTimedOut;
 
+    volatile boolean isDelivered;
+
     Consumption(Runnable timeoutListener) {
       this.timeoutListener = timeoutListener;
     }
@@ -47,14 +50,14 @@ public final class ObservedFuture<T extends @Nullable Object> extends Completabl
   }
 
   /**
-   * Returns a future that completes like {@code source}, and passes its cancellation on.
-   *
-   * @param timeoutListener runs when a consumer stops waiting for the result
+   * Returns a future that completes like {@code source}, the result of {@code call}, and passes its
+   * cancellation on. If a consumer stops waiting for it, {@code call} counts as a write.
    */
   public static <T extends @Nullable Object> ObservedFuture<T> observeFuture(
-      CompletableFuture<T> source, Runnable timeoutListener) {
-    ObservedFuture<T> observed = new ObservedFuture<>(new Consumption(timeoutListener), source);
-    var unused = source.whenComplete(observed::relayResult);
+      CompletableFuture<T> source, PendingWork call) {
+    ObservedFuture<T> observed = new ObservedFuture<>(new Consumption(call::recordWrite), source);
+    TimeoutProbe probe = call.startProbe(observed);
+    var unused = source.whenComplete((value, failure) -> probe.completeFuture(() -> observed.relayResult(value, failure)));
     return observed;
   }
 
@@ -66,6 +69,11 @@ public final class ObservedFuture<T extends @Nullable Object> extends Completabl
   @Override
   public boolean observesAllWaits() {
     return false;
+  }
+
+  @Override
+  public boolean isDelivered() {
+    return consumption.isDelivered && !isAbandoned();
   }
 
   @Override
@@ -162,6 +170,7 @@ public final class ObservedFuture<T extends @Nullable Object> extends Completabl
 
   private T recordDelivery(T value) {
     consumption.hasTimedOut = false;
+    consumption.isDelivered = true;
     return value;
   }
 }

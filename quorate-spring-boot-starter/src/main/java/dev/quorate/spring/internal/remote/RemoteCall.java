@@ -145,7 +145,7 @@ public final class RemoteCall implements AutoCloseable {
   /** Returns the future to give the caller instead of {@code result}. */
   public <T> CompletableFuture<T> observeResult(CompletableFuture<T> result) {
     // A call that times out rolls back whether or not its receipt reports a write.
-    ObservedFuture<T> observed = ObservedFuture.observeFuture(result, work::recordWrite);
+    ObservedFuture<T> observed = ObservedFuture.observeFuture(result, work);
     setFuture(observed);
     return observed;
   }

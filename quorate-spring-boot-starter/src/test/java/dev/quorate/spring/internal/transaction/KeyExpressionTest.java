@@ -96,7 +96,7 @@ class KeyExpressionTest {
       strings = {
         "'a/' + #p0",
         "#p0.toString()",
-        "'a/' + {1, #p0}",
+        "{1, #p0}.toString()",
         "'a/%s/%s'.formatted(#p0.customer, #p0.requestId)",
         "'a/%s/%s'.formatted(#p0.customer(), #p0.requestId())"
       })

@@ -1,0 +1,94 @@
+package dev.quorate.client.internal.participant;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples the timed waits of the threads that have unfinished tasks or calls with a future. Its
+ * thread ends after a second without any.
+ */
+final class WaitSampler {
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int MAX_IDLE_ROUND_COUNT = 200;
+
+  private static final Queue<TimeoutProbe> PROBES = new ConcurrentLinkedQueue<>();
+  private static final AtomicBoolean IS_RUNNING = new AtomicBoolean();
+  private static final ThreadLocal<@Nullable Caller> CALLER = new ThreadLocal<>();
+
+  /** A thread that consumes futures. */
+  static final class Caller {
+    final Thread thread = Thread.currentThread();
+
+    /** Whether the thread is in a wait of the client, whose timeout no application code sees. */
+    volatile boolean isInOwnWait;
+
+    /** Only the sampler's thread uses it. */
+    private @Nullable SampledWait lastWait;
+
+    /** Returns the same object for each sample of one wait. */
+    @Nullable SampledWait findTimedWait() {
+      if (lastWait == null || !lastWait.isParked()) {
+        SampledWait wait = SampledWait.findWait(thread);
+        // The last test shows that the others have seen the same wait.
+        lastWait =
+            wait != null
+                    && thread.getState() == Thread.State.TIMED_WAITING
+                    && !isInOwnWait
+                    && wait.isParked()
+                ? wait
+                : null;
+      }
+      return lastWait;
+    }
+  }
+
+  private WaitSampler() {}
+
+  /** Returns null unless the calling thread has created a probe. */
+  static @Nullable Caller findCaller() {
+    return CALLER.get();
+  }
+
+  static Caller getCaller() {
+    Caller caller = CALLER.get();
+    if (caller == null) {
+      caller = new Caller();
+      CALLER.set(caller);
+    }
+    return caller;
+  }
+
+  static void addProbe(TimeoutProbe probe) {
+    PROBES.add(probe);
+    if (!IS_RUNNING.get() && IS_RUNNING.compareAndSet(false, true)) {
+      Thread thread =
+          new Thread(
+              null,
+              WaitSampler::runRounds,
+              "quorate-wait-sampler",
+              0,
+              /* inheritThreadLocals= */ false);
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  private static void runRounds() {
+    do {
+      try {
+        int idleRoundCount = 0;
+        while (idleRoundCount < MAX_IDLE_ROUND_COUNT) {
+          LockSupport.parkNanos(INTERVAL_NANOS);
+          idleRoundCount = PROBES.isEmpty() ? idleRoundCount + 1 : 0;
+          PROBES.removeIf(probe -> !probe.sampleCaller());
+        }
+      } finally {
+        IS_RUNNING.set(false);
+      }
+    } while (!PROBES.isEmpty() && IS_RUNNING.compareAndSet(false, true));
+  }
+}
