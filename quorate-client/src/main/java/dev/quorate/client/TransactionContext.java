@@ -176,6 +176,17 @@ public final class TransactionContext {
   }
 
   /**
+   * For framework integrations: returns whether the caller is a dependent stage that runs inside
+   * the global transaction or the local scope of the thread that has completed its future.
+   */
+  public static boolean isInDependentStage() {
+    Scope scope = findOpenScope();
+    return scope != null
+        && (scope.context != null || scope.kind == Scope.Kind.LOCAL)
+        && scope.hasInnerStage();
+  }
+
+  /**
    * Returns whether the caller is a Kotlin coroutine, or a task that one has submitted, with
    * neither a global transaction nor a local scope. Such code may have been started inside a global
    * transaction, so participants refuse its writes and calls, whether or not they are strict.

@@ -325,16 +325,62 @@ class SuspensionTest {
         .isInstanceOf(UnexpectedRollbackException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"find", "second find", "query"})
+  void callbackDoesNotChangeAnEntityOfTheCompletingThread(String lookup) {
+    CompletableFuture<Integer> shared = new CompletableFuture<>();
+    var unused =
+        shared.thenAccept(
+            amount -> {
+              if (lookup.equals("query")) {
+                entities
+                    .createQuery("SELECT a FROM " + Account.class.getName() + " a", Account.class)
+                    .getResultList()
+                    .forEach(account -> account.balance += amount);
+              } else {
+                findAccount().balance += amount;
+              }
+            });
+
+    assertThatThrownBy(
+            () ->
+                transactions.runGlobalAndLocal(
+                    () -> {
+                      if (lookup.equals("second find")) {
+                        findAccount().balance -= 1;
+                      }
+                      shared.complete(10);
+                    }))
+        .hasStackTraceContaining("dependent stage");
+
+    assertThat(readSettledBalance()).isEqualTo(100);
+  }
+
+  @Test
+  void callbackMayReadAnEntityThatTheCompletingThreadHasChanged() throws Exception {
+    CompletableFuture<Integer> shared = new CompletableFuture<>();
+    CompletableFuture<Account> lookup = shared.thenApply(amount -> findAccount());
+
+    transactions.runGlobalAndLocal(
+        () -> {
+          findAccount().balance -= 10;
+          shared.complete(10);
+        });
+
+    assertThat(lookup).isCompleted();
+    assertThat(readSettledBalance()).isEqualTo(90);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Nothing records which code has changed a managed entity",
+      value = "Nothing records which code has changed an entity that a callback has not loaded",
       withExceptions = AssertionError.class)
-  void callbackDoesNotChangeAnEntityOfTheCompletingThread() {
-    CompletableFuture<Integer> shared = new CompletableFuture<>();
-    var unused = shared.thenAccept(amount -> findAccount().balance += amount);
+  void callbackDoesNotChangeAnEntityThatItGetsFromTheFuture() {
+    CompletableFuture<Account> shared = new CompletableFuture<>();
+    var unused = shared.thenAccept(account -> account.balance += 10);
 
     var unusedFailure =
-        catchThrowable(() -> transactions.runGlobalAndLocal(() -> shared.complete(10)));
+        catchThrowable(() -> transactions.runGlobalAndLocal(() -> shared.complete(findAccount())));
 
     assertThat(readSettledBalance()).isEqualTo(100);
   }

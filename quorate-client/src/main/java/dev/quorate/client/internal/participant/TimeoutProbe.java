@@ -110,8 +110,8 @@ public final class TimeoutProbe {
     SampledWait wait = caller.findTimedWait();
     if (checkExpiry()) {
       return false;
-    } else if (wait == null || !wait.equals(timedWait)) {
-      timedWait = future.getNumberOfDependents() > initialDependentCount ? wait : null;
+    } else if (wait != null && future.getNumberOfDependents() > initialDependentCount) {
+      timedWait = wait;
     }
     return true;
   }

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.core;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.quorate.client.internal.participant.FutureWaits;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -58,7 +59,7 @@ public final class ReservingPool extends PoolWrapper {
     }
     connection.close();
     try {
-      reserved.result.get(yieldNanos, NANOSECONDS);
+      FutureWaits.getResult(reserved.result, yieldNanos, NANOSECONDS);
     } catch (ExecutionException | TimeoutException failure) {
       LOGGER.debug("Phase two has not got a connection that was returned for it", failure);
     } catch (InterruptedException interrupted) {

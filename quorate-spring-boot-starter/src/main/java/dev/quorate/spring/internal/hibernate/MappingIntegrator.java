@@ -28,6 +28,7 @@ public final class MappingIntegrator implements Integrator {
     WrappedDatabases databases = findDatabases(factory);
     if (!databases.isEmpty()) {
       WriteVerifier.registerListeners(factory.getEventEngine().getListenerRegistry());
+      StageLoadVerifier.registerListeners(factory.getEventEngine().getListenerRegistry());
       VersionColumns.declareColumns(metadata, databases);
       SecondLevelCache.disableForUndoableTables(metadata, databases);
       factory.addObserver(
