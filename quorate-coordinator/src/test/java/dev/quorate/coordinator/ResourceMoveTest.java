@@ -252,6 +252,22 @@ class ResourceMoveTest {
   }
 
   @Test
+  void resourceThatIsRetiredAfterAMoveAcceptsItsDatabase() {
+    cluster.formatVersion = FormatVersions.V5;
+    assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
+    long checkpoint = source.applyOrders().getNewCheckpoint();
+    moveResource(1, 2);
+    GroupInspector owner = cluster.getGroup(2).coordinator.getInspector();
+    for (int count = 0; count < 2; count++) {
+      assertThat(owner.retireResource(name, false).refusal()).isNull();
+      cluster.runFor(5_000);
+    }
+    assertThat(owner.retireResource(name, false).isDone()).isTrue();
+
+    assertThat(claimDatabase(connectInstance(2, 1), 1, checkpoint)).isEqualTo(Status.OK);
+  }
+
+  @Test
   void recoveredGroupGrantsNothingBeforeAClaimOfItsOwnEpoch() {
     assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
     source.group.forceRecovery(1_900_000_000_000L);

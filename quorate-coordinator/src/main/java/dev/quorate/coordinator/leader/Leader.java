@@ -186,7 +186,7 @@ public final class Leader {
   public void handleLeaderChange(int groupId) {
     context.channels.get(groupId).scheduleRetransmission();
     home.getScan().requestReport(groupId);
-    mover.scheduleRetransmission();
+    mover.handleLeaderChange(groupId);
   }
 
   /** Ends the turn. The entry is appended before the enlistments of its branches are sent (R1). */

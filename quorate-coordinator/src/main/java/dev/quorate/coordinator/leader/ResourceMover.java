@@ -34,6 +34,9 @@ final class ResourceMover {
   /** Leaves space for a forced recovery of the target, which raises checkpoints by up to 2^62. */
   private static final long MAX_CHECKPOINT = 1L << 62;
 
+  /** A transfer is repeated only after a link of this rate would have sent it, which is 8 Mbit/s. */
+  private static final int MIN_TRANSFER_BYTES_PER_MS = 1_000;
+
   private static final ResourceChange IN_PROGRESS = new ResourceChange(/* isDone= */ false, null);
 
   private final LeaderContext context;
@@ -166,8 +169,13 @@ final class ResourceMover {
   }
 
   /** A target's new leader has not seen the transfers that its predecessor got. */
-  void scheduleRetransmission() {
-    retransmitMs = 0;
+  void handleLeaderChange(int groupId) {
+    for (long id : unacknowledgedIds.toLongArray()) {
+      if (locations.findLocation(id) instanceof ResourceLocation location
+          && location.getOwnerGroupId() == groupId) {
+        retransmitMs = 0;
+      }
+    }
   }
 
   void flush() {
@@ -183,6 +191,7 @@ final class ResourceMover {
             .get(location.getOwnerGroupId())
             .getMessage()
             .addResourceTransfers(location);
+        retransmitMs += location.getPages().size() / MIN_TRANSFER_BYTES_PER_MS;
       } else {
         unacknowledgedIds.remove(id); // It has already moved back.
       }
@@ -260,7 +269,7 @@ final class ResourceMover {
 
   private void startTransfer(long resourceId) {
     unacknowledgedIds.add(resourceId);
-    scheduleRetransmission();
+    retransmitMs = 0;
   }
 
   /** Starts an entry, because locations are applied before the entry's other commands. */

@@ -131,7 +131,10 @@ public final class GroupState {
       locations.applyCommand(commands.getResourceLocations(moveIndex));
     }
     for (int idIndex = 0; idIndex < commands.getRetiredResourceIdsCount(); idIndex++) {
-      var _ = removeResource(commands.getRetiredResourceIds(idIndex));
+      long resourceId = commands.getRetiredResourceIds(idIndex);
+      if (removeResource(resourceId) != null && commands.getFormatVersion() >= FormatVersions.V5) {
+        locations.recordRetirement(resourceId);
+      }
     }
     for (int nameIndex = 0; nameIndex < commands.getRegisteredResourceNamesCount(); nameIndex++) {
       String name = commands.getRegisteredResourceNames(nameIndex);

@@ -55,6 +55,17 @@ public final class ResourceLocations {
     locationsById.put(new ResourceName(location.getName()).computeId(), location);
   }
 
+  /** Returns whether the resource has been retired since its latest move. */
+  public boolean wasRetired(long resourceId) {
+    return findLocation(resourceId) instanceof ResourceLocation location && location.getWasRetired();
+  }
+
+  void recordRetirement(long resourceId) {
+    if (findLocation(resourceId) instanceof ResourceLocation location) {
+      putLocation(location.toBuilder().setWasRetired(true).build());
+    }
+  }
+
   /** Gives a resource that is registered again the checkpoints of its retired predecessor. */
   void inheritCheckpointOffset(Resource empty) {
     if (findLocation(empty.getId()) instanceof ResourceLocation location) {

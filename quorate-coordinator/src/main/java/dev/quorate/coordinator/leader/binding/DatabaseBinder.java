@@ -403,11 +403,15 @@ public final class DatabaseBinder {
         : "it is another server at another address, such as a replica or a copy";
   }
 
-  /** A repeated move has no binding, so only the epoch shows that a database was replaced (G6). */
+  /**
+   * A repeated move has no binding, so only the epoch shows that a database was replaced (G6). A
+   * retirement frees the name for any database.
+   */
   private boolean isFromEarlierEpoch(AttachRequest attach) {
     return context.runtime.getClusterFormatVersion() >= FormatVersions.V5
         && attach.getClaim().getCheckpoint() > 0
-        && attach.getStoredEpoch() < attach.getEpoch();
+        && attach.getStoredEpoch() < attach.getEpoch()
+        && !context.state.getLocations().wasRetired(resource.getId());
   }
 
   private boolean hasEndpoint(AttachRequest attach) {
