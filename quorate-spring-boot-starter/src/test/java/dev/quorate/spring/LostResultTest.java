@@ -358,11 +358,13 @@ class LostResultTest {
     "runAsync, get of allOf",
     "runAsync, get of a stage",
     "runAsync, get beside a stage",
+    "runAsync, slow orTimeout on allOf",
+    "@Async stage, slow orTimeout on allOf",
     "@Async stage, get of allOf",
     "HttpClient, get of allOf",
     "WebClient, get of allOf"
   })
-  void timedGetOfStageWhoseWorkEndsDuringTheFallbackRollsBack(String source, String timeout) {
+  void sampledTimeoutOfStageWhoseWorkEndsDuringTheFallbackRollsBack(String source, String timeout) {
     assertUndone(() -> runSlowFallback(startSlowDebit(source), timeout));
   }
 
@@ -419,10 +421,10 @@ class LostResultTest {
 
   @Test
   @ExpectedToFail(
-      value = "The caller's wait for a stage with orTimeout ends like any other",
+      value = "The caller's wait for a stage with completeOnTimeout ends like any other",
       withExceptions = AssertionError.class)
   void timeoutOfStageWhoseTaskEndsDuringTheFallbackRollsBack() {
-    assertUndone(() -> runSlowFallback(startSlowDebit("runAsync"), "orTimeout on a stage"));
+    assertUndone(() -> runSlowFallback(startSlowDebit("runAsync"), "completeOnTimeout on a stage"));
   }
 
   @Test
@@ -635,7 +637,11 @@ class LostResultTest {
       return;
     }
     CompletableFuture<?> future = (CompletableFuture<?>) result;
-    if (timeout.startsWith("get ")) {
+    if (timeout.startsWith("slow ")) {
+      assertThatThrownBy(CompletableFuture.allOf(future).orTimeout(500, MILLISECONDS)::join)
+          .hasCauseInstanceOf(TimeoutException.class);
+      return;
+    } else if (timeout.startsWith("get ")) {
       CompletableFuture<?> stage =
           timeout.endsWith("allOf")
               ? CompletableFuture.allOf(future, new CompletableFuture<>())

@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.participant;
 
+import java.util.concurrent.TimeoutException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
@@ -32,11 +33,44 @@ final class SampledWait {
     }
   }
 
+  /**
+   * Finds the awaited future through the dependent that precedes the wait, if that is a callback
+   * of {@code whenComplete}, as {@code orTimeout} adds one. Its last future is its source.
+   */
+  private static final class SourceReader extends ObjectOutputStream {
+    private static final String CALLBACK_CLASS =
+        CompletableFuture.class.getName() + "$UniWhenComplete";
+
+    private int objectCount;
+    private @Nullable CompletableFuture<?> source;
+
+    SourceReader() throws IOException {
+      super(OutputStream.nullOutputStream());
+      enableReplaceObject(true);
+    }
+
+    @Override
+    protected @Nullable Object replaceObject(Object value) {
+      objectCount++;
+      if (value instanceof CompletableFuture<?> future) {
+        // The methods of a subclass can have effects.
+        source = future.getClass() == CompletableFuture.class ? future : null;
+      }
+      return objectCount == 1
+              || (objectCount == 2 && value.getClass().getName().equals(CALLBACK_CLASS))
+          ? value
+          : null;
+    }
+  }
+
   /** The number of tasks that were running at this wait's timeout, and have woken it later. */
   final AtomicInteger deliveryCount = new AtomicInteger();
 
   private final Thread thread;
   private final ManagedBlocker blocker;
+
+  private volatile boolean isTimed;
+  private volatile @Nullable CompletableFuture<?> awaitedFuture;
 
   private SampledWait(Thread thread, ManagedBlocker blocker) {
     this.thread = thread;
@@ -49,6 +83,18 @@ final class SampledWait {
             && blocker.getClass().getNestHost() == CompletableFuture.class
         ? new SampledWait(thread, blocker)
         : null;
+  }
+
+  /** Reads what {@link #hasExpired} needs. Returns false if the wait has ended meanwhile. */
+  boolean tryInspect() {
+    isTimed = thread.getState() == Thread.State.TIMED_WAITING;
+    try (SourceReader reader = new SourceReader()) {
+      reader.writeObject(blocker);
+      awaitedFuture = reader.source;
+    } catch (IOException notSerializable) {
+      awaitedFuture = null;
+    }
+    return isParked();
   }
 
   boolean isParked() {
@@ -66,14 +112,22 @@ final class SampledWait {
     return isReleased;
   }
 
-  /**
-   * For a wait with a timeout. Its blocker keeps the remaining time, which only serialization
-   * exposes: as the last primitive field, before one null reference.
-   */
+  /** Returns whether its own timeout, or the {@code orTimeout} of its future, has ended it. */
   boolean hasExpired() {
-    if (isParked()) {
-      return false;
+    CompletableFuture<?> future = awaitedFuture;
+    if (future != null
+        && future.isCompletedExceptionally()
+        && future.handle((value, failure) -> failure instanceof TimeoutException).getNow(false)) {
+      return true;
     }
+    return isTimed && !isParked() && hasNoRemainingTime();
+  }
+
+  /**
+   * Only serialization exposes the blocker's remaining time: as the last primitive field, before
+   * one null reference.
+   */
+  private boolean hasNoRemainingTime() {
     ObjectStreamField[] fields = ObjectStreamClass.lookupAny(blocker.getClass()).getFields();
     if (fields.length < 2
         || !fields[fields.length - 2].getName().equals("nanos")

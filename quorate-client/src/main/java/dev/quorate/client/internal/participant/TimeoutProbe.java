@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A wait that ends early removes the dead dependents at the top of its future's stack, so the
  * probe adds some as markers. That is exact for a future without stages. For one with stages,
- * {@link WaitSampler} looks for any timed wait of the caller.
+ * {@link WaitSampler} looks for any wait of the caller that expires.
  */
 public final class TimeoutProbe {
   /** As many later dependents would hide the removal. */
@@ -30,7 +30,7 @@ public final class TimeoutProbe {
   private final int initialDependentCount;
 
   /** The caller's first sampled wait that has expired, or else its latest one. */
-  private volatile @Nullable SampledWait timedWait;
+  private volatile @Nullable SampledWait sampledWait;
 
   private volatile boolean hasExpiredWait;
   private volatile Delivery delivery = Delivery.ASSUMED;
@@ -96,7 +96,7 @@ public final class TimeoutProbe {
 
   /** It is final once all tasks and calls of the transaction have ended. */
   boolean isResultLost() {
-    SampledWait expired = hasExpiredWait ? timedWait : null;
+    SampledWait expired = hasExpiredWait ? sampledWait : null;
     return delivery == Delivery.MISSED
         || (delivery == Delivery.INDIRECT && (expired == null || expired.deliveryCount.get() == 0));
   }
@@ -107,11 +107,12 @@ public final class TimeoutProbe {
       return false;
     }
     // In this order, so that the previous wait has ended before a new one replaces it.
-    SampledWait wait = caller.findTimedWait();
+    SampledWait wait =
+        future.getNumberOfDependents() > initialDependentCount ? caller.findWait() : null;
     if (checkExpiry()) {
       return false;
-    } else if (wait != null && future.getNumberOfDependents() > initialDependentCount) {
-      timedWait = wait;
+    } else if (wait != null) {
+      sampledWait = wait;
     }
     return true;
   }
@@ -126,7 +127,7 @@ public final class TimeoutProbe {
   }
 
   private boolean checkExpiry() {
-    SampledWait wait = timedWait;
+    SampledWait wait = sampledWait;
     if (!hasExpiredWait && wait != null && wait.hasExpired()) {
       hasExpiredWait = true;
     }
@@ -134,7 +135,7 @@ public final class TimeoutProbe {
   }
 
   private void addDeliveries(int count) {
-    SampledWait wait = timedWait;
+    SampledWait wait = sampledWait;
     if (hasExpiredWait && wait != null) {
       wait.deliveryCount.addAndGet(count);
     }

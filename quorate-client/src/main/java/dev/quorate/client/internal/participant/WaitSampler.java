@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples the timed waits of the threads that have unfinished tasks or calls with a future. Its
+ * Samples the waits of the threads that have unfinished tasks or calls with a future. Its
  * thread ends after a second without any.
  */
 final class WaitSampler {
@@ -30,15 +30,13 @@ final class WaitSampler {
     private @Nullable SampledWait lastWait;
 
     /** Returns the same object for each sample of one wait. */
-    @Nullable SampledWait findTimedWait() {
+    @Nullable SampledWait findWait() {
       if (lastWait == null || !lastWait.isParked()) {
         SampledWait wait = SampledWait.findWait(thread);
-        // The last test shows that the others have seen the same wait.
         lastWait =
             wait != null
-                    && thread.getState() == Thread.State.TIMED_WAITING
                     && !isInOwnWait
-                    && wait.isParked()
+                    && wait.tryInspect()
                 ? wait
                 : null;
       }
