@@ -6,30 +6,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.micrometer.observation.Observation;
-import io.micrometer.observation.ObservationHandler;
-import io.micrometer.observation.ObservationRegistry;
-import org.springframework.core.task.AsyncTaskExecutor;
-import org.springframework.core.task.SimpleAsyncTaskExecutor;
-import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
-import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.PendingWork;
 import io.github.resilience4j.timelimiter.TimeLimiterConfig;
 import io.github.resilience4j.timelimiter.TimeLimiterRegistry;
+import io.micrometer.observation.Observation;
+import io.micrometer.observation.ObservationHandler;
+import io.micrometer.observation.ObservationRegistry;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -57,10 +54,13 @@ import org.springframework.cloud.openfeign.FeignClient;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.core.task.AsyncTaskExecutor;
+import org.springframework.core.task.SimpleAsyncTaskExecutor;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.ResponseEntity;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
+import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
@@ -348,7 +348,8 @@ class LostResultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"runAsync", "WebClient", "ThreadPoolTaskExecutor", "SimpleAsyncTaskExecutor"})
+  @ValueSource(
+      strings = {"runAsync", "WebClient", "ThreadPoolTaskExecutor", "SimpleAsyncTaskExecutor"})
   void timedGetOfPlainFutureWhoseTaskEndsDuringTheFallbackRollsBack(String source) {
     assertUndone(() -> runSlowFallback(startSlowDebit(source), "get"));
   }
@@ -441,7 +442,15 @@ class LostResultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"HttpClient", "@Async stage", "@Async future", "submit", "runAsync", "ThreadPoolTaskExecutor"})
+  @ValueSource(
+      strings = {
+        "HttpClient",
+        "@Async stage",
+        "@Async future",
+        "submit",
+        "runAsync",
+        "ThreadPoolTaskExecutor"
+      })
   void callerThatPollsUntilTheResultCommits(String source) throws Exception {
     transactions.runGlobal(
         () -> {

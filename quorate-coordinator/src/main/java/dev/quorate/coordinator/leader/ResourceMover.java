@@ -34,7 +34,9 @@ final class ResourceMover {
   /** Leaves space for a forced recovery of the target, which raises checkpoints by up to 2^62. */
   private static final long MAX_CHECKPOINT = 1L << 62;
 
-  /** A transfer is repeated only after a link of this rate would have sent it, which is 8 Mbit/s. */
+  /**
+   * A transfer is repeated only after a link of this rate would have sent it, which is 8 Mbit/s.
+   */
   private static final int MIN_TRANSFER_BYTES_PER_MS = 1_000;
 
   private static final ResourceChange IN_PROGRESS = new ResourceChange(/* isDone= */ false, null);

@@ -57,7 +57,8 @@ public final class ResourceLocations {
 
   /** Returns whether the resource has been retired since its latest move. */
   public boolean wasRetired(long resourceId) {
-    return findLocation(resourceId) instanceof ResourceLocation location && location.getWasRetired();
+    return findLocation(resourceId) instanceof ResourceLocation location
+        && location.getWasRetired();
   }
 
   void recordRetirement(long resourceId) {

@@ -1,12 +1,12 @@
 package dev.quorate.spring.executor;
 
-import java.util.concurrent.RunnableFuture;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.PendingWork;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A task that records whether its consumer has gone on without its result. It does not extend
  * {@link FutureTask}, whose {@code state} and {@code resultNow} of Java 19 bypass {@link #isDone}.
  */
-final class ObservedFutureTask<T extends @Nullable Object> implements RunnableFuture<T>, PendingWork.ObservedResult {
+final class ObservedFutureTask<T extends @Nullable Object>
+    implements RunnableFuture<T>, PendingWork.ObservedResult {
   private final FutureTask<T> delegate;
   private final @Nullable PendingWork submitter = findRunningTask();
   private volatile @Nullable Thread runningThread;

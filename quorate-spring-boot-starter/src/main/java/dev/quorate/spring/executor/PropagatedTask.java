@@ -1,6 +1,5 @@
 package dev.quorate.spring.executor;
 
-import org.springframework.core.task.TaskDecorator;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.BoundTask;
 import dev.quorate.spring.internal.context.CallbackTasks;
@@ -8,6 +7,7 @@ import dev.quorate.spring.internal.context.TransactionScope;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.springframework.core.task.TaskDecorator;
 
 /** A task that belongs to the global transaction of the thread that creates it, or to none. */
 final class PropagatedTask implements Runnable {

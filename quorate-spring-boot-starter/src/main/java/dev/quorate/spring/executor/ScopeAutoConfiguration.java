@@ -1,9 +1,9 @@
 package dev.quorate.spring.executor;
 
-import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import dev.quorate.spring.internal.transaction.InitializerPostProcessor;
 import org.springframework.aop.Advisor;
 import org.springframework.beans.factory.config.BeanDefinition;
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;

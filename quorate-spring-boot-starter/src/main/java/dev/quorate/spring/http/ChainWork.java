@@ -1,20 +1,20 @@
 package dev.quorate.spring.http;
 
-import reactor.core.publisher.Operators;
-import java.util.concurrent.Future;
-import dev.quorate.client.internal.participant.TimeoutProbe;
-import java.util.concurrent.CompletableFuture;
-import reactor.core.Fuseable;
-import reactor.core.publisher.Mono;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.PendingWork;
+import dev.quorate.client.internal.participant.TimeoutProbe;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Publisher;
 import org.reactivestreams.Subscription;
 import reactor.core.CoreSubscriber;
+import reactor.core.Fuseable;
+import reactor.core.publisher.Mono;
+import reactor.core.publisher.Operators;
 import reactor.util.context.Context;
 import reactor.util.context.ContextView;
 
@@ -54,7 +54,9 @@ final class ChainWork {
    * @param future the result of {@code toFuture}, which {@code subscriber} completes
    */
   static CoreSubscriber<? super Object> observeChain(
-      Publisher<?> operator, CoreSubscriber<? super Object> subscriber, @Nullable Future<?> future) {
+      Publisher<?> operator,
+      CoreSubscriber<? super Object> subscriber,
+      @Nullable Future<?> future) {
     TransactionContext transaction = TransactionContext.getCurrent();
     return transaction == null
         ? subscriber

@@ -1,17 +1,17 @@
 package dev.quorate.spring.http;
 
-import io.micrometer.observation.ObservationPredicate;
-import java.util.List;
-import java.util.Objects;
-import org.springframework.beans.DirectFieldAccessor;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.remote.RemoteCall;
 import io.micrometer.observation.Observation;
 import io.micrometer.observation.ObservationHandler;
+import io.micrometer.observation.ObservationPredicate;
 import io.micrometer.observation.ObservationRegistry;
 import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.http.client.ClientHttpRequest;
 import org.springframework.http.client.observation.ClientRequestObservationContext;
 
@@ -58,7 +58,8 @@ final class RestFailures implements ObservationHandler<ClientRequestObservationC
   }
 
   /** A handler of the application, which ignores what a {@link MutingPredicate} has marked. */
-  private static final class FilteredHandler extends ObservationHandler.AllMatchingCompositeObservationHandler {
+  private static final class FilteredHandler
+      extends ObservationHandler.AllMatchingCompositeObservationHandler {
     FilteredHandler(ObservationHandler<?> delegate) {
       super(delegate);
     }

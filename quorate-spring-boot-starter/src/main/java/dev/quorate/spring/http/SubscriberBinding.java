@@ -1,6 +1,5 @@
 package dev.quorate.spring.http;
 
-import reactor.core.scheduler.Schedulers;
 import dev.quorate.client.TransactionContext;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -12,6 +11,7 @@ import reactor.core.CoreSubscriber;
 import reactor.core.Fuseable;
 import reactor.core.publisher.Hooks;
 import reactor.core.publisher.Operators;
+import reactor.core.scheduler.Schedulers;
 import reactor.util.context.Context;
 import reactor.util.context.ContextView;
 
@@ -28,12 +28,13 @@ record SubscriberBinding(
     @Nullable Future<?> future) {
   private static final Function<? super Publisher<Object>, ? extends Publisher<Object>> LIFTER =
       Operators.<Object, Object>liftPublisher(
-          (publisher, subscriber) -> ChainWork.observeOperator(publisher, addBinding(publisher, subscriber)));
+          (publisher, subscriber) ->
+              ChainWork.observeOperator(publisher, addBinding(publisher, subscriber)));
 
   /**
    * Reactor skips the hook of the last operator for {@code toStream}, {@code toIterable} and any
-   * {@code CoreSubscriber}, and {@code contextWrite} can replace the context. So each operator
-   * also adds a missing binding. Those that an event loop assembles are inside a chain that has one.
+   * {@code CoreSubscriber}, and {@code contextWrite} can replace the context. So each operator also
+   * adds a missing binding. Those that an event loop assembles are inside a chain that has one.
    */
   static void installHooks() {
     String key = SubscriberBinding.class.getName();
@@ -42,7 +43,8 @@ record SubscriberBinding(
         key,
         publisher ->
             publisher instanceof Fuseable.ScalarCallable
-                    || (Schedulers.isInNonBlockingThread() && TransactionContext.getCurrent() == null)
+                    || (Schedulers.isInNonBlockingThread()
+                        && TransactionContext.getCurrent() == null)
                 ? publisher
                 : LIFTER.apply(publisher));
   }

@@ -1,9 +1,9 @@
 package dev.quorate.client.internal.participant;
 
-import java.util.concurrent.CompletableFuture;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionContext.LocalCallable;
 import dev.quorate.client.TransactionContext.Scope;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;

@@ -1,9 +1,9 @@
 package dev.quorate.client.internal.participant;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.quorate.client.TransactionContext;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CancellationException;

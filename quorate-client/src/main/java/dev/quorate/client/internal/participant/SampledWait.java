@@ -1,6 +1,5 @@
 package dev.quorate.client.internal.participant;
 
-import java.util.concurrent.TimeoutException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
@@ -10,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool.ManagedBlocker;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +34,8 @@ final class SampledWait {
   }
 
   /**
-   * Finds the awaited future through the dependent that precedes the wait, if that is a callback
-   * of {@code whenComplete}, as {@code orTimeout} adds one. Its last future is its source.
+   * Finds the awaited future through the dependent that precedes the wait, if that is a callback of
+   * {@code whenComplete}, as {@code orTimeout} adds one. Its last future is its source.
    */
   private static final class SourceReader extends ObjectOutputStream {
     private static final String CALLBACK_CLASS =

@@ -1,17 +1,18 @@
 package dev.quorate.client.internal.participant;
 
-import java.io.Serializable;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
+import java.io.Serializable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the future from which the submitter of a task gets its result. */
 public final class TaskFutures {
-  private static final String SUPPLY_TASK_CLASS = CompletableFuture.class.getName() + "$AsyncSupply";
+  private static final String SUPPLY_TASK_CLASS =
+      CompletableFuture.class.getName() + "$AsyncSupply";
   private static final String RUN_TASK_CLASS = CompletableFuture.class.getName() + "$AsyncRun";
 
   /**

@@ -8,8 +8,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples the waits of the threads that have unfinished tasks or calls with a future. Its
- * thread ends after a second without any.
+ * Samples the waits of the threads that have unfinished tasks or calls with a future. Its thread
+ * ends after a second without any.
  */
 final class WaitSampler {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -33,12 +33,7 @@ final class WaitSampler {
     @Nullable SampledWait findWait() {
       if (lastWait == null || !lastWait.isParked()) {
         SampledWait wait = SampledWait.findWait(thread);
-        lastWait =
-            wait != null
-                    && !isInOwnWait
-                    && wait.tryInspect()
-                ? wait
-                : null;
+        lastWait = wait != null && !isInOwnWait && wait.tryInspect() ? wait : null;
       }
       return lastWait;
     }

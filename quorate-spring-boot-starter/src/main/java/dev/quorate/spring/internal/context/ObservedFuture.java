@@ -1,7 +1,7 @@
 package dev.quorate.spring.internal.context;
 
-import dev.quorate.client.internal.participant.TimeoutProbe;
 import dev.quorate.client.internal.participant.PendingWork;
+import dev.quorate.client.internal.participant.TimeoutProbe;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -57,7 +57,9 @@ public final class ObservedFuture<T extends @Nullable Object> extends Completabl
       CompletableFuture<T> source, PendingWork call) {
     ObservedFuture<T> observed = new ObservedFuture<>(new Consumption(call::recordWrite), source);
     TimeoutProbe probe = call.startProbe(observed);
-    var unused = source.whenComplete((value, failure) -> probe.completeFuture(() -> observed.relayResult(value, failure)));
+    var unused =
+        source.whenComplete(
+            (value, failure) -> probe.completeFuture(() -> observed.relayResult(value, failure)));
     return observed;
   }
 

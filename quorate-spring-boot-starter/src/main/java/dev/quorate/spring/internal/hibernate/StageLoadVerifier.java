@@ -27,7 +27,10 @@ import org.springframework.transaction.IllegalTransactionStateException;
  * callback's. The stack is inspected once for each lookup and each query.
  */
 final class StageLoadVerifier
-    implements LoadEventListener, AutoFlushEventListener, PostLoadEventListener, FlushEventListener {
+    implements LoadEventListener,
+        AutoFlushEventListener,
+        PostLoadEventListener,
+        FlushEventListener {
   /** Whether the thread's latest lookup or query ran in a dependent stage. */
   private static final ThreadLocal<Boolean> WAS_IN_STAGE = ThreadLocal.withInitial(() -> false);
 

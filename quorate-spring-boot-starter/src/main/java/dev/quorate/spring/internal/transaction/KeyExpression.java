@@ -2,7 +2,6 @@ package dev.quorate.spring.internal.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import org.springframework.expression.spel.SpelNode;
 import java.lang.reflect.Method;
 import java.util.Objects;
 import java.util.Set;
@@ -14,6 +13,7 @@ import org.springframework.core.annotation.MergedAnnotations;
 import org.springframework.expression.ParseException;
 import org.springframework.expression.TypedValue;
 import org.springframework.expression.spel.ExpressionState;
+import org.springframework.expression.spel.SpelNode;
 import org.springframework.expression.spel.ast.CompoundExpression;
 import org.springframework.expression.spel.ast.Literal;
 import org.springframework.expression.spel.ast.MethodReference;

@@ -1,7 +1,5 @@
 package dev.quorate.spring.internal.transaction;
 
-import java.util.Objects;
-import java.util.regex.Pattern;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
@@ -11,10 +9,12 @@ import java.time.temporal.TemporalAmount;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
@@ -50,7 +50,9 @@ final class KeyOperands {
     return IDENTIFIER_NAME.matcher(name).matches();
   }
 
-  /** Returns the name of an identifier without a value in the records of {@code operand}, or null. */
+  /**
+   * Returns the name of an identifier without a value in the records of {@code operand}, or null.
+   */
   static @Nullable String findAbsentIdentifier(@Nullable Object operand, boolean trustsToString) {
     Object value = unwrapOptional(operand);
     if (value instanceof List<?> elements) {
@@ -126,8 +128,7 @@ final class KeyOperands {
     } else if (type.isRecord() && !(trustsToString && hasExplicitToString(type))) {
       for (RecordComponent component : type.getRecordComponents()) {
         componentCount++;
-        areComponentsAbsent &=
-            isAbsent(readComponent(component, value), trustsToString);
+        areComponentsAbsent &= isAbsent(readComponent(component, value), trustsToString);
       }
     } else if (!isScalar(type)
         && (!trustsToString || value instanceof Collection || value instanceof Map)) {
