@@ -30,7 +30,34 @@ Only the chosen option was built. A task that signals a latch and then ends is n
 **Wrong guess.** Spring submits a `void` `@Async` method as a `Callable`, so the first version took it for unawaited. The starter's `FutureTask` sees every wait, and is now exempt.
 The first version also counted the writes of a callee that had answered 4xx. Feign turns that status into an exception, so "out of stock" rolled back. Such a call now counts as no write.
 
-**Remains.** If a timeout that Quorate cannot see is followed by a fallback that outlasts the task, both commit. `try { f.get(t) } catch (...) { fallback(); }` and `otherWork(); f.join()` then give the same events in the same order,
-and the second must commit. Only a Java agent could tell them apart. `LostResultTest.timedGetOfPlainFutureWhoseTaskEndsDuringTheFallbackRollsBack` is expected to fail.
+## Timeouts that leave no signal
 
-**Cost.** No wait and no message. A task of `CompletableFuture` in a transaction costs one serialization of a single object.
+The first version missed a timeout if the fallback outlasted the task. This entry then claimed that `try { f.get(t) } catch (...) { fallback(); }` and `otherWork(); f.join()` give the same events, so that only a Java agent could tell them apart. That was wrong: the timeout leaves traces.
+
+| Option | Verdict |
+|---|---|
+| Require positive evidence for every writing task | `join()` on a complete future reads one field and changes nothing. So the evidence exists only if the completion is held until the caller waits. That needs polling, which delays every `otherWork(); f.join()`, and a caller that polls `isDone` or waits for a latch never gets its result. Not built |
+| Require it after any wait of the caller that has ended while the task ran | Every blocking call of the JDK's `HttpClient`, and of Quorate itself, is such a wait. Not built |
+| Instrument `CompletableFuture` with an agent | It needs an attach mechanism that JREs lack, and that warns since Java 21. Not built |
+| Require it only after evidence of a timeout | Chosen |
+
+`TimeoutProbe` gets that evidence in two ways:
+
+- **Markers.** A wait that ends early removes the dead dependents at the top of the future's stack. `anyOf(f, f, ...).complete(...)` adds such dependents, and `getNumberOfDependents` shows their removal. It sees a timeout of any length, an interrupt, and the loser of an `anyOf`.
+  The first guess was that this covers every direct `get`. A test showed that the JDK stops at the first live dependent, so any stage hides the markers.
+- **Samples.** While a future has stages, one thread reads the caller's `LockSupport.getBlocker` every 5 ms. The blocker outlives its wait, and serialization shows its remaining time, and the future whose `orTimeout` precedes it. So one sample during the wait suffices, which answers the objection to sampling above, except for very short timeouts.
+  The blocker does not show which future it belongs to. The client's own timed waits are excluded in `FutureWaits`.
+
+After a timeout, the result counts only if it wakes the caller, or if a task that saw the same timeout does, as with `allOf`. A caller that polls may be between two waits, so the task holds its completion for up to a second.
+For that, `ObservedAsyncTask` takes the function out of the JDK's task and completes the future itself. That also makes `completeOnTimeout` on that future exact: `complete` returns false.
+
+The other sources needed no inference. `submit` of Spring's executors returns the starter's future through a proxy. A Reactor or RxJava chain that is cancelled while it waits for a value loses its upstream work.
+
+If a JDK changes one of these details, the probe sees no timeout, and the tests of `LostResultTest` fail.
+
+**False rollbacks.** If a lookup times out while a writing task with a stage runs, and the caller does not wait for that stage within a second of the task's end, the transaction rolls back. So does one whose caller gets a timeout and then only polls `isDone`.
+
+**Remains.** The caller's wait ends like any other if the timeout is `completeOnTimeout` on a stage, or an `orTimeout` on a stage that another stage follows. `getNow`, `isDone` and a `get` without time do not wait at all. Guava's futures have no probe.
+`LostResultTest.timeoutOfStageWhoseTaskEndsDuringTheFallbackRollsBack` is expected to fail.
+
+**Cost.** No wait and no message without a timeout. A task of `CompletableFuture` in a transaction costs one serialization of a single object, and each future eight markers and one queue node. While a future is unfinished, one thread wakes 200 times per second, and serializes two objects for each new wait of a caller whose future has stages. The CPU time was not measured.

@@ -1,0 +1,12 @@
+# A callback's change of an entity followed another request
+
+**Found** by a model, reading the code. A future's callback loaded an account in the completing thread's session, and its change committed with that thread's transaction.
+
+**Cause.** An assignment to a managed entity causes no event, and the callback has left the stack at the flush.
+
+**Fix.** **Partial.** `StageLoadVerifier` records the state of each entity that a callback looks up or loads, and refuses the flush if it has changed. Refusing the load itself would break callbacks that only read.
+An entity that the callback gets as the future's value, or from a query when the session already has it, causes no event either.
+
+**Test.** `SuspensionTest.callbackDoesNotChangeAnEntityOfTheCompletingThread`. `callbackDoesNotChangeAnEntityThatItGetsFromTheFuture` is expected to fail.
+
+**Cost.** One inspection of the stack for each lookup and each query in a scope. The completing thread's own later change of such an entity is refused too.
