@@ -51,13 +51,15 @@ The first version missed a timeout if the fallback outlasted the task. This entr
 After a timeout, the result counts only if it wakes the caller, or if a task that saw the same timeout does, as with `allOf`. A caller that polls may be between two waits, so the task holds its completion for up to a second.
 For that, `ObservedAsyncTask` takes the function out of the JDK's task and completes the future itself. That also makes `completeOnTimeout` on that future exact: `complete` returns false.
 
+A Guava future is the blocker of its own waiters. So `BlockerProbe` takes a gRPC response as lost if it completes a future on which the caller was sampled, and is no longer parked.
+
 The other sources needed no inference. `submit` of Spring's executors returns the starter's future through a proxy. A Reactor or RxJava chain that is cancelled while it waits for a value loses its upstream work.
 
 If a JDK changes one of these details, the probe sees no timeout, and the tests of `LostResultTest` fail.
 
 **False rollbacks.** If a lookup times out while a writing task with a stage runs, and the caller does not wait for that stage within a second of the task's end, the transaction rolls back. So does one whose caller gets a timeout and then only polls `isDone`.
 
-**Remains.** The caller's wait ends like any other if the timeout is `completeOnTimeout` on a stage, or an `orTimeout` on a stage that another stage follows. `getNow`, `isDone` and a `get` without time do not wait at all. Guava's futures have no probe.
+**Remains.** The caller's wait ends like any other if the timeout is `completeOnTimeout` on a stage, or an `orTimeout` on a stage that another stage follows. `getNow`, `isDone` and a `get` without time do not wait at all. A stage's `Async` form is submitted too late for a probe.
 `LostResultTest.timeoutOfStageWhoseTaskEndsDuringTheFallbackRollsBack` is expected to fail.
 
 **Cost.** No wait and no message without a timeout. A task of `CompletableFuture` in a transaction costs one serialization of a single object, and each future eight markers and one queue node. While a future is unfinished, one thread wakes 200 times per second, and serializes two objects for each new wait of a caller whose future has stages. The CPU time was not measured.

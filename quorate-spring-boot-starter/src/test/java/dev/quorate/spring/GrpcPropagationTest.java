@@ -38,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
@@ -259,6 +260,51 @@ class GrpcPropagationTest {
         });
 
     assertThat(readSettledEntries(database)).doesNotContain("timed-out");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callThatEndsAfterATimedGetCommitsOnlyIfItsCallerWaitsAgain(boolean waitsAgain)
+      throws Exception {
+    String name = "late-" + waitsAgain;
+    CountDownLatch release = new CountDownLatch(1);
+    commandRelease = release;
+    Transactions.Work order =
+        () -> {
+          Future<StringValue> response =
+              ClientCalls.futureUnaryCall(
+                  caller.getBean(Channel.class).newCall(METHOD, CallOptions.DEFAULT),
+                  StringValue.of("insert-after-release " + name));
+          // The timeout spans 100 intervals of the sampler.
+          assertThatThrownBy(() -> response.get(500, TimeUnit.MILLISECONDS))
+              .isInstanceOf(TimeoutException.class);
+          if (waitsAgain) {
+            releaseWhenBlockedOn(response, release::countDown);
+            response.get();
+          } else {
+            release.countDown();
+            Applications.waitUntilAsserted(() -> assertThat(response).isDone());
+          }
+        };
+
+    if (waitsAgain) {
+      transactions.runGlobal(order);
+    } else {
+      transactions.assertRollback(order);
+    }
+
+    assertThat(readSettledEntries(database).contains(name)).isEqualTo(waitsAgain);
+  }
+
+  private static void releaseWhenBlockedOn(Object blocker, Runnable release) {
+    Thread waiter = Thread.currentThread();
+    new Thread(
+            () -> {
+              Applications.waitUntilAsserted(
+                  () -> assertThat(LockSupport.getBlocker(waiter)).isSameAs(blocker));
+              release.run();
+            })
+        .start();
   }
 
   @Test

@@ -47,6 +47,7 @@ final class FutureObservingExecutors {
         && !owner.getName().startsWith("org.springframework.");
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The proxy returns it as a future.
   private static @Nullable Object submitOrProceed(
       AsyncTaskExecutor observing, MethodInvocation call) throws Throwable {
     Method method = call.getMethod();

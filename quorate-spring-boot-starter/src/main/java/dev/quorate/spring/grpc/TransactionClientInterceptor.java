@@ -1,6 +1,7 @@
 package dev.quorate.spring.grpc;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.BlockerProbe;
 import dev.quorate.client.internal.participant.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
@@ -67,7 +68,9 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
         headers.discardAll(GrpcProtocol.TRANSACTION_KEY);
         headers.put(GrpcProtocol.TRANSACTION_KEY, call.getHeaderValue());
         CompletableFuture<Boolean> response = new CompletableFuture<>();
+        BlockerProbe probe = null;
         if (isFutureStub(options, listener)) {
+          probe = BlockerProbe.startProbe(context);
           call.setFuture(response);
         }
         super.start(
@@ -76,6 +79,7 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
                 context,
                 call,
                 response,
+                probe,
                 messageCounts,
                 method.getType().serverSendsOneMessage()),
             headers);
@@ -143,6 +147,7 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
     /** It stands for the future of a future stub, which completes just after it. */
     private final CompletableFuture<Boolean> response;
 
+    private final @Nullable BlockerProbe probe;
     private final MessageCounts messageCounts;
     private final boolean isSingleResponse;
     private final List<T> undeliveredMessages = new ArrayList<>(1);
@@ -152,12 +157,14 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
         TransactionContext context,
         RemoteCall call,
         CompletableFuture<Boolean> response,
+        @Nullable BlockerProbe probe,
         MessageCounts messageCounts,
         boolean isSingleResponse) {
       super(delegate);
       this.context = context;
       this.call = call;
       this.response = response;
+      this.probe = probe;
       this.messageCounts = messageCounts;
       this.isSingleResponse = isSingleResponse;
     }
@@ -186,7 +193,12 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
           trailers.get(GrpcProtocol.RECEIPT_KEY));
       response.complete(true);
       try (TransactionScope ignored = TransactionScope.bindContext(context)) {
-        super.onClose(deliverMessages(status), trailers);
+        if (probe == null) {
+          super.onClose(deliverMessages(status), trailers);
+        } else {
+          probe.completeFuture(
+              () -> super.onClose(deliverMessages(status), trailers), call.getWork());
+        }
       } catch (RuntimeException | Error failure) {
         context.markRollbackOnly(failure.getClass().getName());
         throw failure;

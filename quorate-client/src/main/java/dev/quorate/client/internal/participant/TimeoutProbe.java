@@ -54,7 +54,7 @@ public final class TimeoutProbe {
   /** The calling thread is the consumer of {@code future}, and has not waited for it yet. */
   public static TimeoutProbe startProbe(TransactionContext context, CompletableFuture<?> future) {
     TimeoutProbe probe = new TimeoutProbe(context, future);
-    WaitSampler.addProbe(probe);
+    WaitSampler.addProbe(probe::sampleCaller);
     return probe;
   }
 
@@ -101,8 +101,7 @@ public final class TimeoutProbe {
         || (delivery == Delivery.INDIRECT && (expired == null || expired.deliveryCount.get() == 0));
   }
 
-  /** For {@link WaitSampler}. Returns false if no further sample is needed. */
-  boolean sampleCaller() {
+  private boolean sampleCaller() {
     if (future.isDone() || context.getRemainingTime().isZero()) {
       return false;
     }

@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ final class WaitSampler {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int MAX_IDLE_ROUND_COUNT = 200;
 
-  private static final Queue<TimeoutProbe> PROBES = new ConcurrentLinkedQueue<>();
+  private static final Queue<BooleanSupplier> PROBES = new ConcurrentLinkedQueue<>();
   private static final AtomicBoolean IS_RUNNING = new AtomicBoolean();
   private static final ThreadLocal<@Nullable Caller> CALLER = new ThreadLocal<>();
 
@@ -55,7 +56,8 @@ final class WaitSampler {
     return caller;
   }
 
-  static void addProbe(TimeoutProbe probe) {
+  /** {@code probe} takes one sample, and returns false if it needs no further one. */
+  static void addProbe(BooleanSupplier probe) {
     PROBES.add(probe);
     if (!IS_RUNNING.get() && IS_RUNNING.compareAndSet(false, true)) {
       Thread thread =
@@ -77,7 +79,7 @@ final class WaitSampler {
         while (idleRoundCount < MAX_IDLE_ROUND_COUNT) {
           LockSupport.parkNanos(INTERVAL_NANOS);
           idleRoundCount = PROBES.isEmpty() ? idleRoundCount + 1 : 0;
-          PROBES.removeIf(probe -> !probe.sampleCaller());
+          PROBES.removeIf(probe -> !probe.getAsBoolean());
         }
       } finally {
         IS_RUNNING.set(false);
