@@ -169,6 +169,7 @@ export class Quorate {
   /** Closes the connections to the gateway. */
   close(): void {
     this.#gateway.close();
+    this.#scopes.close();
   }
 
   #runRequest(

@@ -1,5 +1,8 @@
 import { AsyncLocalStorage } from "node:async_hooks";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import type { TransactionContext } from "./transaction.js";
+
+const REQUEST_START_CHANNEL = "http.server.request.start";
 
 interface Scope {
   readonly context?: TransactionContext | undefined;
@@ -12,6 +15,21 @@ export class Scopes {
   readonly #storage = new AsyncLocalStorage<Scope>();
 
   readonly findContext = (): TransactionContext | undefined => this.#storage.getStore()?.context;
+
+  /** A route without the middleware would otherwise run in the scope of its server's `listen`. */
+  readonly #leaveInheritedScope = (): void => {
+    if (this.#storage.getStore() !== undefined) {
+      this.#storage.enterWith({});
+    }
+  };
+
+  constructor() {
+    subscribe(REQUEST_START_CHANNEL, this.#leaveInheritedScope);
+  }
+
+  close(): void {
+    unsubscribe(REQUEST_START_CHANNEL, this.#leaveInheritedScope);
+  }
 
   isLocal(database: object): boolean {
     return this.#storage.getStore()?.localDatabases?.includes(database) === true;

@@ -134,6 +134,27 @@ test("neither a request nor a transaction inherits runLocal", async () => {
   });
 });
 
+test("a route without the middleware does not inherit the runLocal of listen", async () => {
+  const pool = { query: async () => "written", connect: async () => ({}) };
+  const database = quorate.wrapPool(pool as unknown as PostgresPool);
+  const tryWrite = () => database.query("INSERT").catch((failure: Error) => failure.message);
+  await database.runLocal(async () => {
+    const url = await startService(
+      express().use(express.json(), async (_, response) => {
+        await waitForNextIteration();
+        response.json([await tryWrite(), await database.runLocal(tryWrite)]);
+      }),
+    );
+    const init = { method: "POST", body: "{}", headers: { "Content-Type": "application/json" } };
+    for (let requestIndex = 0; requestIndex < 3; requestIndex++) {
+      const results = (await (await fetch(url, init)).json()) as string[];
+      assert.match(String(results[0]), /runLocal/);
+      assert.equal(results[1], "written");
+    }
+    assert.equal(await tryWrite(), "written");
+  });
+});
+
 test("the clone of a participant's response lives as long as that response", async (context) => {
   setFlagsFromString("--expose-gc");
   const collectGarbage = runInNewContext("gc") as () => void;

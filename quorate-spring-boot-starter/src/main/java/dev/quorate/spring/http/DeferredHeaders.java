@@ -134,7 +134,7 @@ final class DeferredHeaders extends HttpServletResponseWrapper {
 
   /** Applies the changes of committed transactions. It must precede their other output. */
   synchronized void applyCommittedChanges() {
-    for (Change change : changes) {
+    for (Change change : List.copyOf(changes)) {
       if (change.initiators().stream()
           .allMatch(
               initiator -> initiator.isCommitted() || confirmedInitiators.contains(initiator))) {

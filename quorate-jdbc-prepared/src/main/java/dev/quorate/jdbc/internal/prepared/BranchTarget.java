@@ -179,8 +179,13 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   }
 
   @Override
-  public void recordSavepointRollback() {
-    lostUpdates.forgetRows();
+  public long getReadRowCount() {
+    return lostUpdates.getReadRowCount();
+  }
+
+  @Override
+  public void recordSavepointRollback(long readRowCount) {
+    lostUpdates.forgetRows(readRowCount);
     lock.lock();
     try {
       getSession().settings.recordRollback();

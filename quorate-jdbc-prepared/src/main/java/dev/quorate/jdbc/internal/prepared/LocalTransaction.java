@@ -13,8 +13,10 @@ final class LocalTransaction {
   final int isolation;
   final boolean isReadOnly;
 
-  /** For each of its savepoints, {@link #hasPartialWrite} at that point. */
-  final Map<Object, Boolean> savepoints = new HashMap<>(0);
+  /** The values of {@link #hasPartialWrite} and {@link Target#getReadRowCount} at a savepoint. */
+  record SavepointState(boolean hasPartialWrite, long readRowCount) {}
+
+  final Map<Object, SavepointState> savepoints = new HashMap<>(0);
 
   /** The highest of its statements. */
   Access access = Access.READ;

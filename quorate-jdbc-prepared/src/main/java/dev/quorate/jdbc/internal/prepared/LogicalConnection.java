@@ -295,14 +295,15 @@ public final class LogicalConnection implements InvocationHandler {
 
   private void recordSavepoint(@Nullable Object savepoint) {
     if (savepoint != null && transaction != null) {
-      transaction.savepoints.put(savepoint, transaction.hasPartialWrite);
+      transaction.savepoints.put(savepoint, new LocalTransaction.SavepointState(transaction.hasPartialWrite, transaction.target.getReadRowCount()));
     }
   }
 
   private void recordSavepointRollback(@Nullable Object savepoint) {
     if (savepoint != null && transaction != null) {
-      transaction.hasPartialWrite &= transaction.savepoints.getOrDefault(savepoint, true);
-      transaction.target.recordSavepointRollback();
+      LocalTransaction.SavepointState state = transaction.savepoints.get(savepoint);
+      transaction.hasPartialWrite &= state == null || state.hasPartialWrite();
+      transaction.target.recordSavepointRollback(state == null ? 0 : state.readRowCount());
     }
   }
 

@@ -55,9 +55,10 @@ final class LostUpdateCheck {
    *
    * @param values as text, by column; those of the query's conditions are only in {@code key}
    * @param writeCount the branch's number of writes before the query
+   * @param index the number of rows that were recorded before it
    */
   private record Row(
-      String table, Map<String, String> key, Map<String, String> values, int writeCount) {
+      String table, Map<String, String> key, Map<String, String> values, int writeCount, long index) {
     boolean hasKey(Map<String, String> expectedKey) {
       return expectedKey.entrySet().stream()
           .allMatch(
@@ -87,6 +88,7 @@ final class LostUpdateCheck {
 
   private int writeCount;
   private int rollbackCount;
+  private long readRowCount;
   private boolean isExposed;
 
   LostUpdateCheck(PreparedResource resource) {
@@ -143,7 +145,8 @@ final class LostUpdateCheck {
         if (current == null) {
           current =
               new Row(
-                  query.formatTable(), query.formatKey(), new HashMap<>(), position.writeCount());
+                  query.formatTable(), query.formatKey(), new HashMap<>(), position.writeCount(), readRowCount);
+          readRowCount++;
           row = current;
           rows.addFirst(current);
           if (rows.size() > MAX_ROW_COUNT) {
@@ -178,10 +181,14 @@ final class LostUpdateCheck {
     isExposed = true;
   }
 
-  /** Follows a rollback, after which a value that was read may no longer exist. */
-  synchronized void forgetRows() {
+  synchronized long getReadRowCount() {
+    return readRowCount;
+  }
+
+  /** Follows a rollback to a savepoint. A value that was read after it may no longer exist. */
+  synchronized void forgetRows(long savepointRowCount) {
     rollbackCount++;
-    rows.clear();
+    rows.removeIf(row -> row.index >= savepointRowCount);
   }
 
   /**

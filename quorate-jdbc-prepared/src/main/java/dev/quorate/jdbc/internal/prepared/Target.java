@@ -56,8 +56,13 @@ interface Target {
   default void checkSavepointRollback(@Nullable LocalTransaction transaction, Object savepoint)
       throws SQLException {}
 
-  /** Follows a rollback to one of the application's savepoints. */
-  default void recordSavepointRollback() {}
+  /** Returns how many rows the check for lost updates has recorded. */
+  default long getReadRowCount() {
+    return 0;
+  }
+
+  /** Follows a rollback to a savepoint that the application has set at {@code readRowCount}. */
+  default void recordSavepointRollback(long readRowCount) {}
 
   /** Notes that the user of {@code connection} has received one of the driver's own objects. */
   default void recordExposure(LogicalConnection connection) {}

@@ -200,7 +200,6 @@ class LostUpdateTest extends PreparedEngineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void savepointRollbackDoesNotDisableCheck() throws Exception {
     try (GlobalTransaction transaction = instance.beginTransaction()) {
       instance.runBound(
