@@ -295,7 +295,10 @@ public final class LogicalConnection implements InvocationHandler {
 
   private void recordSavepoint(@Nullable Object savepoint) {
     if (savepoint != null && transaction != null) {
-      transaction.savepoints.put(savepoint, new LocalTransaction.SavepointState(transaction.hasPartialWrite, transaction.target.getReadRowCount()));
+      transaction.savepoints.put(
+          savepoint,
+          new LocalTransaction.SavepointState(
+              transaction.hasPartialWrite, transaction.target.getReadRowCount()));
     }
   }
 

@@ -58,7 +58,11 @@ final class LostUpdateCheck {
    * @param index the number of rows that were recorded before it
    */
   private record Row(
-      String table, Map<String, String> key, Map<String, String> values, int writeCount, long index) {
+      String table,
+      Map<String, String> key,
+      Map<String, String> values,
+      int writeCount,
+      long index) {
     boolean hasKey(Map<String, String> expectedKey) {
       return expectedKey.entrySet().stream()
           .allMatch(
@@ -145,7 +149,11 @@ final class LostUpdateCheck {
         if (current == null) {
           current =
               new Row(
-                  query.formatTable(), query.formatKey(), new HashMap<>(), position.writeCount(), readRowCount);
+                  query.formatTable(),
+                  query.formatKey(),
+                  new HashMap<>(),
+                  position.writeCount(),
+                  readRowCount);
           readRowCount++;
           row = current;
           rows.addFirst(current);
