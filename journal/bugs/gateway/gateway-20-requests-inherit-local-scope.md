@@ -6,8 +6,8 @@
 
 **Cause.** A request inherits the asynchronous context of `listen`, and the middleware cleared only the transaction.
 
-**Fix.** `Scopes` holds both in one store. A request, its body's events and a `runTransaction` start with no permission. A route without the middleware still inherits it.
+**Fix.** `Scopes` holds both in one store. A request, its body's events and a `runTransaction` start with no permission. For a route without the middleware, a subscriber of Node's channel `http.server.request.start` clears the store; HTTP/2 has no such channel in Node.js 20.
 
-**Test.** `http.test.ts`: "neither a request nor a transaction inherits runLocal".
+**Test.** `http.test.ts`: "neither a request nor a transaction inherits runLocal", and "a route without the middleware does not inherit the runLocal of listen".
 
 **Cost.** None.

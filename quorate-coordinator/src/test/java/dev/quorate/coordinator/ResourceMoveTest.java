@@ -252,6 +252,23 @@ class ResourceMoveTest {
   }
 
   @Test
+  void largeTransferIsNotRepeatedWhileASlowLinkMayBeSendingIt() {
+    for (int index = 0; index < 50; index++) {
+      long transactionId = cluster.begin();
+      source.lock(transactionId, IntStream.range(index * 1_000, (index + 1) * 1_000).toArray());
+    }
+    cluster.unreachableGroupIds = Set.of(2);
+    assertThat(startMove(1, 2).refusal()).isNull();
+
+    source.group.coordinator.handleLeaderChange(0);
+    cluster.runFor(500);
+    assertThat(cluster.countHeldMessages(400_000)).isEqualTo(1);
+
+    cluster.runFor(3_000);
+    assertThat(cluster.countHeldMessages(400_000)).isGreaterThan(1);
+  }
+
+  @Test
   void resourceThatIsRetiredAfterAMoveAcceptsItsDatabase() {
     cluster.formatVersion = FormatVersions.V5;
     assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);

@@ -131,6 +131,10 @@ final class TestCluster {
     messages.clear();
   }
 
+  long countHeldMessages(int minByteCount) {
+    return messages.stream().filter(each -> each.content().length >= minByteCount).count();
+  }
+
   /** Runs turns and delivers messages until nothing more happens at the current time. */
   void runUntilIdle() {
     for (boolean hasProgress = true; hasProgress; ) {

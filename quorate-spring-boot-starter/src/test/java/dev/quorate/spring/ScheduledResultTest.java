@@ -294,6 +294,7 @@ class ScheduledResultTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"Single", "Maybe", "Completable", "Observable", "Flowable", "observeOn"})
+  @SuppressWarnings("CheckReturnValue") // The test checks the writes.
   void rxJavaTaskCommitsOnlyIfItsResultIsDelivered(String source) throws Exception {
     TestScheduler clock = new TestScheduler();
     var unused = debitWrite.thenRunAsync(() -> clock.advanceTimeBy(1, TimeUnit.SECONDS));
