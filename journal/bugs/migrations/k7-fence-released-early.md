@@ -8,6 +8,8 @@
 
 A backfill without `quorate migrate` still keeps an undone value. No wrapper code runs for it, and its write can go to any table, so no undo can notice it. Installing the write guard by default would reject the maintenance accounts of existing users, and exists only on PostgreSQL. A hash of the row's other columns would notice a copy within the row, but would park the undo after every harmless outside update too, and would miss a column that was just added. These options were judged on paper.
 
+No exact undo exists. While `quantity = 7` is undecided, `SET depot = quantity` and `SET depot = 7` leave the same rows, but the rollback must give 10 for the first and 7 for the second. An `INSERT ... SELECT` into another table changes nothing that the undo reads. Only the database could stop that writer, by a guard or by the locks of prepared mode. `OutsideMigrationTest#backfillWithoutTheCommandKeepsNoUndoneValue` is expected to fail.
+
 **Test.** `OutsideMigrationTest#fenceRemainsWhileTheServerRunsAStatementOfTheProgram`.
 
 **Cost.** An unrelated write that begins during the program and outlasts `--timeout` leaves the fence in place.

@@ -6,7 +6,7 @@
 
 **Fix.** A table's definition now records another resource's claim as it records a home schema, so the same statements are refused.
 
-**Still open.** An instance that had loaded the table before the first claim notices it only when it renews its definitions. Closing that needs a query of `quorate_owner` in each local transaction that uses a second schema. On MariaDB and MySQL, an account without any privilege on `quorate_owner` does not see the claim.
+An instance that had loaded the table before the first claim [needed another fix](running-instance-misses-claim.md).
 
 **Test.** `OtherResourceTest.useOfASchemaThatAnotherResourceHasClaimedIsRefused`
 

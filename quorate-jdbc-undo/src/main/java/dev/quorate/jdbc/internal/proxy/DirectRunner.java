@@ -26,6 +26,7 @@ import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.ReadRunner;
 import dev.quorate.jdbc.internal.transaction.ReadTracker;
 import dev.quorate.jdbc.internal.transaction.RecentQueries;
+import dev.quorate.jdbc.internal.transaction.SchemaClaimCheck;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step.Access;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
@@ -160,6 +161,8 @@ record DirectRunner(
         participant
             .exclusionLease()
             .verifyExclusions(participant, getHolder(), plan, /* mayBeAborted= */ false);
+        SchemaClaimCheck.verifyClaims(
+            participant, getHolder(), plan.getSecondSchemas(), /* mayBeAborted= */ false);
       }
     } catch (SQLException failure) {
       if (execution.directStep() != null) {

@@ -52,7 +52,11 @@ public final class ReadAnalyzer {
         new StatementAnalysis(new NameResolver(dialect, schema, sessions, namespace), sql, false);
     ReadPlan plan =
         new ReadPlan(
-            analysis.findReads(), catalog, schema.getAgreement(), remedy -> logRemedy(sql, remedy));
+            analysis.findReads(),
+            catalog,
+            schema.getAgreement(),
+            dialect.getHomeSchema(),
+            remedy -> logRemedy(sql, remedy));
     if (analysis.isCacheable()) {
       entries.putValue(sql, new Entry(schema, namespace, plan));
     }
@@ -67,6 +71,7 @@ public final class ReadAnalyzer {
         new StatementAnalysis(resolver, sql, true).findReads(),
         catalog,
         resolver.schema().getAgreement(),
+        dialect.getHomeSchema(),
         remedy -> logRemedy(sql, remedy));
   }
 

@@ -59,9 +59,15 @@ public final class ReadPlan {
 
   private final List<ResultColumn> resultColumns;
   private final List<TableName> readTables;
+  private final List<String> secondSchemas;
   private final ResultUsage resultUsage = new ResultUsage();
 
-  ReadPlan(Reads reads, Catalog catalog, Agreement agreement, Consumer<String> remedyLogger) {
+  ReadPlan(
+      Reads reads,
+      Catalog catalog,
+      Agreement agreement,
+      String homeSchema,
+      Consumer<String> remedyLogger) {
     this.agreement = agreement;
 
     this.catalog = catalog;
@@ -72,6 +78,18 @@ public final class ReadPlan {
             .map(TableRead::table)
             .filter(table -> table.getPolicy().mayHaveGlobalWriters())
             .map(Table::getName)
+            .distinct()
+            .toList();
+    secondSchemas =
+        Stream.of(
+                readTables.stream(),
+                reads.capturedTables.stream(),
+                reads.uncapturedWrites.getReads().stream()
+                    .map(TableRead::table)
+                    .filter(table -> table.getPolicy().mayHaveGlobalWriters())
+                    .map(Table::getName))
+            .flatMap(names -> names.map(TableName::schema))
+            .filter(schema -> !schema.equals(homeSchema) && !agreement.isReplica())
             .distinct()
             .toList();
     resultColumns = streamValueSources().flatMap(ReadPlan::streamResultColumns).distinct().toList();
@@ -151,6 +169,11 @@ public final class ReadPlan {
   /** Returns the tables that it reads and that global transactions can write. */
   public List<TableName> getReadTables() {
     return readTables;
+  }
+
+  /** Returns the schemas besides the home schema in which it assumes no other resource's writes. */
+  public List<String> getSecondSchemas() {
+    return secondSchemas;
   }
 
   /** Returns the tables whose definitions the capture of its write verifies. */

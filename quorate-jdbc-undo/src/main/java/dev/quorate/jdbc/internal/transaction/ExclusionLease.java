@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.LoggedDeclarations;
 import dev.quorate.client.Resource;
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.ExclusionFence;
 import dev.quorate.jdbc.internal.session.Session;
@@ -53,20 +54,35 @@ public final class ExclusionLease {
     }
   }
 
-  /** The caller's connection may have an old snapshot, a streaming result or another role. */
   private Sample readSample(Participant participant, SessionHolder holder, boolean mayBeAborted)
       throws SQLException {
-    long startNanos = System.nanoTime();
-    if (participant.sessions().getDialect().getSingleWriter().isPresent()) {
-      startNanos = holder.getSnapshot().timeNanos();
-    } else if (participant.outsideReader().retainsConnection()
-        || mayBeAborted
-        || (holder.isInTransaction() && !holder.hasStatementSnapshots())) {
-      return new Sample(participant.outsideReader().readCatalog(fence::readMinVersion), startNanos);
-    }
-    Session session = holder.getSession();
-    session.getDiagnostics().recordInternalQuery();
-    return new Sample(fence.readMinVersion(session.getConnection()), startNanos);
+    long startNanos = holder.hasServer() ? System.nanoTime() : holder.getSnapshot().timeNanos();
+    CatalogReader reader =
+        holder.hasServer()
+            ? selectServerReader(participant, holder, mayBeAborted)
+            : createSessionReader(holder);
+    return new Sample(reader.readCatalog(fence::readMinVersion), startNanos);
+  }
+
+  /** The caller's connection may have an old snapshot, a streaming result or another role. */
+  static CatalogReader selectServerReader(
+      Participant participant, SessionHolder holder, boolean mayBeAborted) {
+    return participant.outsideReader().retainsConnection()
+            || mayBeAborted
+            || (holder.isInTransaction() && !holder.hasStatementSnapshots())
+        ? participant.outsideReader()
+        : createSessionReader(holder);
+  }
+
+  private static CatalogReader createSessionReader(SessionHolder holder) {
+    return new CatalogReader() {
+      @Override
+      public <T> T readCatalog(CatalogQuery<T> query) throws SQLException {
+        Session session = holder.getSession();
+        session.getDiagnostics().recordInternalQuery();
+        return query.runQuery(session.getConnection());
+      }
+    };
   }
 
   /**

@@ -193,6 +193,16 @@ public final class RecordedRead {
     return read;
   }
 
+  /** Returns {@link ReadPlan#getSecondSchemas} for all statements of the run. */
+  synchronized List<String> listSecondSchemas() {
+    return executions.size() == 1
+        ? executions.get(0).plan.getSecondSchemas()
+        : executions.stream()
+            .flatMap(each -> each.plan.getSecondSchemas().stream())
+            .distinct()
+            .toList();
+  }
+
   /** Returns the earliest plan of the run that relies on an exclusion, if any. */
   synchronized @Nullable ReadPlan findPlanWithExclusion() {
     for (Execution execution : executions) {

@@ -661,6 +661,9 @@ final class StepRunner {
     if (plan != null) {
       participant.exclusionLease().verifyExclusions(participant, holder, plan, mayBeAborted);
     }
+    if (read != null) {
+      SchemaClaimCheck.verifyClaims(participant, holder, read.listSecondSchemas(), mayBeAborted);
+    }
   }
 
   /** SKIP LOCKED must not wait for the writers of its unlocked rows, but can run again at once. */

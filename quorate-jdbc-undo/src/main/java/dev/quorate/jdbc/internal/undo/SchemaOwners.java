@@ -11,10 +11,13 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A claim is stored before it looks for a {@code quorate_resource}, and a starting instance
  * creates that table before it looks for a claim. So at least one of two competitors fails.
+ *
+ * <p>An instance that only reads a schema, or writes it locally, relies on the absence of another
+ * claim for {@link #LEASE_DURATION}. The owner's first write waits until such leases have expired.
  * Thread-safe.
  */
 public final class SchemaOwners implements SchemaClaims {
@@ -31,12 +37,28 @@ public final class SchemaOwners implements SchemaClaims {
 
   private static final int MAX_CLAIM_ATTEMPT_COUNT = 3;
 
+  private static final Duration LEASE_DURATION = Duration.ofSeconds(1);
+
+  /** It exceeds the lease by a margin for the clock rates of different machines. */
+  private static final Duration FIRST_WRITE_DELAY = LEASE_DURATION.plusMillis(100);
+
+  /**
+   * The id of a copy of the claim's row, which says that {@link #FIRST_WRITE_DELAY} has elapsed.
+   */
+  private static final int EFFECTIVE_ROW_ID = 2;
+
   private record Owner(String resourceName, String clusterId) {}
 
   private final Dialect dialect;
   private final Owner owner;
   private final boolean createsTables;
   private final Set<String> ownedSchemas = ConcurrentHashMap.newKeySet();
+
+  /** By schema, an instant before the last query that found no claim of another resource. */
+  private final Map<String, Long> leaseStartNanos = new ConcurrentHashMap<>();
+
+  /** By schema, an instant after this instance first found its resource's claim. */
+  private final Map<String, Long> claimNanos = new ConcurrentHashMap<>();
 
   public SchemaOwners(
       Dialect dialect, String resourceName, String clusterId, boolean createsTables) {
@@ -75,7 +97,56 @@ public final class SchemaOwners implements SchemaClaims {
       throw SqlErrors.createRefusal(
           "a write to " + table + " in a global transaction, because " + problem.get());
     }
+    awaitLeases(table.schema(), outside);
     ownedSchemas.add(table.schema());
+  }
+
+  /** Returns whether no other resource can have written {@code schema} so far. */
+  public boolean hasLease(String schema) {
+    Long startNanos = leaseStartNanos.get(schema);
+    return ownedSchemas.contains(schema)
+        || dialect.getSingleWriter().isPresent()
+        || (startNanos != null && System.nanoTime() - startNanos < LEASE_DURATION.toNanos());
+  }
+
+  /** Like {@link #describeOtherClaim}. {@code reader} must see the latest commits. */
+  public @Nullable String renewLease(String schema, CatalogReader reader) throws SQLException {
+    long startNanos = System.nanoTime();
+    Optional<String> claim =
+        reader.readCatalog(
+            connection -> Optional.ofNullable(describeOtherClaim(connection, schema)));
+    if (claim.isEmpty()) {
+      leaseStartNanos.put(schema, startNanos);
+    }
+    return claim.orElse(null);
+  }
+
+  private void awaitLeases(String schema, CatalogReader outside) throws SQLException {
+    long endNanos =
+        claimNanos.computeIfAbsent(schema, absent -> System.nanoTime())
+            + FIRST_WRITE_DELAY.toNanos();
+    String query = "SELECT id FROM %s WHERE id = %s".formatted(quoteName(schema), EFFECTIVE_ROW_ID);
+    if (!outside.readCatalog(connection -> Queries.queryStrings(connection, query)).isEmpty()) {
+      return;
+    }
+    try {
+      TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw SqlErrors.createSerializationFailure(
+          "its thread was interrupted before the claim of schema " + schema + " took effect", null);
+    }
+    var unused = outside.readCatalog(connection -> tryInsertEffectiveRow(connection, schema));
+  }
+
+  private boolean tryInsertEffectiveRow(Connection connection, String schema) {
+    try {
+      Queries.executeSql(connection, formatInsert(schema, EFFECTIVE_ROW_ID));
+      return true;
+    } catch (SQLException rejection) {
+      return false; // The row exists, or the account lacks the privilege and waits after each
+      // start.
+    }
   }
 
   /** A claim that the account may not read is not its own, which requires that privilege. */
@@ -142,8 +213,13 @@ public final class SchemaOwners implements SchemaClaims {
         "CREATE TABLE IF NOT EXISTS "
             + quoteName(schema)
             + " (id INT PRIMARY KEY, resource_name VARCHAR(128) NOT NULL, cluster_id VARCHAR(128) NOT NULL)",
-        "INSERT INTO %s VALUES (1, '%s', '%s')"
-            .formatted(quoteName(schema), owner.resourceName, owner.clusterId.replace("'", "''")));
+        formatInsert(schema, 1));
+  }
+
+  private String formatInsert(String schema, int rowId) {
+    return "INSERT INTO %s VALUES (%s, '%s', '%s')"
+        .formatted(
+            quoteName(schema), rowId, owner.resourceName, owner.clusterId.replace("'", "''"));
   }
 
   private @Nullable Owner findOwner(Connection connection, String schema) throws SQLException {

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code quorate migrate} does around a migration that bypasses the wrapper. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -296,6 +297,18 @@ final class OutsideMigrationTest extends EngineTest {
 
     assertThat(lockFailures).first().isInstanceOf(SQLException.class);
     assertMigrationWaits(transaction);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void backfillWithoutTheCommandKeepsNoUndoneValue() throws SQLException {
+    GlobalTransaction writer = wrapped.beginTransaction();
+    wrapped.execute(writer, "UPDATE stock SET quantity = 7 WHERE id = 1");
+    database.execute("UPDATE stock SET depot = quantity WHERE id = 1");
+
+    wrapped.rollBack(writer);
+
+    assertThat(database.queryRows("SELECT depot FROM stock WHERE id = 1")).doesNotContain("7");
   }
 
   private void assertMigrationWaits(GlobalTransaction transaction) {

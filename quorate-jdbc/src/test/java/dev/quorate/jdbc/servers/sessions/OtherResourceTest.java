@@ -11,7 +11,9 @@ import dev.quorate.jdbc.servers.WrappedDatabase;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The locks of one resource do not protect the tables of another on the same server. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
@@ -48,6 +50,36 @@ class OtherResourceTest extends EngineTest {
 
       wrapped.rollBack(claim);
       Queries.executeSql(ownerConnection, update);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT quantity FROM %s", "UPDATE %s SET quantity = quantity + 1"})
+  void instanceThatAlreadyUsesASchemaNoticesItsFirstClaim(String sqlFormat) throws Exception {
+    try (ScratchDatabase second = new ScratchDatabase(engine);
+        WrappedDatabase other = new WrappedDatabase(engine);
+        Connection otherConnection = other.getInstance().getDataSource().getConnection()) {
+      second.execute(
+          "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
+          "INSERT INTO stock VALUES (1, 7)");
+      String table = second.getName() + ".stock";
+      String sql = sqlFormat.formatted(table);
+      Queries.executeSql(otherConnection, sql);
+      GlobalTransaction claim = wrapped.beginTransaction();
+      wrapped.execute(claim, "UPDATE " + table + " SET quantity = 100");
+
+      try {
+        for (int attempt = 0; attempt < 2; attempt++) {
+          assertThatThrownBy(() -> Queries.executeSql(otherConnection, sql))
+              .hasMessageContaining("writes that schema");
+        }
+        assertThat(second.queryRows("SELECT quantity FROM stock")).containsExactly("100");
+      } finally {
+        claim.commit();
+        wrapped.waitUntilSettled();
+      }
+      assertThat(second.queryRows("SELECT id FROM quorate_owner"))
+          .containsExactlyInAnyOrder("1", "2");
     }
   }
 
