@@ -133,6 +133,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [One placement algorithm, and the status of a failing cluster](decisions/operations/founding-placement.md)
 - [Gray failures](decisions/operations/gray-failures.md)
 - [Kubernetes](decisions/operations/kubernetes.md)
+- [Starting warm](decisions/operations/leader-warm-up.md)
 - [Leadership by load, and away from a slow node](decisions/operations/leadership-by-load.md) (superseded)
 - [Membership changes and forced recovery as commands](decisions/operations/membership-and-recovery-commands.md)
 - [An independent check of statement capture](decisions/operations/sql-check.md)

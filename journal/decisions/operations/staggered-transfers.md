@@ -22,7 +22,7 @@ All runs are shortened and single, with fsync over loopback. They differ in load
 | Not built | Reason |
 |---|---|
 | Waiting until the node is warm | A follower never runs a leader's code |
-| A warm-up of the leader's code with synthetic requests | It needs a second runtime, with sessions and channels, inside the node. It is the remaining way to remove the stall |
+| A warm-up of the leader's code with synthetic requests | It needs a second runtime, with sessions and channels, inside the node. It [was built later](leader-warm-up.md) |
 
 ## The return of the node
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.server.HeapPreToucher;
 import dev.quorate.server.NodeEnvironment;
 import dev.quorate.server.QuorateServer;
+import dev.quorate.server.WarmUpThread;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeConfigFile;
 import java.io.IOException;
@@ -29,6 +30,7 @@ final class ServerCommand extends Subcommand {
     NodeConfig config = NodeConfigFile.read(requireNonNull(configFile));
     QuorateServer server = QuorateServer.start(config, NodeEnvironment.SYSTEM);
     HeapPreToucher.startThread();
+    WarmUpThread.startThread();
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "leadership-handover"));
     getOutput()
         .println("Node " + config.nodeId() + " listens on " + config.getListenAddress() + ".");

@@ -3,6 +3,7 @@ package dev.quorate.testkit.cluster;
 import dev.quorate.server.HeapPreToucher;
 import dev.quorate.server.NodeEnvironment;
 import dev.quorate.server.QuorateServer;
+import dev.quorate.server.WarmUpThread;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeConfigFile;
 import dev.quorate.testkit.fault.inprocess.ClockStepAgent;
@@ -39,6 +40,7 @@ public final class CoordinatorMain implements CoordinatorControl {
       }
       QuorateServer server = QuorateServer.start(config, environment);
       HeapPreToucher.startThread();
+      WarmUpThread.startThread();
       Thread.ofPlatform().name("termination-watcher").start(() -> exitOnTermination(server));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
