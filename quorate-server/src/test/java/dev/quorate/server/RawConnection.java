@@ -12,6 +12,7 @@ import dev.quorate.server.security.TlsCredentials;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,21 @@ final class RawConnection implements AutoCloseable {
     socket.setSoTimeout((int) CheckoutDriver.TIMEOUT.toMillis());
     socket.setTcpNoDelay(true);
     socket.connect(address.resolve());
+  }
+
+  private RawConnection(Socket accepted) throws IOException {
+    socket = accepted;
+    socket.setSoTimeout((int) CheckoutDriver.TIMEOUT.toMillis());
+  }
+
+  /** Returns the first connection that a node opens to the stopped node at {@code address}. */
+  static RawConnection acceptConnection(Address address) throws IOException {
+    try (ServerSocket listener = new ServerSocket()) {
+      listener.setReuseAddress(true);
+      listener.setSoTimeout((int) CheckoutDriver.TIMEOUT.toMillis());
+      listener.bind(address.resolve());
+      return new RawConnection(listener.accept());
+    }
   }
 
   static RawConnection open(Address address) throws IOException {

@@ -29,6 +29,11 @@ public final class MessageCodec {
     new MessageWriter(output, isCompact).writeMessage(message);
   }
 
+  /** Returns whether the message at the position of {@code input} has the compact form. */
+  public static boolean isCompact(ByteBuffer input) {
+    return input.hasRemaining() && input.get(input.position()) == COMPACT_FORMAT_VERSION;
+  }
+
   /**
    * Reads a message that occupies all remaining bytes of the big-endian {@code input}. The result
    * does not refer to {@code input}.

@@ -22,7 +22,7 @@ public sealed interface PeerMessage {
     };
   }
 
-  /** From one replica of a group to another. Only the encoding uses {@code isCompact}. */
+  /** From one replica of a group to another. {@code isCompact} selects the encoding. */
   record Raft(Message message, boolean isCompact) implements PeerMessage {
     @Override
     public int senderNodeId() {

@@ -82,12 +82,13 @@ public final class PeerMessageCodec {
 
   private static PeerMessage decodeRaftMessage(int senderNodeId, ByteBuffer body)
       throws IOException {
+    boolean isCompact = MessageCodec.isCompact(body);
     Message message = MessageCodec.decode(body);
     if (message.senderNodeId() != senderNodeId) {
       throw new IOException(
           "Node " + senderNodeId + " sent a Raft message as node " + message.senderNodeId());
     }
-    return new PeerMessage.Raft(message, /* isCompact= */ false);
+    return new PeerMessage.Raft(message, isCompact);
   }
 
   private static byte[] readRest(ByteBuffer frame) {

@@ -52,15 +52,23 @@ final class PeerConnection implements FrameListener {
   private boolean isAcknowledgementDue;
   private boolean hasReceivedMessage;
 
+  /**
+   * The cluster's format version excludes an earlier release only from opening a connection. One
+   * that starts on an empty disk must still read the log entry that makes it exit.
+   */
+  private boolean readsCompactMessages;
+
   /** {@code firstMessageHandler} does not run for a connection that carries only bulk messages. */
   PeerConnection(
       FramedChannel channel,
       PeerLinks.Listener listener,
       int peerNodeId,
+      boolean isOpenedByPeer,
       Consumer<PeerConnection> firstMessageHandler) {
     this.channel = channel;
     this.listener = listener;
     this.peerNodeId = peerNodeId;
+    readsCompactMessages = isOpenedByPeer;
     this.firstMessageHandler = firstMessageHandler;
     handledReadCount = channel.getReadCount();
     channel.getChannel().config().setWriteBufferWaterMark(UNSENT_BYTES_LIMIT);
@@ -93,7 +101,10 @@ final class PeerConnection implements FrameListener {
       return;
     }
     sendNewRevocations();
-    sendFrame(message);
+    sendFrame(
+        !readsCompactMessages && message instanceof PeerMessage.Raft raft
+            ? new PeerMessage.Raft(raft.message(), /* isCompact= */ false)
+            : message);
     long nowNanos = System.nanoTime();
     if (roundTrip.tryStartPing(nowNanos)) {
       channel.sendFrame(Byte.BYTES, output -> output.put(PING_TYPE));
@@ -180,6 +191,7 @@ final class PeerConnection implements FrameListener {
   }
 
   private void handleMessage(PeerMessage message) {
+    readsCompactMessages |= message instanceof PeerMessage.Raft raft && raft.isCompact();
     if (!hasReceivedMessage && !message.isBulk()) {
       hasReceivedMessage = true;
       firstMessageHandler.accept(this);

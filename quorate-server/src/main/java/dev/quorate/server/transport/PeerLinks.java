@@ -45,6 +45,7 @@ final class PeerLinks {
         channel,
         listener,
         peerNodeId,
+        /* isOpenedByPeer= */ true,
         connection -> {
           if (peerNodeId < context.config().nodeId()) {
             acceptedConnections.put(peerNodeId, connection);
