@@ -36,6 +36,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 
 ### Consensus
 
+- [Variable-length counters in Raft messages](decisions/consensus/compact-messages.md)
 - [The consensus core](decisions/consensus/consensus-core.md)
 - [Replicating at once only to the fastest quorum](decisions/consensus/fastest-quorum.md) (superseded)
 - [The switch to format version 4](decisions/consensus/format-switch.md)
@@ -71,6 +72,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Pacing phase two](decisions/coordinator/phase-two-pacing.md)
 - [Prefetching a batch's records](decisions/coordinator/prefetching.md)
 - [Read validation in the coordinator](decisions/coordinator/read-validation-coordinator.md)
+- [Why a checkout keeps 13 round trips](decisions/coordinator/remaining-rounds.md)
 - [Sharding: home groups and resource groups](decisions/coordinator/sharding.md)
 - [A shorter protocol](decisions/coordinator/shorter-protocol.md)
 - [Who may join, roll back and commit](decisions/coordinator/transaction-authority.md)

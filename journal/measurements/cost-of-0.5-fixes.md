@@ -23,3 +23,9 @@ Prepared mode, page reads and the SQLite peak were not measured.
 | The rolling upgrade from 56d60d96 at 100/s | 8,221 of 8,221 checkouts committed, and the longest gap was 389 ms. At a load average above 100, 17,219 of 17,775 did, with failures also while only release 0.4 ran |
 | `verification/open-bugs/sale`, at a load average of about 20 | It passed. It failed all six runs at load averages of 60 to 175, so it stays listed |
 | The 198 scripts of earlier bugs, at f1ca4e95 | 195 hold. The other three expect behaviour of earlier releases |
+
+## The coordinator
+
+The fixes add no log record, message or wait to an uncontended checkout: `CheckoutCostTest` pins the same counts at 56d60d96 and 156da38d.
+In a profile of three nodes at 10,000/s with `memory` participants, their new methods had 112 of 20,177 samples, or 0.6%: the time of a commit in the outcome history 32, the admission under a backlog 46,
+the history of multi-branch writers 30, and pauses of writers 4. That is below the noise of any run, so nothing was taken back.

@@ -128,7 +128,8 @@ final class PeerLink implements FrameListener {
     FramedChannel opened = Objects.requireNonNull(channel);
     reconnectDelayMs = REFUSED_RECONNECT_DELAY_MS;
     verifyWelcome(Welcome.parseFrom(frame), opened.readIdentity());
-    PeerConnection established = new PeerConnection(opened, listener, peer.id(), /* isOpenedByPeer= */ false, _ -> {});
+    PeerConnection established =
+        new PeerConnection(opened, listener, peer.id(), /* isOpenedByPeer= */ false, _ -> {});
     opened.setListener(established);
     useConnection(established);
   }
