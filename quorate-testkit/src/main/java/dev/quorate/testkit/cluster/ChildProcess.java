@@ -55,6 +55,7 @@ public final class ChildProcess<C> {
       Class<?> mainClass,
       Class<C> controlType,
       List<String> jvmOptions,
+      int reservedProcessorCount,
       Path logFile) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -71,7 +72,7 @@ public final class ChildProcess<C> {
             .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     ChildProcess<C> child =
-        new ChildProcess<>(name, logFile, ProcessSpawner.startProcess(name, builder), controlType);
+        new ChildProcess<>(name, logFile, ProcessSpawner.startProcess(name, builder, reservedProcessorCount), controlType);
     Thread.ofPlatform().name("control-" + name).daemon().start(child::readResponses);
     return child;
   }

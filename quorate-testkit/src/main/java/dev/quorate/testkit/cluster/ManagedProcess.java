@@ -34,6 +34,7 @@ public final class ManagedProcess<C> implements AutoCloseable {
 
   private @Nullable ChildProcess<C> child;
   private @Nullable String unexpectedExit;
+  private int reservedProcessorCount;
   private boolean isClosed;
   private long previousCpuTimeUs;
   private long currentCpuTimeUs;
@@ -57,13 +58,18 @@ public final class ManagedProcess<C> implements AutoCloseable {
     return name;
   }
 
+  /** Keeps later incarnations off the first {@code count} processors of the run, on Linux. */
+  public synchronized void reserveProcessors(int count) {
+    reservedProcessorCount = count;
+  }
+
   /** Starts a new incarnation, after killing the current one if there is one. */
   public synchronized C startProcess() {
     if (isClosed) {
       throw new ProcessException(name + " is closed");
     }
     killProcess();
-    child = ChildProcess.start(name, mainClass, controlType, jvmOptions, logFile);
+    child = ChildProcess.start(name, mainClass, controlType, jvmOptions, reservedProcessorCount, logFile);
     return child.getControl();
   }
 

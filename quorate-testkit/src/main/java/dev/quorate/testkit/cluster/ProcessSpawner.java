@@ -18,6 +18,11 @@ public final class ProcessSpawner {
 
   /** Starts the process that {@code builder} describes. {@code name} appears in errors. */
   public static Process startProcess(String name, ProcessBuilder builder) {
+    return startProcess(name, builder, 0);
+  }
+
+  /** Starts a process that leaves the first {@code reservedProcessorCount} processors to others. */
+  static Process startProcess(String name, ProcessBuilder builder, int reservedProcessorCount) {
     boolean hasSpareProcessor = ProcessorAffinity.hasSpareProcessor();
     try {
       return SPAWNER
@@ -26,7 +31,7 @@ public final class ProcessSpawner {
                 if (hasSpareProcessor) {
                   ProcessorAffinity.excludeDiskProcessor();
                 }
-                return builder.start();
+                return ProcessorAffinity.callWithoutFirstProcessors(reservedProcessorCount, builder::start);
               })
           .get();
     } catch (ExecutionException | InterruptedException e) {

@@ -11,7 +11,9 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.OptionalInt;
+import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,14 +21,14 @@ import java.util.stream.LongStream;
 /**
  * Keeps threads off a processor that completes all disk requests, as with a single-queue virtual
  * disk: an event loop that is placed there falls behind, and stays there because it never sleeps.
- * See journal/measurements/latency-tail.md.
+ * See journal/measurements/latency-tail.md. It also keeps a process off those that others need.
  */
 final class ProcessorAffinity {
   /** A smaller machine loses more with the processor than it gains. */
   private static final int MIN_PROCESSOR_COUNT = 16;
 
   private static final double MIN_INTERRUPT_SHARE = 0.9;
-  private static final int MAX_PROCESSOR_COUNT = 8_192;
+  private static final int MASK_WORD_COUNT = 8_192 / Long.SIZE;
   private static final Path INTERRUPT_COUNTERS = Path.of("/proc/softirqs");
   private static final Pattern NUMBER = Pattern.compile("\\d+");
 
@@ -42,7 +44,9 @@ final class ProcessorAffinity {
     if (Files.isReadable(INTERRUPT_COUNTERS)) {
       OptionalInt index = findDiskProcessor(Files.readString(INTERRUPT_COUNTERS));
       if (index.isPresent()) {
-        excludeProcessor(index.getAsInt());
+        BitSet processors = getProcessors();
+        processors.clear(index.getAsInt());
+        setProcessors(processors);
       }
     }
   }
@@ -62,14 +66,34 @@ final class ProcessorAffinity {
         .findFirst();
   }
 
-  private static void excludeProcessor(int processorIndex) throws IOException {
+  /** Calls {@code action} while the calling thread lacks its {@code count} first processors. */
+  static <T> T callWithoutFirstProcessors(int count, Callable<T> action) throws Exception {
+    if (count == 0 || !Files.isReadable(INTERRUPT_COUNTERS)) {
+      return action.call();
+    }
+    BitSet processors = getProcessors();
+    BitSet remaining = new BitSet();
+    processors.stream().skip(count).forEach(remaining::set);
+    setProcessors(remaining);
+    try {
+      return action.call();
+    } finally {
+      setProcessors(processors);
+    }
+  }
+
+  static BitSet getProcessors() throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment mask = arena.allocate(JAVA_LONG, MAX_PROCESSOR_COUNT / Long.SIZE);
+      MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
       callOnCurrentThread("sched_getaffinity", mask);
-      int wordIndex = processorIndex / Long.SIZE;
-      long bit = 1L << (processorIndex % Long.SIZE);
-      mask.setAtIndex(JAVA_LONG, wordIndex, mask.getAtIndex(JAVA_LONG, wordIndex) & ~bit);
-      callOnCurrentThread("sched_setaffinity", mask);
+      return BitSet.valueOf(mask.toArray(JAVA_LONG));
+    }
+  }
+
+  private static void setProcessors(BitSet processors) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      callOnCurrentThread(
+          "sched_setaffinity", arena.allocateFrom(JAVA_LONG, processors.toLongArray()));
     }
   }
 

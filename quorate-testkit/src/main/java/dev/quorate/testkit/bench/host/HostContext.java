@@ -74,8 +74,10 @@ public record HostContext(
       options.add("-Djdk.virtualThreadScheduler.parallelism=" + tuning.computeCarrierThreadCount());
     }
     options.addAll(listExtraJvmOptions(FaultTarget.ServiceTarget.class));
-    return workspace.addResource(
-        new ManagedProcess<>(name, mainClass, controlType, options, workspace.getLogDirectory()));
+    ManagedProcess<C> process =
+        new ManagedProcess<>(name, mainClass, controlType, options, workspace.getLogDirectory());
+    process.reserveProcessors(new WorkerLoops(this).computeReservedProcessorCount());
+    return workspace.addResource(process);
   }
 
   /** Tells each coordinator its share of the machine, as a container's processor limit would. */

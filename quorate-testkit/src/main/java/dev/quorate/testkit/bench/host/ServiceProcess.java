@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 
 import dev.quorate.server.config.Address;
-import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.bench.worker.ServiceControl;
 import dev.quorate.testkit.bench.worker.ServiceMain;
 import dev.quorate.testkit.cluster.ManagedProcess;
@@ -14,7 +13,6 @@ import dev.quorate.testkit.cluster.Ports;
 import dev.quorate.testkit.fault.InstanceState;
 import dev.quorate.testkit.fault.Liveness;
 import dev.quorate.testkit.history.Catalog;
-import dev.quorate.testkit.participant.sql.DatabaseSync;
 import dev.quorate.testkit.participant.sql.ServiceHostSpec;
 import dev.quorate.testkit.workload.Fault;
 import dev.quorate.testkit.workload.FaultKind;
@@ -125,8 +123,7 @@ final class ServiceProcess {
   }
 
   private boolean runsBranchesOnLoops() {
-    return context.spec().participants() == ParticipantKind.SQLITE
-        && context.spec().settings().sync() == DatabaseSync.NORMAL;
+    return new WorkerLoops(context).runsBranchesOnLoops();
   }
 
   private int computeEventLoopCount() {

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.bench.host;
 
 import dev.quorate.testkit.bench.worker.ParticipantKind;
+import dev.quorate.testkit.participant.sql.DatabaseSync;
 import dev.quorate.testkit.workload.Phase;
 import dev.quorate.testkit.workload.Workload;
 import java.util.List;
@@ -29,6 +30,36 @@ record WorkerLoops(HostContext context) {
             ? processorCount * 3 / 4
             : limitByRate(processorCount * 9 / 16, SQLITE_RATE_PER_LOOP);
     return Math.clamp(loopCount / context.tuning().computeServiceProcessCount(), 1, databaseCount);
+  }
+
+  /**
+   * Returns the number of processors that the service and load processes leave to the coordinators
+   * of their machine: one for each event loop, or none if the workers would have too few. A
+   * checkout visits those loops dozens of times, so each wait for a processor counts that often.
+   * See journal/decisions/verification/service-tail.md.
+   */
+  int computeReservedProcessorCount() {
+    int nodeCount = context.plan().nodeIds().size();
+    int databaseCount = context.plan().databaseIndexes().size();
+    if (databaseCount == 0 || !runsBranchesOnLoops() || !hasHighRate()) {
+      return 0;
+    }
+    int nodeLoopCount =
+        nodeCount
+            * (HostTuning.computeCoordinatorProcessorCount(
+                    nodeCount, /* runsSqliteServices= */ true)
+                / 2);
+    // The load has a thread for branch calls beside each loop, and the disk may take a processor.
+    int otherCount =
+        computeDatabaseLoopCount(databaseCount) * context.tuning().computeServiceProcessCount()
+            + 2 * computeLoadLoopCount()
+            + 1;
+    return nodeLoopCount + otherCount <= HostTuning.countProcessors() ? nodeLoopCount : 0;
+  }
+
+  boolean runsBranchesOnLoops() {
+    return context.spec().participants() == ParticipantKind.SQLITE
+        && context.spec().settings().sync() == DatabaseSync.NORMAL;
   }
 
   /** Returns whether the run can offer enough load for a heap that is sized in advance. */

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 final class FrameBatcher {
   private static final int MAX_FRAME_BYTES = 256 << 20;
   private static final long MAX_FRAME_INTERVAL_NS = 500_000;
-  private static final double LOW_MESSAGES_PER_S = 10_000;
-  private static final double HIGH_MESSAGES_PER_S = 90_000;
+  private static final double LOW_MESSAGES_PER_S = 15_000;
+  private static final double HIGH_MESSAGES_PER_S = 40_000;
 
   private static final int FRAMES_PER_ROUND_TRIP = 4;
 
