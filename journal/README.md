@@ -221,5 +221,6 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Parallel tests](decisions/verification/parallel-tests.md)
 - [Measuring a real checkout](decisions/verification/reference-checkout.md)
 - [Running the SQLite services on their clients' event loops](decisions/verification/service-event-loops.md) (partly superseded)
+- [What a SQLite branch waits for on one machine](decisions/verification/service-tail.md)
 - [The whole-system simulator](decisions/verification/simulator.md)
 - [Configuring SQLite as the stand-in for 120 databases](decisions/verification/sqlite-stand-in.md)

@@ -72,7 +72,11 @@ public final class ChildProcess<C> {
             .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     ChildProcess<C> child =
-        new ChildProcess<>(name, logFile, ProcessSpawner.startProcess(name, builder, reservedProcessorCount), controlType);
+        new ChildProcess<>(
+            name,
+            logFile,
+            ProcessSpawner.startProcess(name, builder, reservedProcessorCount),
+            controlType);
     Thread.ofPlatform().name("control-" + name).daemon().start(child::readResponses);
     return child;
   }

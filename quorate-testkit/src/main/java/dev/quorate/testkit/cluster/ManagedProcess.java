@@ -69,7 +69,9 @@ public final class ManagedProcess<C> implements AutoCloseable {
       throw new ProcessException(name + " is closed");
     }
     killProcess();
-    child = ChildProcess.start(name, mainClass, controlType, jvmOptions, reservedProcessorCount, logFile);
+    child =
+        ChildProcess.start(
+            name, mainClass, controlType, jvmOptions, reservedProcessorCount, logFile);
     return child.getControl();
   }
 

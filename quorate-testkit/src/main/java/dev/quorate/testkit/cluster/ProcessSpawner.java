@@ -31,7 +31,8 @@ public final class ProcessSpawner {
                 if (hasSpareProcessor) {
                   ProcessorAffinity.excludeDiskProcessor();
                 }
-                return ProcessorAffinity.callWithoutFirstProcessors(reservedProcessorCount, builder::start);
+                return ProcessorAffinity.callWithoutFirstProcessors(
+                    reservedProcessorCount, builder::start);
               })
           .get();
     } catch (ExecutionException | InterruptedException e) {

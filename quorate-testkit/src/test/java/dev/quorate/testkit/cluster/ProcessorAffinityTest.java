@@ -30,7 +30,8 @@ class ProcessorAffinityTest {
     BitSet remaining =
         ProcessorAffinity.callWithoutFirstProcessors(1, ProcessorAffinity::getProcessors);
 
-    assertThat(remaining.stream()).containsExactlyElementsOf(processors.stream().skip(1).boxed().toList());
+    assertThat(remaining.stream())
+        .containsExactlyElementsOf(processors.stream().skip(1).boxed().toList());
     assertThat(ProcessorAffinity.getProcessors()).isEqualTo(processors);
   }
 

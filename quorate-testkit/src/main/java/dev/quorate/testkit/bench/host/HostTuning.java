@@ -91,7 +91,8 @@ public record HostTuning(
         "-XX:MaxNewSize=" + 320 * threadCount + "m",
         "-XX:SurvivorRatio=16",
         "-XX:-UseAdaptiveSizePolicy",
-        // A pause lasts until its last thread has had a processor, and the paused loops free theirs.
+        // A pause lasts until its last thread has had a processor, and the paused loops free
+        // theirs.
         "-XX:ParallelGCThreads=" + Math.max(2, threadCount * 2 / 3),
         // With this collector, more classes or compiled code would start full collections.
         "-XX:MetaspaceSize=256m",

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * loop's own code takes too, such as the logger's: the loop could queue behind the task, which only
  * the loop can resume.
  *
- * <p>A thread that anything but the loop's own code unparks runs next. It usually holds the
- * database's only connection, and would hold it at the tail of the loop's queue. A database would
- * then serve one branch per pass through that queue, and stay behind once it had a waiter.
+ * <p>A thread that anything but the loop's own code unparks runs next. It has usually waited for
+ * the database's only connection, and later branches queue behind it. At the tail of the loop's
+ * queue, it would limit its instance to one branch per pass through that queue.
  */
 public final class EventLoopThreads implements Executor {
   /** JDK 25 has no public API that selects the scheduler of a virtual thread. */
