@@ -436,7 +436,8 @@ public final class Capture implements SessionSupplier {
   }
 
   private static void checkRestorable(Table table, Tuple before) throws SQLException {
-    for (int index = 0; index < table.getColumnCount(); index++) {
+    int firstIndex = table.findColumnWith(Trait.VIOLATION);
+    for (int index = firstIndex; firstIndex >= 0 && index < table.getColumnCount(); index++) {
       if (table.getColumn(index).hasTrait(Trait.VIOLATION) && before.getValue(index) != null) {
         throw SqlErrors.createRefusal(
             "a write to a row of "

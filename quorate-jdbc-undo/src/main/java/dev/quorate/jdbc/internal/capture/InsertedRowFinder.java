@@ -75,12 +75,7 @@ final class InsertedRowFinder {
 
   /** Returns the index of the auto-increment column, or -1. */
   static int findCounterColumn(Table table) {
-    for (int columnIndex = 0; columnIndex < table.getColumnCount(); columnIndex++) {
-      if (table.getColumn(columnIndex).hasTrait(Trait.AUTO_INCREMENT)) {
-        return columnIndex;
-      }
-    }
-    return -1;
+    return table.findColumnWith(Trait.AUTO_INCREMENT);
   }
 
   boolean canFindAllRows() {

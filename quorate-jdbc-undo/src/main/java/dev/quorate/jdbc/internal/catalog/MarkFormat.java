@@ -39,6 +39,7 @@ public final class MarkFormat {
   private record KeySlot(Comparison comparison, int index) {}
 
   private final List<MarkedIndex> indexes;
+  private final boolean hasIndexMarks;
   private final Map<Integer, KeySlot> keySlots = new HashMap<>();
   private final RecentIndexValues recentValues;
   private final Mark tableMark;
@@ -57,6 +58,7 @@ public final class MarkFormat {
   /** Adds the slots for key values to the image format of {@code table}. */
   MarkFormat(Table table) {
     indexes = createIndexes(table);
+    hasIndexMarks = indexes.stream().anyMatch(index -> index.getKind() != Kind.ROW_KEY);
     Map<String, Comparison> comparisons = table.getMetadata().readDefinition().comparisons();
     List<String> descriptions = new ArrayList<>();
     for (MarkedIndex index : indexes) {
@@ -137,7 +139,7 @@ public final class MarkFormat {
 
   /** Returns whether the marks of a change depend on the row's values. */
   public boolean hasIndexMarks() {
-    return !indexes.isEmpty() && indexes.get(indexes.size() - 1).getKind() != Kind.ROW_KEY;
+    return hasIndexMarks;
   }
 
   /** Returns the key that matches every writer of the table, except for debits. */
@@ -248,8 +250,8 @@ public final class MarkFormat {
   /** Returns whether every value is marked. */
   private boolean addKnownMarks(@Nullable Tuple before, @Nullable Tuple after, LockSet locks) {
     locks.addMark(tableMark);
-    if (locks.getMarks().size() >= MAX_MARK_COUNT) {
-      return !hasIndexMarks();
+    if (!hasIndexMarks || locks.getMarks().size() >= MAX_MARK_COUNT) {
+      return !hasIndexMarks;
     }
     boolean isComplete = true;
     for (MarkedIndex index : indexes) {

@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,10 @@ public final class Table {
   private final ColumnList updateTimeColumns;
   private final List<ForeignKey> childKeys;
   private final int[] indexedColumns;
+
+  /** The index of the first column with each trait. It saves each write searches of all columns. */
+  private final Map<Trait, Integer> firstColumnsByTrait = new EnumMap<>(Trait.class);
+
   private final ExternalReferences externalReferences;
   private final String keyPredicate;
   private final String singleRowSuffix;
@@ -70,6 +75,9 @@ public final class Table {
     for (int index = 0; index < metadata.columns().size(); index++) {
       columnIndexes.put(
           dialect.foldIdentifier(new Identifier(getColumn(index).name(), true)), index);
+      for (Trait trait : getColumn(index).traits()) {
+        firstColumnsByTrait.putIfAbsent(trait, index);
+      }
     }
     sqlName = dialect.quoteTable(metadata.name());
     imageFormat = new ImageFormat(metadata, dialect);
@@ -264,6 +272,11 @@ public final class Table {
   /** Returns the index of a column, or -1. */
   public int findColumn(Identifier name) {
     return columnIndexes.getOrDefault(dialect.foldIdentifier(name), -1);
+  }
+
+  /** Returns the index of the first column that has {@code trait}, or -1. */
+  public int findColumnWith(Trait trait) {
+    return firstColumnsByTrait.getOrDefault(trait, -1);
   }
 
   public Dialect getDialect() {

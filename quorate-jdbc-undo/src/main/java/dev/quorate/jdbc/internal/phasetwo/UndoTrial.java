@@ -198,6 +198,10 @@ public final class UndoTrial {
 
   /** No UPDATE can assign a value to PostgreSQL's GENERATED ALWAYS identity. */
   private static boolean changesGeneratedNumber(Table table, Change.RowChange change) {
+    if (table.getDialect().hasSingleWriter()
+        || table.findColumnWith(Column.Trait.AUTO_INCREMENT) < 0) {
+      return false; // SQLite's only such column is the key.
+    }
     List<String> names = change.layout().columns();
     for (int position = change.layout().keyColumnCount();
         change.after() != null && position < names.size();

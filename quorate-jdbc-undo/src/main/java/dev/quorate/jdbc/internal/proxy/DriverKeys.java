@@ -65,13 +65,13 @@ record DriverKeys(StatementRouter router, Dialect dialect, List<PlannedStatement
   /** Returns the keys that a replay repeats, or null if the write may have others. */
   private @Nullable BufferedRows findCounterKeys(PlannedStatement planned, WriteResult result) {
     if (planned.statement() instanceof Insert && planned.plan() instanceof Plan.Write write) {
-      for (Column column : write.getTable().getMetadata().columns()) {
-        if (column.hasTrait(Column.Trait.AUTO_INCREMENT) && result.updateCount() != 0) {
-          return result.counterValues().isEmpty()
-              ? null
-              : BufferedRows.createKeys(
-                  dialect.getGeneratedKeyLabel(column), result.counterValues());
-        }
+      int columnIndex = write.getTable().findColumnWith(Column.Trait.AUTO_INCREMENT);
+      if (columnIndex >= 0 && result.updateCount() != 0) {
+        return result.counterValues().isEmpty()
+            ? null
+            : BufferedRows.createKeys(
+                dialect.getGeneratedKeyLabel(write.getTable().getColumn(columnIndex)),
+                result.counterValues());
       }
     }
     return BufferedRows.EMPTY;

@@ -60,6 +60,7 @@ public final class ReadPlan {
   private final List<ResultColumn> resultColumns;
   private final List<TableName> readTables;
   private final List<String> secondSchemas;
+  private final boolean readsUncapturedTable;
   private final ResultUsage resultUsage = new ResultUsage();
 
   ReadPlan(
@@ -92,6 +93,7 @@ public final class ReadPlan {
             .filter(schema -> !schema.equals(homeSchema) && !agreement.isReplica())
             .distinct()
             .toList();
+    readsUncapturedTable = !reads.capturedTables.containsAll(readTables);
     resultColumns = streamValueSources().flatMap(ReadPlan::streamResultColumns).distinct().toList();
   }
 
@@ -174,6 +176,11 @@ public final class ReadPlan {
   /** Returns the schemas besides the home schema in which it assumes no other resource's writes. */
   public List<String> getSecondSchemas() {
     return secondSchemas;
+  }
+
+  /** Returns whether {@link #getCapturedTables} lacks one of {@link #getReadTables}. */
+  public boolean readsUncapturedTable() {
+    return readsUncapturedTable;
   }
 
   /** Returns the tables whose definitions the capture of its write verifies. */

@@ -118,8 +118,11 @@ public record SessionEffects(
   }
 
   public SessionEffects addEffects(SessionEffects other) {
+    Set<Kind> allKinds = EnumSet.noneOf(Kind.class); // Each execution tests many of them.
+    allKinds.addAll(kinds);
+    allKinds.addAll(other.kinds);
     return new SessionEffects(
-        createUnion(kinds, other.kinds),
+        allKinds,
         createUnion(assignedVariables, other.assignedVariables),
         createUnion(readSequences, other.readSequences),
         createUnion(advancedSequences, other.advancedSequences));

@@ -57,6 +57,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A branch of a global transaction: the locks that it holds and the record that undoes it. */
 final class BranchLocks implements GlobalLocks, Capture.BranchState {
+  private record TableInsert(Insert insert, Table table) {}
+
   private final TransactionContext context;
   private final ContextReads contextReads;
   private final Resource resource;
@@ -68,7 +70,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final WideRows wideRows = new WideRows();
   private final LockSet held = new LockSet();
   private final BranchEscrow escrow;
-  private final Set<TableName> assignedKeyTables = new CompactSet<>();
+  private final List<TableInsert> inserts = new ArrayList<>(0);
   private final Set<TableName> lockedTables = new CompactSet<>();
   private final Map<LockKey, Long> grantNanosByKey = new HashMap<>(2);
   private final EarlyMarks earlyMarks = new EarlyMarks();
@@ -328,22 +330,35 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     return undoRecord.statements().isEmpty() ? BranchVote.READ_ONLY : BranchVote.PREPARED;
   }
 
-  /** Notes whether {@code insert} may supply the value of an auto-increment column. */
+  @SuppressWarnings("ReferenceEquality") // It only saves memory.
   void recordInsert(Insert insert, Table table) {
-    boolean maySupplyKey = insert.columns().isEmpty();
-    for (Identifier name : insert.columns()) {
-      int index = table.findColumn(name);
-      maySupplyKey |= index >= 0 && table.getColumn(index).hasTrait(Trait.AUTO_INCREMENT);
+    TableInsert last = inserts.isEmpty() ? null : inserts.get(inserts.size() - 1);
+    if (last == null || last.insert != insert || last.table != table) {
+      inserts.add(new TableInsert(insert, table));
     }
-    if (maySupplyKey) {
-      assignedKeyTables.add(table.getName());
+  }
+
+  /** Returns the tables in which an insert may have supplied an auto-increment value. */
+  private Set<TableName> listAssignedKeyTables() {
+    Set<TableName> names = new CompactSet<>();
+    for (TableInsert each : inserts) {
+      boolean maySupplyKey = each.insert.columns().isEmpty();
+      for (Identifier name : each.insert.columns()) {
+        int index = each.table.findColumn(name);
+        maySupplyKey |= index >= 0 && each.table.getColumn(index).hasTrait(Trait.AUTO_INCREMENT);
+      }
+      if (maySupplyKey) {
+        names.add(each.table.getName());
+      }
     }
+    return names;
   }
 
   /** See {@link UndoRecord#completeRecord}. */
   boolean completeUndoRecord(Session session, Schema schema, List<WrittenRow> rows)
       throws SQLException {
-    return undoRecord.completeRecord(session, schema, rows, assignedKeyTables, outsideReader);
+    return undoRecord.completeRecord(
+        session, schema, rows, this::listAssignedKeyTables, outsideReader);
   }
 
   @Override

@@ -373,8 +373,14 @@ public final class ReadTracker {
       return;
     }
     Set<TableName> names = new CompactSet<>();
-    plans.forEach(plan -> names.addAll(plan.getReadTables()));
-    plans.forEach(plan -> names.removeAll(plan.getCapturedTables()));
+    for (ReadPlan plan : plans) {
+      if (plan.readsUncapturedTable()) {
+        names.addAll(plan.getReadTables());
+      }
+    }
+    if (!names.isEmpty()) {
+      plans.forEach(plan -> names.removeAll(plan.getCapturedTables()));
+    }
     if (names.isEmpty()) {
       return;
     }

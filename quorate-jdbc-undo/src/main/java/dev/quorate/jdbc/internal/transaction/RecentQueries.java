@@ -115,11 +115,14 @@ public final class RecentQueries {
       LockSet locks,
       boolean assignsValues)
       throws SQLException {
+    if (!assignsValues) {
+      return;
+    }
     ThreadQueries queries = RequestQueries.findQueries(confirmer);
     if (queries == null) {
       queries = queriesByThread.getIfPresent(Thread.currentThread());
     }
-    if (queries != null && assignsValues) {
+    if (queries != null) {
       queries.recordWrite(tracker, sessions, tables, locks);
     }
   }

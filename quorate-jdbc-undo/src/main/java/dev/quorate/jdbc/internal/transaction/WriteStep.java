@@ -60,6 +60,9 @@ public final class WriteStep implements Step {
     final List<Parameters> entries = new ArrayList<>(1);
     @Nullable PlannedStatement planned;
 
+    /** It is discarded whenever {@link #planned} is replaced. */
+    @Nullable ReadPlan readPlan;
+
     Group(String sql) {
       this.sql = sql;
     }
@@ -492,11 +495,17 @@ public final class WriteStep implements Step {
   }
 
   private ReadPlan planReads(Capture capture, Group group) throws SQLException {
-    return participant.readAnalyzer().planReads(capture, namespace, group.sql);
+    if (group.planned == null || !group.planned.schema().equals(capture.getSchema())) {
+      return participant.readAnalyzer().planReads(capture, namespace, group.sql);
+    } else if (group.readPlan == null) {
+      group.readPlan = participant.readAnalyzer().planReads(capture, namespace, group.sql);
+    }
+    return group.readPlan;
   }
 
   private PlannedStatement planGroup(Capture capture, Group group) throws SQLException {
     if (group.planned == null || !group.planned.schema().equals(capture.getSchema())) {
+      group.readPlan = null;
       group.planned =
           participant.planner().planStatement(capture, capture.getSchema(), namespace, group.sql);
     }

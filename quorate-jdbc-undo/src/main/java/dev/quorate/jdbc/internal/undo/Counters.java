@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Exact arithmetic on reservable columns. */
 public final class Counters {
+  private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
+  private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
+
   private Counters() {}
 
   /** Returns the key of {@code table} followed by the counter column. */
@@ -39,7 +42,7 @@ public final class Counters {
 
   /** Returns {@code number} as a {@code Long} if it has no decimal places and fits. */
   public static Object narrowDecimal(BigDecimal number) {
-    return number.scale() == 0 && number.unscaledValue().bitLength() < Long.SIZE
+    return number.scale() == 0 && number.compareTo(MIN_LONG) >= 0 && number.compareTo(MAX_LONG) <= 0
         ? Long.valueOf(number.longValue())
         : number;
   }

@@ -43,6 +43,9 @@ public final class LargeObjects {
       throws SQLException {
     List<String> oids = new ArrayList<>(0);
     for (WrittenRow row : rows) {
+      if (row.table().findColumnWith(Trait.OBJECT_ID) < 0) {
+        continue;
+      }
       for (Column column : row.table().getMetadata().columns()) {
         Tuple oid =
             column.hasTrait(Trait.OBJECT_ID)

@@ -7,7 +7,6 @@ import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.collection.CompactSet;
-import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ColumnIdentity;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
@@ -122,11 +121,7 @@ public final class RecordedTypes {
     }
     String zone = Objects.requireNonNullElse(dialect.getWriteTimeZone(), "+00:00");
     for (Table table : tables) {
-      boolean hasComputedValues = table.hasTriggers();
-      for (Column column : table.getMetadata().columns()) {
-        hasComputedValues |= column.hasTrait(Trait.GENERATED);
-      }
-      if (hasComputedValues) {
+      if (table.hasTriggers() || table.findColumnWith(Trait.GENERATED) >= 0) {
         return List.of(createMark(table, TIME_ZONE_MARKER, zone));
       }
     }

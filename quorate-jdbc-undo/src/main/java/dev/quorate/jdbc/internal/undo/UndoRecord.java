@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,21 +150,28 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
       Session session,
       Schema schema,
       List<WrittenRow> rows,
-      Set<TableName> assignedKeyTables,
+      Supplier<Set<TableName>> assignedKeyTables,
       CatalogReader outsideReader)
       throws SQLException {
     List<Change> additions = LargeObjects.findCreatedObjects(session, rows);
-    OrphanSearch search = new OrphanSearch(session, schema, rows, assignedKeyTables, outsideReader);
-    additions.addAll(search.findOrphanedValues());
     Set<Change> versions = new CompactSet<>();
     Set<Table> tables = new CompactSet<>();
+    boolean hasForeignKeys = false;
     for (WrittenRow row : rows) {
       tables.add(row.table());
+      hasForeignKeys |= !row.table().getMetadata().foreignKeys().isEmpty();
       checkExternalReferences(row);
       VersionChange version = Versions.createChange(row.table(), row.change().getKey());
       if (version != null) {
         versions.add(version);
       }
+    }
+    boolean mayHideOrphans = false;
+    if (hasForeignKeys) {
+      OrphanSearch search =
+          new OrphanSearch(session, schema, rows, assignedKeyTables.get(), outsideReader);
+      additions.addAll(search.findOrphanedValues());
+      mayHideOrphans = search.isInconclusive();
     }
     additions.addAll(versions);
     RecordedTypes.addTypes(rows, additions);
@@ -174,7 +182,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     if (!additions.isEmpty()) {
       statements.add(additions);
     }
-    return search.isInconclusive();
+    return mayHideOrphans;
   }
 
   private static void checkExternalReferences(WrittenRow row) throws SQLException {

@@ -79,7 +79,8 @@ final class UpdateTimes {
 
   private static boolean hasUnreadTime(List<WrittenRow> rows) {
     for (WrittenRow row : rows) {
-      if (!listUnreadPositions(row).isEmpty()) {
+      if (row.table().findColumnWith(Trait.AUTO_UPDATED) >= 0
+          && !listUnreadPositions(row).isEmpty()) {
         return true;
       }
     }
