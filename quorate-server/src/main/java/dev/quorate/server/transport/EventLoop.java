@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -35,6 +36,9 @@ final class EventLoop implements Executor {
 
   /** After a longer wait, input is too sparse for a poll to meet any. So an idle loop sleeps. */
   private static final long MAX_WAIT_BEFORE_POLL_NANOS = 10 * POLL_NANOS;
+
+  /** While its turn waits for the limit, a loop reads its sockets at least this often. */
+  private static final long MAX_PARK_NANOS = 300_000;
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int SCRATCH_BYTES = 256 << 10;
@@ -241,7 +245,11 @@ final class EventLoop implements Executor {
         flushQueue.flushClientChannels();
       }
       long remainingNanos = earliestFinishNanos - recordBusyTime();
-      nettyLoop.run(hasWork || remainingNanos <= 0 ? DO_NOT_WAIT : remainingNanos);
+      if (!hasWork) {
+        // A parked loop watches no socket, so senders do not pay for waking it.
+        LockSupport.parkNanos(Math.min(remainingNanos, MAX_PARK_NANOS));
+      }
+      nettyLoop.run(DO_NOT_WAIT);
       long nowNanos = System.nanoTime();
       if (nowNanos - earliestFinishNanos >= 0) {
         earliestFinishNanos = turnLimiter.computeNextStartNanos(nowNanos, turnIntervalNanos);
