@@ -429,6 +429,20 @@ class LostResultTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A stage's task can be submitted after the wait for it has begun",
+      withExceptions = AssertionError.class)
+  void timedGetOfAsyncStageThatEndsDuringTheFallbackRollsBack() {
+    assertUndone(
+        () -> {
+          Executor executor = TransactionContext.getCurrent().bindExecutor(getPool());
+          runSlowFallback(
+              CompletableFuture.completedFuture(true).thenRunAsync(this::debitSlowly, executor),
+              "get");
+        });
+  }
+
+  @Test
   void timeoutOfLookupKeepsTheResultOfAnotherTask() throws Exception {
     transactions.runGlobal(
         () -> {

@@ -3,6 +3,7 @@ package dev.quorate.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.PendingWork;
 import io.reactivex.rxjava3.core.Completable;
@@ -231,6 +232,20 @@ class ScheduledResultTest {
                   .then(Mono.<Boolean>error(new IllegalStateException("Intended failure")));
           assertThatThrownBy(chain::block).hasMessage("Intended failure");
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The error passes no observed operator, like one of a later lookup",
+      withExceptions = AssertionError.class)
+  void handledErrorAfterTheLastChangeOfThreadsRollsBack() {
+    assertUndone(
+        () ->
+            Mono.just(1)
+                .publishOn(createScheduler(/* usesFutures= */ false))
+                .map(element -> writeDebitAndFail())
+                .onErrorReturn(false)
+                .block());
   }
 
   @Test
