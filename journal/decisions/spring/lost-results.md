@@ -55,6 +55,8 @@ A Guava future is the blocker of its own waiters. So `BlockerProbe` takes a gRPC
 
 The other sources needed no inference. `submit` of Spring's executors returns the starter's future through a proxy. A Reactor or RxJava chain that is cancelled while it waits for a value loses its upstream work.
 
+The first version looked for the caller's wait twice, once to end the hold and once for the verdict. In a stress run of six ways to wait, that rolled back 6 of 158,000 transactions, all with callers that polled every 2 or 7 ms. With one look, none of 182,000 such callers rolled back, on Java 17 and 25.
+
 If a JDK changes one of these details, the probe sees no timeout, and the tests of `LostResultTest` fail.
 
 **False rollbacks.** If a lookup times out while a writing task with a stage runs, and the caller does not wait for that stage within a second of the task's end, the transaction rolls back. So does one whose caller gets a timeout and then only polls `isDone`.

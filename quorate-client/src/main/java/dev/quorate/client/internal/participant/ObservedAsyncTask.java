@@ -37,8 +37,7 @@ final class ObservedAsyncTask implements Runnable, CompletableFuture.Asynchronou
           failure instanceof CompletionException ? failure : new CompletionException(failure));
       return;
     }
-    probe.waitForCaller(work::hasDeliverableWrites);
-    probe.completeFuture(() -> completeFuture(value));
+    probe.completeFuture(() -> completeFuture(value), work::hasDeliverableWrites);
   }
 
   private void completeFuture(@Nullable Object value) {

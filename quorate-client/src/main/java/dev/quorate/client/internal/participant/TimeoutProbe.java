@@ -60,12 +60,29 @@ public final class TimeoutProbe {
 
   /** Runs {@code completion}, which completes the future. */
   public void completeFuture(Runnable completion) {
+    completeFuture(completion, () -> false);
+  }
+
+  /**
+   * After a timeout, it first gives a caller that polls up to one second to wait again, as long as
+   * {@code isResultNeeded} is true.
+   */
+  void completeFuture(Runnable completion, BooleanSupplier isResultNeeded) {
     if (!hasTimedOut()) {
       completion.run();
       return;
     }
-    // Each verdict precedes the completion, after which the caller can commit.
+    long startNanos = System.nanoTime();
     SampledWait wait = findWait();
+    while (wait == null
+        && !future.isDone()
+        && isResultNeeded.getAsBoolean()
+        && !Thread.currentThread().isInterrupted()
+        && System.nanoTime() - startNanos < MAX_HOLD_NANOS) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      wait = findWait();
+    }
+    // Each verdict precedes the completion, after which the caller can commit.
     if (wait == null) {
       delivery = Delivery.MISSED;
       completion.run();
@@ -76,21 +93,6 @@ public final class TimeoutProbe {
     if (!wait.isReleased()) {
       addDeliveries(-1);
       delivery = Delivery.INDIRECT;
-    }
-  }
-
-  /**
-   * After a timeout, gives a caller that polls up to one second to wait again. It returns at once
-   * otherwise, and as soon as {@code isResultNeeded} is false.
-   */
-  void waitForCaller(BooleanSupplier isResultNeeded) {
-    long startNanos = System.nanoTime();
-    while (hasTimedOut()
-        && findWait() == null
-        && isResultNeeded.getAsBoolean()
-        && !Thread.currentThread().isInterrupted()
-        && System.nanoTime() - startNanos < MAX_HOLD_NANOS) {
-      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
   }
 
