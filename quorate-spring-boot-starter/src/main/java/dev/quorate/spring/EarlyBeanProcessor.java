@@ -61,6 +61,8 @@ final class EarlyBeanProcessor implements BeanPostProcessor, SmartInitializingSi
         .allMatch(
             processor ->
                 processor.postProcessBeforeInitialization(bean, name) == bean
-                    && processor.postProcessAfterInitialization(bean, name) == bean);
+                    // The decorator propagates; the proxy would only observe the futures.
+                    && (ExecutorPostProcessor.hasDecorator(bean)
+                        || processor.postProcessAfterInitialization(bean, name) == bean));
   }
 }

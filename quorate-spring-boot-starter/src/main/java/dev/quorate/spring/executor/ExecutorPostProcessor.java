@@ -119,7 +119,8 @@ public final class ExecutorPostProcessor implements BeanPostProcessor {
             INTERFACE_TYPES.contains(field.getType()) && !Modifier.isStatic(field.getModifiers()));
   }
 
-  private static boolean hasDecorator(Object bean) {
+  /** Returns whether {@code bean} propagates transactions without being replaced. */
+  public static boolean hasDecorator(Object bean) {
     return bean instanceof ThreadPoolTaskExecutor
         || bean instanceof SimpleAsyncTaskExecutor
         || bean instanceof ConcurrentTaskExecutor;

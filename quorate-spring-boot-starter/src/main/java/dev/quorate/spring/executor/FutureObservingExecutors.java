@@ -27,6 +27,8 @@ final class FutureObservingExecutors {
     Class<?> type = executor.getClass();
     if (AopUtils.isAopProxy(executor)
         || Modifier.isFinal(type.getModifiers())
+        || Arrays.stream(type.getDeclaredConstructors())
+            .allMatch(constructor -> Modifier.isPrivate(constructor.getModifiers()))
         || Arrays.stream(type.getMethods()).anyMatch(FutureObservingExecutors::isFinalInSubclass)) {
       return executor;
     }
