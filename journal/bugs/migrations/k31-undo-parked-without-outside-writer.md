@@ -6,8 +6,11 @@
 
 **Fix.** Each branch's statements are undone in its zone, and the record's marks extend the declarations.
 
-A third case remains. After unguarded DDL has added a column to a table without a key, an undo cannot tell its row from one that differs only there. Choosing the row with the column's default was rejected: the default may have changed since, and the wrong row would be deleted silently. A shared lock on each prefix of a new row's columns would make the later insert wait, but adds a lock for each column to every such insert. Both were judged on paper.
+A third case remains on MariaDB and MySQL. After unguarded DDL has added a column to a table without a key, an undo cannot tell its row from one that differs only there.
+On PostgreSQL, the inserted row has the `xmin` of its undo record, so the undo now deletes that one. A savepoint, a later write of the row or a rewrite of the table changes that, and the undo is then still a conflict.
 
-**Test.** `DifferingInstancesTest`. `AddedColumnTest#undoAfterUnguardedDdlFindsItsRowBesideOneThatDiffersInAddedColumn` is expected to fail.
+InnoDB exposes no such column, and there the stored state does not determine the row. An undecided (5), a new column with the default 10, an insert of (5, 3) and a change of the default to 3 leave the same rows and definition as the default 3 and an insert of (5, 10). Choosing the row with the column's default was rejected: the default may have changed since, and the wrong row would be deleted silently. A shared lock on each prefix of a new row's columns would make the later insert wait, but adds a lock for each column to every such insert. Both were judged on paper.
+
+**Test.** `DifferingInstancesTest`. `AddedColumnTest#undoKeepsCommittedKeylessRowThatDiffersInAddedColumn` has the case on PostgreSQL, and `#undoAfterUnguardedDdlFindsItsRowBesideOneThatDiffersInAddedColumn` is expected to fail.
 
 **Cost.** An undo that needs the writer's declaration loads its tables' definitions anew.

@@ -272,6 +272,25 @@ class ForcedRecoveryTest {
     assertThat(cluster.findLeader()).isPresent();
   }
 
+  /** Node 2 has the files of a power loss before the commit, after which it must vote. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void oneRestoredVolumeLosesNoCommittedEntry() {
+    SimulatedCluster cluster = startGroupWithBackups(1);
+    cluster.getNode(3).kill();
+    LogPosition position = cluster.commitEntries(20);
+    cluster.getInvariants().expectLoss();
+    getFounders(cluster).subList(0, 2).forEach(SimulatedNode::kill);
+    cluster.runFor(100);
+    cluster.getNode(2).replaceFilesWithBackup();
+    getFounders(cluster).subList(1, 3).forEach(SimulatedNode::start);
+
+    cluster.runFor(10_000);
+
+    assertThat(cluster.findLeader().stream())
+        .allMatch(leader -> leader.getStatus().appliedIndex() >= position.index());
+  }
+
   /** Recovers on node 3, which stays down, and then on node 1, which node 2 joins as a voter. */
   private static SimulatedCluster recoverAfterAbandonedRecovery(long seed, long clockErrorMs) {
     SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);

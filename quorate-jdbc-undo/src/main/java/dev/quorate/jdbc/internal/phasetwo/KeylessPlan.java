@@ -6,10 +6,15 @@ import dev.quorate.jdbc.internal.catalog.KeylessRows;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
+import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +42,8 @@ final class KeylessPlan {
     }
   }
 
+  private final Session session;
+  private final long transactionId;
   private final LayoutBindings bindings;
   private final ConflictReport report;
 
@@ -52,7 +59,9 @@ final class KeylessPlan {
   /** One insert per layout. A table has several layouts if a column was added between branches. */
   private final List<RowChange> layoutInserts = new ArrayList<>();
 
-  KeylessPlan(LayoutBindings bindings, ConflictReport report) {
+  KeylessPlan(Session session, long transactionId, LayoutBindings bindings, ConflictReport report) {
+    this.session = session;
+    this.transactionId = transactionId;
     this.bindings = bindings;
     this.report = report;
   }
@@ -62,7 +71,7 @@ final class KeylessPlan {
   }
 
   /** Locks and counts the rows that equal those that {@code changes} have inserted. */
-  void lockRows(Session session, List<RowChange> changes) throws SQLException {
+  void lockRows(List<RowChange> changes) throws SQLException {
     Map<Layout, List<RowChange>> inserts =
         changes.stream()
             .filter(change -> isKeyless(change) && change.after() != null)
@@ -102,11 +111,44 @@ final class KeylessPlan {
       return Optional.empty();
     }
     if (rowCount > insertCount && isAmbiguous(row, binding)) {
-      report.addAmbiguousRow(change);
-      return Optional.empty();
+      Tuple ownImage = findOwnImage(binding.table(), image);
+      if (ownImage == null) {
+        report.addAmbiguousRow(change);
+        return Optional.empty();
+      }
+      image = ownImage;
     }
     adjustRowCounts(change, image, -1);
     return Optional.of(new RowOperation.KeylessDelete(binding.table(), image));
+  }
+
+  /**
+   * Completes {@code image} by the added columns of the row that the transaction has inserted. On
+   * PostgreSQL, that row has the xmin of its undo record until it is rewritten.
+   */
+  private @Nullable Tuple findOwnImage(Table table, Tuple image) throws SQLException {
+    Dialect dialect = session.getDialect();
+    // A branch after the DDL may have replaced that row by one that equals another writer's.
+    if (dialect.getConstraintControl() != ConstraintControl.POSTGRESQL
+        || layoutInserts.stream()
+                .filter(each -> each.layout().table().equals(table.getName()))
+                .count()
+            != 1) {
+      return null;
+    }
+    SqlBuilder query =
+        new SqlBuilder(table.getImageQueryPrefix())
+            .appendSql(new KeylessRows(table).composePredicate(image))
+            .appendText(
+                " AND xmin IN (SELECT xmin FROM %s WHERE payload IS NOT NULL AND transaction_id = ?)"
+                    .formatted(
+                        dialect.quoteTable(new TableName(dialect.getHomeSchema(), UndoTable.NAME))))
+            .addLong(transactionId);
+    List<Tuple> images =
+        session.executeSelect(query, table.getImageFormat()::readImages).stream()
+            .distinct()
+            .toList();
+    return images.size() == 1 ? images.get(0) : null;
   }
 
   private void adjustRowCounts(RowChange change, Tuple image, int delta) throws SQLException {

@@ -73,7 +73,7 @@ final class OrderApplier {
     // The instance that has written may have declared more than this one.
     Schema writerSchema = schema.addSafeTriggers(RecordedTypes.listTablesWithSafeTriggers(record));
     UndoPlanner.UndoPlan plan =
-        UndoPlanner.planUndo(session, writerSchema, record, restoresReportedRows);
+        UndoPlanner.planUndo(session, writerSchema, record, restoresReportedRows, transactionId);
     if (!plan.report().isEmpty()) {
       checkReport(transactionId, record, plan.report(), restoresReportedRows, fingerprint);
     }

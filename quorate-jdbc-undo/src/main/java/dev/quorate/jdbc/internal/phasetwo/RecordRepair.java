@@ -116,7 +116,8 @@ public final class RecordRepair implements BranchRepair {
                         session,
                         loadSchema(session, records),
                         UndoRecord.combineRecords(records),
-                        true)
+                        true,
+                        transactionId)
                     .report();
             List<String> lines = new ArrayList<>(report.formatDetails());
             lines.addAll(report.formatSkippedCounters());

@@ -89,13 +89,17 @@ final class UndoPlanner {
   private final Set<RowId> reservedRows = new HashSet<>();
 
   private UndoPlanner(
-      Session session, Schema schema, List<Change> changes, boolean skipsMissingCounters)
+      Session session,
+      Schema schema,
+      List<Change> changes,
+      boolean skipsMissingCounters,
+      long transactionId)
       throws SQLException {
     this.session = session;
     this.skipsMissingCounters = skipsMissingCounters;
     bindings = new LayoutBindings(session, schema);
     versions = new VersionPlan(bindings, changes);
-    keylessRows = new KeylessPlan(bindings, report);
+    keylessRows = new KeylessPlan(session, transactionId, bindings, report);
   }
 
   /**
@@ -107,16 +111,28 @@ final class UndoPlanner {
   static UndoPlan planUndo(
       Session session, Schema schema, UndoRecord record, boolean skipsMissingCounters)
       throws SQLException {
+    return planUndo(session, schema, record, skipsMissingCounters, /* transactionId= */ 0);
+  }
+
+  /** {@code transactionId} is that of the stored records in {@code record}, or 0. */
+  static UndoPlan planUndo(
+      Session session,
+      Schema schema,
+      UndoRecord record,
+      boolean skipsMissingCounters,
+      long transactionId)
+      throws SQLException {
     List<Change> changes = record.listChanges(Change.class);
     changes.removeIf(
         change ->
             !(change instanceof RowChange
                 || change instanceof VersionChange
                 || isAppliedAmount(change)));
-    UndoPlanner planner = new UndoPlanner(session, schema, changes, skipsMissingCounters);
+    UndoPlanner planner =
+        new UndoPlanner(session, schema, changes, skipsMissingCounters, transactionId);
     planner.lockRows(changes);
     List<RowChange> rowChanges = record.listChanges(RowChange.class);
-    planner.keylessRows.lockRows(session, rowChanges);
+    planner.keylessRows.lockRows(rowChanges);
     References references = References.analyzeRecord(session, schema, record);
     Map<Table, List<Tuple>> insertedRows = planner.findInsertedRows(rowChanges);
     planner.rows.forEach((table, images) -> planner.storedRows.put(table, new HashMap<>(images)));

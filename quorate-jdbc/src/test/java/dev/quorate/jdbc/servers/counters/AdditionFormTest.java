@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers.counters;
 import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An addition takes a reservation only in an exactly recognized form. Every other form takes the
@@ -236,6 +238,18 @@ final class AdditionFormTest extends UndecidedWriteTest {
 
     debits.forEach(CompletableFuture::join);
     wrapped.rollBack(buyers.get(1 - winnerIndex));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void dynamicSqlKeepsTheBound() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "One server suffices");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      String sql = "DO $$ BEGIN EXECUTE 'UPDATE account SET balance = balance - ' || 60; END $$";
+      var unused = catchThrowable(() -> executeSql(connection, sql));
+    }
+
+    assertThat(database.queryRows("SELECT balance FROM account")).containsExactly("20");
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import dev.quorate.jdbc.servers.Engine;
@@ -50,7 +51,7 @@ final class AddedColumnTest extends EngineTest {
     database.execute(
         "CREATE INDEX tag_weight ON tag (purchase_id, weight)", "INSERT INTO tag VALUES (5, 3)");
     String query = "SELECT weight FROM tag WHERE purchase_id = 5 ORDER BY weight";
-    if (engine == Engine.SQLITE) { // The row id identifies the inserted row.
+    if (!engine.isMysqlFamily()) { // The row id or xmin identifies the inserted row.
       wrapped.rollBack(transaction);
       assertThat(database.queryRows(query)).containsExactly("3");
       return;
@@ -66,6 +67,32 @@ final class AddedColumnTest extends EngineTest {
                     database.getName(), transaction.getId(), UndoOrder.Mode.RESTORE));
     createWait().until(() -> QuorateSchema.listUndoRecords(database.getConnection()).isEmpty());
     assertThat(database.queryRows(query)).containsExactly("3", "10");
+  }
+
+  /** The update gives the inserted row another xmin, so either row could be the inserted one. */
+  @Test
+  void undoDeletesNoRowThatItsWriterCannotBeShownToHaveInserted() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL);
+    GlobalTransaction transaction = insertTagsAndAddColumn("(5)");
+    database.execute("UPDATE tag SET weight = 11");
+    GlobalTransaction other = wrapped.beginTransaction();
+    try (TransactionContext.Scope ignored = other.getContext().bind();
+        Connection connection = wrapped.startInstance().getDataSource().getConnection()) {
+      executeSql(connection, "INSERT INTO tag VALUES (5, 3)");
+    }
+
+    transaction.rollback();
+
+    assertThat(wrapped.waitForConflict()).contains("differ only in added columns");
+    other.commit();
+    createWait()
+        .until(
+            () ->
+                TestCluster.resolveConflict(
+                    database.getName(), transaction.getId(), UndoOrder.Mode.RESTORE));
+    createWait().until(() -> QuorateSchema.listUndoRecords(database.getConnection()).isEmpty());
+    assertThat(database.queryRows("SELECT weight FROM tag WHERE purchase_id = 5 ORDER BY weight"))
+        .containsExactly("3", "11");
   }
 
   @Test

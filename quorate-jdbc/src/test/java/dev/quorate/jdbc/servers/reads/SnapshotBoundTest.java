@@ -177,6 +177,40 @@ final class SnapshotBoundTest extends UndecidedWriteTest {
     reader.join();
   }
 
+  @Test
+  void scanDuringAnOutageRejectsASnapshotWithoutTheLaterBranchOfAnEarlierResult()
+      throws SQLException {
+    assumeTrue(!"sqlite".equals(engine.getDialectName()), "SQLite has no REPEATABLE READ");
+    GlobalTransaction writer = beginWriter(PRICE_UPDATE);
+    CompletableFuture<Void> reader =
+        startWaiter(
+            Scope.LOCAL,
+            connection -> {
+              connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+              connection.setAutoCommit(false);
+              queryValues(connection, "SELECT price FROM product WHERE id = 2");
+              assertThat(queryValues(connection, PRICE_QUERY)).containsExactly("6");
+              wrapped.waitUntilSettled();
+              wrapped
+                  .getInstance()
+                  .setCoordinatorInterceptor(
+                      (method, arguments, invocation) ->
+                          method.getName().equals("checkAsync")
+                              ? new CompletableFuture<>()
+                              : invocation.call());
+              try (Statement query = connection.createStatement()) {
+                query.setQueryTimeout(1);
+                ResultSet rows = query.executeQuery("SELECT id FROM purchase WHERE id = 2");
+                assertThat(rows.next()).as("the purchase of the price's writer").isTrue();
+              } catch (SQLException failure) {
+                assertThat(failure.getMessage())
+                    .matches("(?s).*(did not answer|not free of undecided).*");
+              }
+            });
+    commitWriter(writer, INSERT);
+    reader.join();
+  }
+
   /** Each page overlaps a writer with two branches, and the price changes between its queries. */
   @ParameterizedTest
   @EnumSource

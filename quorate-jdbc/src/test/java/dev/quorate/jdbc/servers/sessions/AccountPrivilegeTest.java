@@ -3,13 +3,16 @@ package dev.quorate.jdbc.servers.sessions;
 import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.servers.WrappedDatabase;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An account that may only read and write its own schema, and effects that are hidden from it. */
 @ParameterizedClass
@@ -123,6 +127,26 @@ final class AccountPrivilegeTest {
         .hasMessageMatching("(?s).*(GRANT TRIGGER ON|SELECT.* command denied).*line.*");
     assertThat(hiddenDatabase.queryRows("SELECT id FROM line")).containsExactly("1");
     wrapped.rollBack(transaction);
+  }
+
+  /** The server gives this account the same error whether or not the claim's table exists. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void claimThatTheAccountCannotSeeIsObeyed() throws Exception {
+    grantDocumentedPrivileges();
+    hiddenDatabase.execute(
+        "CREATE TABLE price (id INT PRIMARY KEY)",
+        "CREATE TABLE quorate_owner (id INT PRIMARY KEY, resource_name VARCHAR(128), cluster_id VARCHAR(128))",
+        "INSERT INTO quorate_owner VALUES (1, 'other', 'other')",
+        "GRANT SELECT ON price TO " + database.getName());
+    wrapDatabase();
+    assumeFalse(engine.isMysql(), "The query already fails on MySQL");
+
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      String query = "SELECT id FROM " + hiddenDatabase.getName() + ".price";
+      assertThatThrownBy(() -> Queries.queryStrings(connection, query))
+          .isInstanceOf(SQLException.class);
+    }
   }
 
   @Test
