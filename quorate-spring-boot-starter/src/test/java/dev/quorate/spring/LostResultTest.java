@@ -443,6 +443,21 @@ class LostResultTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The debit's future is complete before the timeout, and keeps no dependents",
+      withExceptions = AssertionError.class)
+  void timeoutOfAllOfAfterTheEndOfItsWritingTaskRollsBack() {
+    assertUndone(
+        () -> {
+          CompletableFuture<?> debit = (CompletableFuture<?>) startSlowDebit("runAsync");
+          CompletableFuture<?> all = CompletableFuture.allOf(debit, new CompletableFuture<>());
+          release.complete(true);
+          Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
+          waitForTimeout(all, "get");
+        });
+  }
+
+  @Test
   void timeoutOfLookupKeepsTheResultOfAnotherTask() throws Exception {
     transactions.runGlobal(
         () -> {
