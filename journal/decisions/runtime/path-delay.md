@@ -55,7 +55,21 @@ So the rule takes the minimum of two samples, rises with a gain of 1/2 and falls
 | With 3 ms more | 52, 108; 9.7 | |
 | No interval | 45, 152; 13.8 | 102, 385; 6.1 |
 
-An implied vote now waits for two round trips more than 2 ms. A limit of 6 ms cut the frames that carry only votes from 0.6 to 0.2 per checkout, and 12 ms to 0.1. That changed no latency beyond the noise.
+On separate machines at full size, whose tunnels are full, this rule and the previous one both end at one frame in flight: a p50 of 195 to 202 ms against 193 to 200.
+
+## Implied votes
+
+A vote waited 2 ms for the connection's next request, and only if frames were under 5 ms apart. At 4,000/s and scale 0.25 a service's connection has a request every 6 ms, so each vote got a frame, and caused a pure acknowledgement.
+
+| Loopback, 10 busy cores, logs in memory: wait, longest frame gap (ms) | SQLite, 4,000/s: p50; segments; CPU per checkout (µs) | `memory`, 3,000/s: segments; frames of only votes; CPU |
+|---|---|---|
+| 2, 5 | 42; 22.0; 1,414 | 27.0; 3.4; 1,382 |
+| 12, 5 | 46; 20.9; 1,376 | 26.8; 3.3; 1,368 |
+| **12, 15** | 42; 18.5; 1,356 | 22.4; 0.6; 1,396 |
+| 20, 25 | 40; 18.9; 1,377 | 21.9; 0.3; 1,412 |
+
+That saves a sixth of the segments. The CPU falls by up to 4% with SQLite, which is near the noise. No commit waits for such a vote.
+The cost is that more votes follow their outcome. Each is then relayed to the home group, and a rollback writes a barrier for its branch, which the vote later removes.
 
 ## What gained nothing
 
@@ -65,4 +79,6 @@ An implied vote now waits for two round trips more than 2 ms. A limit of 6 ms cu
 | Turns 0.12 ms apart | 81, 222 against 82, 171, and 1.6 more cores |
 | Real-time priority for the link's threads | A p50 of 170 to 190 ms on 10 cores, although the link was punctual. They probably preempted the loops |
 | Six cores for the link alone | Its queues stayed as long, so they are not caused by preemption |
+| Frames at least 30 or 45 ms apart, at full size | A p50 of 210 and 228 against 196. The round trip fell by only 0.3 ms |
+| A longest wait of 50 ms instead of 20, at full size | 207 against 196 |
 | Avoiding pure acknowledgements | Not built. Linux sends one when a read empties the socket after two small segments, and only leaving data unread prevents that |

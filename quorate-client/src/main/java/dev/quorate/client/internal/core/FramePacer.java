@@ -29,11 +29,11 @@ final class FramePacer {
   /** Each such part of the delay raises that multiple by one. */
   private static final long QUEUE_DELAY_STEP_NANOS = MICROSECONDS.toNanos(500);
 
-  /** The syncs and turns of a commit take about this long, apart from its round trips. */
-  private static final long MIN_DEFERRAL_NANOS = MILLISECONDS.toNanos(2);
+  /** A vote that follows its outcome costs some log commands, which is less than a frame costs. */
+  private static final long DEFERRAL_NANOS = MILLISECONDS.toNanos(12);
 
   /** On a sparser connection, most deferrals would cost a timer and save no frame. */
-  private static final long MAX_DEFERRING_GAP_NANOS = MILLISECONDS.toNanos(5);
+  private static final long MAX_DEFERRING_GAP_NANOS = MILLISECONDS.toNanos(15);
 
   private static final long MAX_GAP_SAMPLE_NANOS = 4 * MAX_DEFERRING_GAP_NANOS;
 
@@ -67,9 +67,7 @@ final class FramePacer {
     long intervalEndNanos =
         Math.min(requiredFrameNanos + computeIntervalNanos(), openNanos + maxHoldNanos);
     if (!isRequired && requiredFrameGapNanos < MAX_DEFERRING_GAP_NANOS) {
-      // A vote that waited longer would often arrive after its outcome, which costs more messages.
-      long deferralNanos = MIN_DEFERRAL_NANOS + 2 * pathDelay.getRoundTripNanos();
-      return Math.max(intervalEndNanos, openNanos + Math.min(maxHoldNanos, deferralNanos));
+      return Math.max(intervalEndNanos, openNanos + Math.min(maxHoldNanos, DEFERRAL_NANOS));
     }
     return unansweredFrames.isEmpty() ? nowNanos : intervalEndNanos;
   }

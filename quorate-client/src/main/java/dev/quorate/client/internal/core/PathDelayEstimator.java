@@ -38,11 +38,6 @@ final class PathDelayEstimator {
     return minRoundTripUs != Integer.MAX_VALUE;
   }
 
-  /** Returns the round trip with the standing queue, or 0 without a sample. */
-  long getRoundTripNanos() {
-    return hasSample() ? MICROSECONDS.toNanos(minRoundTripUs) + getQueueDelayNanos() : 0;
-  }
-
   /** Returns the smoothed part of the recent round trips that exceeds the shortest one. */
   long getQueueDelayNanos() {
     return MICROSECONDS.toNanos((long) queueDelayUs);

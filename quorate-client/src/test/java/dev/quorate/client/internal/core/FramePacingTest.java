@@ -168,12 +168,13 @@ class FramePacingTest {
     assertThat(cluster.leaderFrames).contains(RequestBatch.getDefaultInstance());
   }
 
-  @Test
-  void impliedVoteOfABusyConnectionSharesTheNextFrame() {
-    Branch branch = openGrantedBranch(/* frameGapMs= */ 1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void impliedVoteOfABusyConnectionSharesTheNextFrame(int frameGapMs) {
+    Branch branch = openGrantedBranch(frameGapMs);
 
     branch.vote(BranchVote.PREPARED);
-    cluster.runFor(1);
+    cluster.runFor(frameGapMs);
     beginTransaction();
 
     assertThat(cluster.leaderFrames)
@@ -181,19 +182,8 @@ class FramePacingTest {
         .containsExactly(tuple(1, 1));
   }
 
-  @Test
-  void impliedVoteWaitsLongerOnALongerPath() {
-    cluster.oneWayDelayNanos = 1_000_000;
-    openGrantedBranch(/* frameGapMs= */ 1).vote(BranchVote.PREPARED);
-
-    cluster.runFor(6);
-    assertThat(cluster.leaderFrames).isEmpty();
-    cluster.runFor(1);
-    assertThat(cluster.leaderFrames).extracting(RequestBatch::getVotesCount).containsExactly(1);
-  }
-
   @ParameterizedTest
-  @CsvSource({"PREPARED, 1, 3", "PREPARED, 10, 1", "PREPARED_DEFERRED, 1, 1", "READ_ONLY, 1, 1"})
+  @CsvSource({"PREPARED, 1, 13", "PREPARED, 20, 1", "PREPARED_DEFERRED, 1, 1", "READ_ONLY, 1, 1"})
   void onlyAnImpliedVoteOfABusyConnectionWaitsForALaterRequest(
       BranchVote vote, int frameGapMs, int maxDelayMs) {
     openGrantedBranch(frameGapMs).vote(vote);
