@@ -71,6 +71,13 @@ caller in another language cannot restore the collapse. So does one that finds t
 
 With hops of 0.1 ms the query costs nothing measurable, and the raised priorities gain 5 to 7%.
 
+Real runs switched both changes every 2 s, with SQLite at scale 0.05 on 10 busy cores. The intervals of one variant differ by more than the gain, so these only show no loss.
+
+| Commits per second, without and with | 1,000 offered; 4 intervals each | 5,000 offered; 8 or 9 each |
+|---|---|---|
+| Loopback | 783, 865 | 967, 980 |
+| A link of 1 ms | 404, 416 | 393, 423 |
+
 **Cost.** Each acquire after a transaction's first has two more bytes. A waiter causes up to seven small commands. A waiter that blocks nobody can be passed by later ones with as many branches.
 
 **Tests.** `LockWaitTest`, `CallIdsTest`, and `LockTableTest`, which compares random raises with a scanning lock table.

@@ -13,7 +13,8 @@ All runs are on 10 cores of a busy machine, with three replicas, fsync and loopb
 |---|---|
 | An embedded cluster with the real client | Not built. It would cover Raft and the sockets too, but a production node would open ports and files for it, and compile a client |
 | Before the node listens | Not built. It lengthens an outage of all nodes |
-| **Three groups on virtual time, on one thread, after the node listens** | Chosen. A restarted node gets no group for 10 s anyway |
+| Three groups on virtual time, on one thread, as soon as the node listens (28563ece) | The tables below measure this. After a restart of all nodes it takes processors from the elections and the first begins. The black-box check then had a begin of 3.2 s, on a machine with a load average of 100 |
+| **The same, once the node has followed all of its groups for 2 s** | Chosen. A restarted node gets no group for 10 s anyway. A node that leads earlier, as in a new cluster, skips it |
 
 The synthetic transactions include lock queues, deadlocks, timeouts, undos and snapshots, because the JVM omits from compiled code every branch that has not run.
 
@@ -41,18 +42,20 @@ More transactions let the second compiler optimize for the synthetic load, and t
 
 | JVM options | Runs |
 |---|---|
-| None | 1,262, 4,678, 6,537; 1,097, 4,060, 6,719 |
+| None | 1,262, 4,678, 6,537; 1,097, 4,060, 6,719; 233, 1,241, 4,662; 944, 3,351, 5,501 |
 | JDK 25's ahead-of-time cache, with the profiles of one run of the same workload | 1,031, 3,502, 5,730; 1,116, 2,727, 5,100 |
 | `Tier3DelayOn=1`, `Tier3DelayOff=0` | 741, 2,516, 5,264 |
 | `TieredStopAtLevel=1` | 4,707, 5,991, 5,690 |
-| `FreqInlineSize=100`, `InlineSmallCode=1000`, `MaxInlineLevel=9` | 1,790, 6,677, 8,050 |
+| `FreqInlineSize=100`, `InlineSmallCode=1000`, `MaxInlineLevel=9` | 1,790, 6,677, 8,050; 821, 1,934, 2,502; 1,306, 5,625, 7,307 |
 
 - **The ahead-of-time cache gained nothing.** The whole run was 3 s shorter, probably by the processes' start. It holds no compiled code in JDK 25, and it needs a training run for each JDK build and class path.
 - **The cost is the profiling code and the second compiler,** since the first compiler alone commits four times as much at first. It then stays below the offered rate.
 - **Less inlining halves the compilers' time.** On the warm-up's transactions in a loop, the other threads took 10.6 and 10.1 s instead of 22.4 and 20.4. The warm code took 42.8 and 40.8 µs per transaction instead of 39.2 and 41.6.
-  That may cost a few percent of the peak rate, which I could not resolve, so the options are only a comment in `jvm.options`.
+  **At full size it gained nothing,** in one run each: rollbacks were normal after 20 s with the options and after 10 s without, and a checkout took 903 against 872 µs. So no JVM uses them.
 
 ## What stays
 
-The rollbacks of a cold start are branches that the clients of overloaded services refuse. Those JVMs belong to the application. Refusing begins instead would also refuse the transactions that do not use the slow service,
+The rollbacks of a cold start are branches that fail at the slowest service. Those JVMs belong to the application. Refusing begins instead would also refuse the transactions that do not use the slow service,
 and was not tried.
+
+The first lock queues of a run still take about 4 s to reach their rate on 10 busy cores, even with warmed nodes. Every stage is about ten times slower in the first second, also in the services and the load process.

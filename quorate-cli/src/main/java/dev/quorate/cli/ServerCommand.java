@@ -30,7 +30,7 @@ final class ServerCommand extends Subcommand {
     NodeConfig config = NodeConfigFile.read(requireNonNull(configFile));
     QuorateServer server = QuorateServer.start(config, NodeEnvironment.SYSTEM);
     HeapPreToucher.startThread();
-    WarmUpThread.startThread();
+    WarmUpThread.startThread(server.getLoops());
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "leadership-handover"));
     getOutput()
         .println("Node " + config.nodeId() + " listens on " + config.getListenAddress() + ".");

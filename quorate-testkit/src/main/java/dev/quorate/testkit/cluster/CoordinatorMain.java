@@ -40,7 +40,7 @@ public final class CoordinatorMain implements CoordinatorControl {
       }
       QuorateServer server = QuorateServer.start(config, environment);
       HeapPreToucher.startThread();
-      WarmUpThread.startThread();
+      WarmUpThread.startThread(server.getLoops());
       Thread.ofPlatform().name("termination-watcher").start(() -> exitOnTermination(server));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
