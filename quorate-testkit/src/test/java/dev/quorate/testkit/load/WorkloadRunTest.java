@@ -149,7 +149,7 @@ class WorkloadRunTest {
         workspace.addResource(
             new ServiceHost(catalog, spec, List.of(clientFactory), historyDirectory));
     SocketBranchCaller caller = workspace.addResource(new SocketBranchCaller(catalog, 1));
-    instanceIndexes.forEach(index -> caller.setAddress(index, host.getAddress()));
+    instanceIndexes.forEach(index -> caller.setAddresses(Map.of(index, host.getAddress())));
 
     runLoad(
         settings.participant(),

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.bench.worker;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import dev.quorate.server.config.Address;
 import dev.quorate.testkit.cluster.ControlServer;
@@ -84,9 +85,10 @@ public final class LoadMain implements LoadProcessControl {
 
   @Override
   public void setInstanceAddresses(Map<Integer, Address> addresses) {
-    addresses.forEach(
-        (instanceIndex, address) ->
-            requireNonNull(socketCaller).setAddress(instanceIndex, address.resolve()));
+    requireNonNull(socketCaller)
+        .setAddresses(
+            addresses.entrySet().stream()
+                .collect(toMap(Map.Entry::getKey, entry -> entry.getValue().resolve())));
   }
 
   @Override

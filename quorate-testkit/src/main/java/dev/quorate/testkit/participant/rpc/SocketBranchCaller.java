@@ -8,18 +8,19 @@ import dev.quorate.testkit.participant.BranchCaller;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the instances of {@link BranchServer}s. An instance without an address is unreachable. */
 public final class SocketBranchCaller implements BranchCaller, AutoCloseable {
-  /** A host has one connection for each thread. */
-  private record ConnectionKey(InetSocketAddress address, int threadIndex) {}
+  private record ConnectionKey(InetSocketAddress address, int connectionIndex) {}
 
   private final int threadCount;
   private final EventLoopGroup eventLoops;
   private final Map<ConnectionKey, HostConnection> connectionsByKey = new ConcurrentHashMap<>();
+  private final Set<String> hostNames = ConcurrentHashMap.newKeySet();
   private final AtomicReferenceArray<@Nullable HostConnection> connectionsByInstance;
 
   /** One thread carries about 100,000 calls per second. */
@@ -30,16 +31,28 @@ public final class SocketBranchCaller implements BranchCaller, AutoCloseable {
   }
 
   /**
-   * Directs later calls of an instance to {@code address}, at the start or after a restart. Blocks
-   * for the first attempt to connect to a new address.
+   * Directs later calls to {@code addresses}, by instance index, at the start or after a restart.
+   * Blocks for the first attempt to connect to a new address.
+   *
+   * <p>An address gets several connections only if there are fewer machines than threads. Each
+   * connection paces its own frames, and packets are the scarce resource between machines.
    */
-  public void setAddress(int instanceIndex, InetSocketAddress address) {
-    HostConnection connection =
-        connectionsByKey.computeIfAbsent(
-            new ConnectionKey(address, instanceIndex % threadCount),
-            _ -> new HostConnection(eventLoops.next(), address));
-    connection.awaitFirstAttempt();
-    connectionsByInstance.set(instanceIndex, connection);
+  public void setAddresses(Map<Integer, InetSocketAddress> addresses) {
+    addresses.values().forEach(address -> hostNames.add(address.getHostString()));
+    addresses.forEach(
+        (instanceIndex, address) -> {
+          int connectionCount = Math.ceilDiv(threadCount, hostNames.size());
+          HostConnection connection =
+              connectionsByKey.computeIfAbsent(
+                  new ConnectionKey(address, instanceIndex % connectionCount),
+                  _ -> new HostConnection(eventLoops.next(), address));
+          connection.awaitFirstAttempt();
+          connectionsByInstance.set(instanceIndex, connection);
+        });
+  }
+
+  int countConnections() {
+    return connectionsByKey.size();
   }
 
   @Override
