@@ -57,7 +57,7 @@ public final class TransactionIds {
   }
 
   /** Returns whether {@code text} has only hexadecimal digits from one index up to another. */
-  static boolean hasHexDigits(String text, int startIndex, int endIndex) {
+  public static boolean hasHexDigits(String text, int startIndex, int endIndex) {
     for (int index = startIndex; index < endIndex; index++) {
       if (!HexFormat.isHexDigit(text.charAt(index))) {
         return false;

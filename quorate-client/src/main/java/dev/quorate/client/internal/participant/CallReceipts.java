@@ -5,9 +5,9 @@ import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.CallIds;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionHeader;
+import dev.quorate.protocol.TransactionIds;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,11 +22,13 @@ public final class CallReceipts {
   /** The receipt of a call that has failed or has not joined. */
   public static final String FAILURE_RECEIPT = "failed";
 
-  /** A callee of release 0.3 appends the third group if it has made calls without a receipt. */
-  private static final Pattern SYNTAX =
-      Pattern.compile(
-          "(\\p{XDigit}{16})-(\\d{1,6})((?:-\\p{XDigit}{1,11}+)*+)(?::(\\p{XDigit}{16}))?"
-              + "((?:;[A-Za-z0-9][A-Za-z0-9._-]{0,127}+)*+)");
+  private static final String INVALID_RECEIPT_REASON =
+      "a participant failed or did not join: its response has no valid Quorate-Receipt";
+  private static final int NUMBER_LENGTH = 16;
+  private static final int COUNT_INDEX = NUMBER_LENGTH + 1;
+  private static final int MAX_COUNT_LENGTH = 6;
+  private static final Pattern RESOURCES_SYNTAX =
+      Pattern.compile("(?:;[A-Za-z0-9][A-Za-z0-9._-]{0,127}+)++");
 
   private final long incomingCallId;
   private volatile boolean isInitiator;
@@ -138,26 +140,58 @@ public final class CallReceipts {
   }
 
   /**
-   * Adds the count of {@code receipt} if it is that of {@code callId}.
+   * Adds the count of {@code receipt} if it is that of {@code callId}. Its form is {@code
+   * CALL-COUNT[:SUM][;RESOURCE]...}. A callee of release 0.3 appends a hyphen and more to the count
+   * if it has made calls without a receipt.
    *
    * @return null, or else why the receipt is refused
    */
   public synchronized @Nullable String addReceipt(long callId, @Nullable String receipt) {
-    Matcher parts = SYNTAX.matcher(receipt == null ? FAILURE_RECEIPT : receipt);
-    if (!parts.matches() || HexFormat.fromHexDigitsToLong(parts.group(1)) != callId) {
-      return "a participant failed or did not join: its response has no valid Quorate-Receipt";
+    if (receipt == null
+        || !hasNumber(receipt, 0)
+        || HexFormat.fromHexDigitsToLong(receipt, 0, NUMBER_LENGTH) != callId
+        || !receipt.startsWith("-", NUMBER_LENGTH)) {
+      return INVALID_RECEIPT_REASON;
     }
-    if (!parts.group(3).isEmpty()) {
+    int countEndIndex = skipDigits(receipt, COUNT_INDEX);
+    if (countEndIndex == COUNT_INDEX || countEndIndex > COUNT_INDEX + MAX_COUNT_LENGTH) {
+      return INVALID_RECEIPT_REASON;
+    }
+    if (receipt.startsWith("-", countEndIndex)) {
       return "a participant of release 0.3 made a call without a receipt; replace its getHeaderValue() with beginCall()";
     }
-    calleeBranchCount += Integer.parseInt(parts.group(2));
-    impliedIdSum += parts.group(4) == null ? 0 : HexFormat.fromHexDigitsToLong(parts.group(4));
-    if (parts.start(5) < parts.end(5)) {
-      for (String name : parts.group(5).substring(1).split(";", -1)) {
+    boolean hasSum =
+        receipt.startsWith(":", countEndIndex) && hasNumber(receipt, countEndIndex + 1);
+    int resourcesIndex = hasSum ? countEndIndex + 1 + NUMBER_LENGTH : countEndIndex;
+    if (resourcesIndex < receipt.length()) {
+      String resources = receipt.substring(resourcesIndex);
+      if (!RESOURCES_SYNTAX.matcher(resources).matches()) {
+        return INVALID_RECEIPT_REASON;
+      }
+      for (String name : resources.substring(1).split(";", -1)) {
         recordPreparedResource(new ResourceName(name));
       }
     }
+    calleeBranchCount += Integer.parseInt(receipt, COUNT_INDEX, countEndIndex, /* radix= */ 10);
+    if (hasSum) {
+      impliedIdSum += HexFormat.fromHexDigitsToLong(receipt, countEndIndex + 1, resourcesIndex);
+    }
     return null;
+  }
+
+  /** Returns whether 16 hexadecimal digits start at {@code startIndex}. */
+  private static boolean hasNumber(String text, int startIndex) {
+    int endIndex = startIndex + NUMBER_LENGTH;
+    return endIndex <= text.length() && TransactionIds.hasHexDigits(text, startIndex, endIndex);
+  }
+
+  /** Returns the first index from {@code startIndex} on that has no decimal digit. */
+  private static int skipDigits(String text, int startIndex) {
+    int index = startIndex;
+    while (index < text.length() && text.charAt(index) >= '0' && text.charAt(index) <= '9') {
+      index++;
+    }
+    return index;
   }
 
   public synchronized String formatReceipt() {
