@@ -1,6 +1,7 @@
 package dev.quorate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -8,6 +9,8 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,6 +155,31 @@ class EarlyAcceptanceTest {
     commitWithoutApplying();
 
     assertThat(acquire.isAnswered()).isFalse();
+  }
+
+  /** The leader throws when it applies an enlistment whose result it has predicted wrongly. */
+  @Test
+  void randomCommandsContradictNoPrediction() {
+    RandomGenerator random = new SplittableRandom(1);
+    List<TestInstance> instances = List.of(local, stock, wallet);
+    for (int transactionCount = 0; transactionCount < 2_000; transactionCount++) {
+      applyEntries();
+      long id = cluster.connectToHome().begin(/* timeoutMs= */ 10).getReply().getTransactionId();
+      for (int stepCount = 0; stepCount < 8; stepCount++) {
+        TestInstance instance = instances.get(random.nextInt(instances.size()));
+        home.isQuorumLost = random.nextInt(4) > 0;
+        home.isPaused = random.nextInt(3) == 0;
+        cluster.timeMs += random.nextInt(3);
+        switch (random.nextInt(12)) {
+          case 0 -> cluster.commit(id);
+          case 1 -> instance.vote(id, random.nextBoolean() ? Vote.FAILED : Vote.PREPARED);
+          default -> instance.acquire(instance.createAcquire(id).setBranchId(random.nextInt(1, 8)));
+        }
+      }
+      home.isPaused = false;
+    }
+
+    assertThatNoException().isThrownBy(this::applyEntries);
   }
 
   private void assertRefusedAfterApply(TestClient.Call acquire, Status expectedStatus) {
