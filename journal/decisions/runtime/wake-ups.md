@@ -2,7 +2,7 @@
 
 Status: partly superseded by [One batch level for every wait](batch-level.md).
 
-The limit below now applies at the full [batch level](batch-level.md).
+The limit below now applies at the full [batch level](batch-level.md), and a thread [serves input while it waits](serving-between-turns.md).
 
 ## Problem
 
