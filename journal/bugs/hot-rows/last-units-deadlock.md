@@ -8,4 +8,4 @@
 
 **Test.** `FailedDebitTest#failedDebitIgnoresTheAdditionOfAnotherFailedBuyer`.
 
-**Cost.** None. Failed buyers whose predicate compares `sold` can still deadlock.
+**Cost.** None. By reading, failed buyers whose predicate compares `sold` can still deadlock.

@@ -35,9 +35,11 @@ Closed loop on MariaDB over loopback, 6 s, single runs at a load average of abou
 
 In the first row the checkouts fell from 1,952 to 1,428. Beside pages of the second query alone, which already paused their writers, they were 1,436, and 1,601 in a run without pages.
 
-## Cost
+Those zeros were lucky: a first page can fail. Three later runs of the first row's pages, at load averages of 60 to 90, had 1 of 17, 2 of 35 and 2 of 26 failures. That is at most one for each page thread. The previous code failed 34 of 38 beside the last of them.
 
 A transaction without a prediction sends nothing further. One with a prediction has one more database round trip, and one check for its first and its predicted queries together. On a busy table it waits for a pause, like a report.
+
+Transactions that share both the first query and the call stack, as in an interpreter of scripts, cannot be told apart. The load's driver is one: beside the pages, two threads that read a product and insert an order ran 53 transactions instead of 241.
 
 ## Open
 
