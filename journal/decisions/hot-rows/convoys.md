@@ -81,3 +81,12 @@ Real runs switched both changes every 2 s, with SQLite at scale 0.05 on 10 busy 
 **Cost.** Each acquire after a transaction's first has two more bytes. A waiter causes up to seven small commands. A waiter that blocks nobody can be passed by later ones with as many branches.
 
 **Tests.** `LockWaitTest`, `CallIdsTest`, and `LockTableTest`, which compares random raises with a scanning lock table.
+
+## Tried and not kept
+
+Both ran in `ContentionRun` with hops of 0.3 ms, and were a few lines each.
+
+| Change | Result | Why not |
+|---|---|---|
+| The prediction of a wait adds the current holder's stall | After a start with rounds 26 times as long, the p99 fell from 532 to 407 ms and from 1,391 to 1,185 | It refuses more: a steady share of 0.948 became 0.937 |
+| A waiter without earlier branches repeats its probe after 250 ms instead of 20; or also omits the first | 20% and 30% fewer messages between leaders at saturation, and the same rate | The concurrent branches of one transaction all count as first ones, so their deadlocks would hold two rows for 250 ms |
