@@ -39,6 +39,26 @@ A deadlock probe can now reach the home leader just before that has applied the 
 | The follower has synced | **None fails**: it needs a power loss within that sync | `CheckoutCostTest.grantWaitsUntilAQuorumHasSyncedTheEnlistment`, which fails without it |
 | The leader has synced; the term; the incarnation | Not run | `CommitConditionTest` |
 
+The model has one enlistment, so it does not cover concurrent ones. `EarlyAcceptanceTest` does, also with random commands, and fails without the Bloom filter, the margin below the branch limit, or the record of an unpredicted enlistment.
+
 ## Result
 
-On a 1 ms link at 10,000/s, the median acquire took 3.7 ms longer than a begin, and now takes 0 to 1.2 ms longer.
+`checkout.toml --participants memory --tls --scale 0.25 --duration 45` ran on a 1 ms link and 10 cores with fsync, alternately without and with this change alone. Other work kept the host's load average between 50 and 150, and the first pair met its peak.
+No run had a safety violation.
+
+| Seeds 11; 41; 42; 43 | Before | After |
+|---|---|---|
+| An acquire's p50 minus a begin's (ms) | 3.7; 5.5; 3.8; 4.4 | 1.2; 3.4; -0.3; 1.2 |
+| A checkout's p50 (ms) | 70; 115; 72; 81 | 64; 119; 50; 65 |
+| Its p99 (ms) | 587; 293; 123; 139 | 128; 345; 316; 120 |
+| Coordinator CPU per checkout (µs) | 317; 278; 313; 312 | 312; 255; 316; 307 |
+| TCP segments (millions) | 2.2; 1.6; 2.4; 2.1 | 2.5; 1.5; 3.1; 2.4 |
+
+The p99 shows the host and not the change. Replies that come sooner clock more frames, which probably explains the segments.
+
+- **At full size,** in one run each, the acceptance came 2.4 ms after the acquire's own entry was applied, instead of 8.6 ms.
+- **Concurrent calls,** one pair on `checkout_concurrent.toml`: predicting several enlistments of a transaction took an acquire's excess over a begin from 3.9 to 1.8 ms, and the p50 from 44 to 37 ms. The second build also had [compact messages](../consensus/compact-messages.md).
+- **On loopback it gains nothing,** at 2,000/s or at 24,000/s, and no cost showed above the noise.
+- **It costs** about two more messages of 48 bytes per checkout, which share the packets of their turns. Its methods had about 1.5% of a node's samples.
+
+What remains is one more wait for the end of a turn, two hand-overs between threads, and the choice of the faster follower, which only the resource group's own entry has.
