@@ -2,7 +2,7 @@
 
 Status: current.
 
-**Every change here is to the benchmark, not to the product.** None changes a workload, a statement or a check.
+**Every change here but [the last](#receipts) is to the benchmark, not to the product.** None changes a workload, a statement or a check.
 
 Figures are for `checkout.toml` with SQLite on 32-core virtual machines, over loopback, with the coordinators' fsync on and `synchronous=NORMAL`. No run had a safety violation.
 A temporary build timed each stage of every checkout. Variants are phases of 3.3 s that alternate within one warm run, so each value is one phase, and only neighbors compare.
@@ -36,7 +36,8 @@ The second run also has a cheaper wrapper. Its other threads took 333 µs in the
 
 - **Six waits for the coordinators are three quarters of the typical checkout.** The client's mailbox and the hand-off to the virtual thread do not show.
 - **The slowest 1% wait in the queues that follow a pause.** Each node collects every 4 s for 6 to 10 ms, and the services every 3 s. A loop that is 77% busy needs three times the pause to catch up.
-- **The client library is 19% of the service loops,** in a profile on 10 cores: 9 in `send`, 4 in `recv` and `epoll`, and 6 in its Java code, where no method has over 0.6. So I changed nothing in it.
+- **The client library is 19% of the service loops,** in a profile on 10 cores: 9 in `send`, 4 in `recv` and `epoll`, and 6 in its Java code, where no method has over 0.6.
+  With the protocol's classes, it allocates 17 of the services' 71 KB per checkout, and no site has over 1 KB. I expected its hand-offs and timers to matter, and found nothing there to remove.
 
 ## Changes
 
@@ -79,6 +80,28 @@ Those phases pinned each loop. One in which the nine loops shared the nine proce
 | Call frames are 0.5 ms apart at this rate, not 0.2 ms. CPU of the call threads, the checkpoints and the load, in three pairs (µs) | 134, 126, 139 | 118, 119, 122 |
 | The p50 of those pairs (ms) | 59, 75, 47 | 59, 59, 39 |
 
+### One connection between two machines
+
+At full size, a load machine sent 55,000 to 71,000 segments per second, nearly as many as a coordinator. By calculation most were branch calls: it had two connections to each service machine, and each paced its own frames.
+It now has one, unless a thread would be left without any. So a run on one machine is unchanged.
+
+| Calls alone, 5,300/s to each of two servers over a 2.2 ms link; alternating phases of 4 s on a busy machine | Two connections | One |
+|---|---|---|
+| Segments per call | 0.94, 0.98, 1.02 | 0.48, 0.53, 0.54, 0.49 |
+| p50 without the server's delay (ms) | 5.4, 4.5, 4.5 | 4.7, 4.6, 3.9, 4.9 |
+
+Its effect on a checkout at full size was not measured by itself.
+
+### Receipts
+
+The client parsed each receipt with a regular expression, which took 4% of the load's call thread and allocated 1.5 of the load's 8.6 KB per checkout. The usual receipt now allocates nothing, which `CallReceiptsTest` pins.
+That is about 2 µs of a checkout's 1,090, so no run can show it.
+
+## What stands in the way of 27,750/s
+
+A checkout costs 1,090 µs at 22,000/s, and 980 at 26,000/s, where batches are larger. That is 25.5 of 31 processors, at a p50 of 36 to 44 ms and a p99 of 63 ms or more.
+A p99 of 50 ms needed a p50 below 28 ms in every phase. The service loops are 57% of the CPU, and 70% of that is SQLite and the wrapper. All threads that only relay calls or generate load are 11%.
+
 ## Tried without a gain
 
 | Variant | Result |
@@ -91,3 +114,4 @@ Those phases pinned each loop. One in which the nine loops shared the nine proce
 | `-XX:+UseCondCardMark`. I expected the loops to contend for the card table | 666 and 659 µs against 656 and 633. Processes with one loop were no cheaper either |
 | `-XX:+UseSystemMemoryBarrier`, `-XX:+ZeroTLAB` with 32 KiB buffers, `prefetchw` for allocations, huge pages for `malloc` | Four service processes ran side by side on 10 cores, each with other options. The first run showed 4% for each. The second showed that its control had the costlier databases, and no gain |
 | A young generation of 700 MB per loop, not 320 | It removes 5 of about 39 pauses in 32 s, for 7 GB. Not kept |
+| Implied votes wait for 12 ms, not 2 | One segment less per checkout, and a p50 that was 5 to 15% lower in four pairs while the host was getting quieter. A fifth pair lost, during a compilation. It needs whole runs |
