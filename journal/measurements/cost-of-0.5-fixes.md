@@ -14,7 +14,7 @@ The host took much of the processors in four of the six runs, so only the counts
 | CPU of the services (ms) | 8.13; 6.84; 4.66 | 4.80; 5.48; 4.34 |
 
 Deciding every query inside a global transaction therefore adds no measurable wait or round trip to this checkout. Code that reads rows which its transaction does not hold pays one check for each query.
-Prepared mode, page reads and the SQLite peak were not measured.
+Prepared mode, page reads and the SQLite peak were not measured. [sqlite-statements.md](../decisions/undo/sqlite-statements.md) has the cost of a SQLite branch.
 
 ## Single runs on an idle machine
 
