@@ -170,11 +170,13 @@ final class LoopThread implements PeerLinks.Listener {
     batchLevel =
         Batching.computeBatchLevel(
             loadLevel, roundTripUs, context.loadLevel().getRequestsPerS() / allLoops.size());
-    if (isNetworkFast && isAnyLockContended()) {
+    boolean isLockContended = isAnyLockContended();
+    long queueDelayNanos = isLockContended ? 0 : peers.findShortestQueueDelayNanos();
+    if (isNetworkFast && isLockContended) {
       loadLevel = 0;
       roundTripUs = 0;
     }
-    eventLoop.setTurnIntervalNanos(Batching.computeTurnIntervalNanos(loadLevel, roundTripUs));
+    eventLoop.setTurnIntervalNanos(Batching.computeTurnIntervalNanos(loadLevel, roundTripUs, queueDelayNanos));
     eventLoop.setPolling(mayPoll && isNetworkFast && loadLevel < MAX_POLLING_LEVEL);
     loops.forEach(loop -> loop.getCore().tick());
     isTickScheduled = false;
