@@ -28,20 +28,6 @@ public final class Batching {
   private static final int TURNS_PER_ROUND_TRIP = 4;
   private static final int ROUND_TRIPS_PER_DEFERRAL = 32;
 
-  /** The waits for turns of the two event loops add up to this, at any frame rate. */
-  private static final long TOLERATED_QUEUE_DELAY_NANOS = MICROSECONDS.toNanos(700);
-
-  /** The interval is this multiple of a short queueing delay. */
-  private static final int INTERVAL_PER_QUEUE_DELAY = 4;
-
-  /** Each such part of the delay raises that multiple by one. */
-  private static final long QUEUE_DELAY_STEP_NANOS = MICROSECONDS.toNanos(500);
-
-  /** A packet between nodes delays about a hundred times as many requests as a client's frame. */
-  private static final int TURNS_PER_FRAME_INTERVAL = 10;
-
-  private static final long MAX_CONGESTED_TURN_INTERVAL_NANOS = MICROSECONDS.toNanos(1_500);
-
   private Batching() {}
 
   /** Returns the part of {@code fullLimit}, in any unit of time, that applies at {@code level}. */
@@ -67,31 +53,12 @@ public final class Batching {
     return loadLevel * excessUs / (SLOW_ROUND_TRIP_US - FAST_ROUND_TRIP_US);
   }
 
-  /**
-   * Returns the time between two frames of a client whose path has a {@link PathDelayEstimator
-   * queue} of {@code queueDelayNanos}. See journal/decisions/runtime/path-delay.md.
-   */
-  public static long computeFrameIntervalNanos(int level, long queueDelayNanos) {
-    long excessNanos = Math.max(0, queueDelayNanos - TOLERATED_QUEUE_DELAY_NANOS);
-    return scaleLimit(
-        INTERVAL_PER_QUEUE_DELAY * excessNanos + excessNanos * excessNanos / QUEUE_DELAY_STEP_NANOS,
-        level);
-  }
-
   /** Returns the shortest mean time between the starts of two turns of a node's thread. */
-  public static long computeTurnIntervalNanos(
-      int loadLevel, int roundTripUs, long queueDelayNanos) {
-    long idlePathNanos =
-        MICROSECONDS.toNanos(
-            Math.min(
-                scaleLimit(MAX_TURN_INTERVAL_US, loadLevel),
-                Math.max(MIN_TURN_INTERVAL_US, roundTripUs / TURNS_PER_ROUND_TRIP)));
-    int networkLevel = computeNetworkLevel(loadLevel, roundTripUs);
-    long congestedPathNanos =
+  public static long computeTurnIntervalNanos(int loadLevel, int roundTripUs) {
+    return MICROSECONDS.toNanos(
         Math.min(
-            scaleLimit(MAX_CONGESTED_TURN_INTERVAL_NANOS, networkLevel),
-            computeFrameIntervalNanos(networkLevel, queueDelayNanos) / TURNS_PER_FRAME_INTERVAL);
-    return Math.max(idlePathNanos, congestedPathNanos);
+            scaleLimit(MAX_TURN_INTERVAL_US, loadLevel),
+            Math.max(MIN_TURN_INTERVAL_US, roundTripUs / TURNS_PER_ROUND_TRIP)));
   }
 
   /** Returns how long after an entry the commands that nobody awaits get an entry of their own. */

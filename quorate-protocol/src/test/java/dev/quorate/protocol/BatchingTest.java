@@ -20,21 +20,7 @@ class BatchingTest {
       int loadLevel, int roundTripUs, int expectedBatchLevel, long expectedIntervalUs) {
     assertThat(Batching.computeBatchLevel(loadLevel, roundTripUs, 2_500))
         .isEqualTo(expectedBatchLevel);
-    assertThat(Batching.computeTurnIntervalNanos(loadLevel, roundTripUs, 0))
-        .isEqualTo(1_000 * expectedIntervalUs);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "100, 2500, 700, 500",
-    "100, 2500, 2200, 1050",
-    "100, 2500, 20000, 1500",
-    "100, 400, 20000, 250",
-    "0, 2500, 20000, 0"
-  })
-  void onlyAQueueOnALoadedSlowNetworkLengthensTheTurnInterval(
-      int loadLevel, int roundTripUs, long queueDelayUs, long expectedIntervalUs) {
-    assertThat(Batching.computeTurnIntervalNanos(loadLevel, roundTripUs, 1_000 * queueDelayUs))
+    assertThat(Batching.computeTurnIntervalNanos(loadLevel, roundTripUs))
         .isEqualTo(1_000 * expectedIntervalUs);
   }
 

@@ -170,13 +170,11 @@ final class LoopThread implements PeerLinks.Listener {
     batchLevel =
         Batching.computeBatchLevel(
             loadLevel, roundTripUs, context.loadLevel().getRequestsPerS() / allLoops.size());
-    boolean isLockContended = isAnyLockContended();
-    long queueDelayNanos = isLockContended ? 0 : peers.findShortestQueueDelayNanos();
-    if (isNetworkFast && isLockContended) {
+    if (isNetworkFast && isAnyLockContended()) {
       loadLevel = 0;
       roundTripUs = 0;
     }
-    eventLoop.setTurnIntervalNanos(Batching.computeTurnIntervalNanos(loadLevel, roundTripUs, queueDelayNanos));
+    eventLoop.setTurnIntervalNanos(Batching.computeTurnIntervalNanos(loadLevel, roundTripUs));
     eventLoop.setPolling(mayPoll && isNetworkFast && loadLevel < MAX_POLLING_LEVEL);
     loops.forEach(loop -> loop.getCore().tick());
     isTickScheduled = false;

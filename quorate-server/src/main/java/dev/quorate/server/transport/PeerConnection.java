@@ -91,10 +91,6 @@ final class PeerConnection implements FrameListener {
     return waitingSinceMs < EventLoop.getMonotonicTimeMs() - SUSPICION_TIMEOUT_MS;
   }
 
-  long getQueueDelayNanos() {
-    return roundTrip.getQueueDelayNanos();
-  }
-
   int getRoundTripUs() {
     return roundTrip.getRoundTripUs();
   }

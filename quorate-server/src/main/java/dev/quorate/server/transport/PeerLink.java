@@ -90,10 +90,6 @@ final class PeerLink implements FrameListener {
     return connection == null ? 0 : connection.getRoundTripUs();
   }
 
-  long getQueueDelayNanos() {
-    return connection == null ? 0 : connection.getQueueDelayNanos();
-  }
-
   /** Sends on {@code accepted}, which the peer has opened, and closes this link's own channel. */
   void adoptConnection(PeerConnection accepted) {
     if (connection != null) {

@@ -87,15 +87,6 @@ final class PeerLinks {
         .toList();
   }
 
-  /** Returns the queueing delay of the least congested path, or 0 if no peer is connected. */
-  long findShortestQueueDelayNanos() {
-    return links.values().stream()
-        .filter(link -> !link.isFailing() && link.getRoundTripUs() > 0)
-        .mapToLong(PeerLink::getQueueDelayNanos)
-        .min()
-        .orElse(0);
-  }
-
   /** Returns the round trip to the nearest peer, or 0 if none is connected. */
   int findShortestRoundTripUs() {
     return links.values().stream()

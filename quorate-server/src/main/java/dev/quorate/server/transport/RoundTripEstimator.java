@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.quorate.protocol.Batching;
-import dev.quorate.protocol.PathDelayEstimator;
 import dev.quorate.server.core.LoopCore;
 import java.util.Arrays;
 
@@ -16,7 +15,6 @@ final class RoundTripEstimator {
   private static final int SAMPLE_COUNT = 16;
 
   private final int[] samplesUs = new int[SAMPLE_COUNT];
-  private final PathDelayEstimator pathDelay = new PathDelayEstimator();
   private int nextSampleIndex;
   private long pingNanos = System.nanoTime();
   private boolean isPingInFlight;
@@ -34,15 +32,10 @@ final class RoundTripEstimator {
 
   void recordPingResponse(long nowNanos) {
     isPingInFlight = false;
-    int sampleUs = Math.clamp(NANOSECONDS.toMicros(nowNanos - pingNanos), 1, Integer.MAX_VALUE);
-    pathDelay.recordRoundTrip(sampleUs);
-    samplesUs[nextSampleIndex] = Math.min(sampleUs, Batching.MAX_ROUND_TRIP_US);
+    samplesUs[nextSampleIndex] =
+        Math.clamp(NANOSECONDS.toMicros(nowNanos - pingNanos), 1, Batching.MAX_ROUND_TRIP_US);
     nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
     roundTripUs = Arrays.stream(samplesUs).min().orElseThrow();
-  }
-
-  long getQueueDelayNanos() {
-    return pathDelay.getQueueDelayNanos();
   }
 
   int getRoundTripUs() {

@@ -1,9 +1,9 @@
 package dev.quorate.client.internal.core;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.protocol.Batching;
-import dev.quorate.protocol.PathDelayEstimator;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -19,6 +19,15 @@ import java.util.Queue;
 final class FramePacer {
   /** The gain of TCP's smoothed round-trip time. */
   private static final double SMOOTHING_GAIN = 1.0 / 8;
+
+  /** The waits for turns of the two event loops add up to this, at any frame rate. */
+  private static final long TOLERATED_QUEUE_DELAY_NANOS = MICROSECONDS.toNanos(700);
+
+  /** The interval is this multiple of a short queueing delay. */
+  private static final int INTERVAL_PER_QUEUE_DELAY = 4;
+
+  /** Each such part of the delay raises that multiple by one. */
+  private static final long QUEUE_DELAY_STEP_NANOS = MICROSECONDS.toNanos(500);
 
   /** A vote that follows its outcome costs some log commands, which is less than a frame costs. */
   private static final long DEFERRAL_NANOS = MILLISECONDS.toNanos(12);
@@ -65,9 +74,13 @@ final class FramePacer {
 
   /** A path without samples counts as congested. */
   private long computeIntervalNanos() {
-    return pathDelay.hasSample()
-        ? Batching.computeFrameIntervalNanos(batchLevel, pathDelay.getQueueDelayNanos())
-        : Batching.scaleLimit(maxHoldNanos, batchLevel);
+    if (!pathDelay.hasSample()) {
+      return Batching.scaleLimit(maxHoldNanos, batchLevel);
+    }
+    long excessNanos = Math.max(0, pathDelay.getQueueDelayNanos() - TOLERATED_QUEUE_DELAY_NANOS);
+    return Batching.scaleLimit(
+        INTERVAL_PER_QUEUE_DELAY * excessNanos + excessNanos * excessNanos / QUEUE_DELAY_STEP_NANOS,
+        batchLevel);
   }
 
   /** Records the time that a frame and a reply frame took, without the time between them. */

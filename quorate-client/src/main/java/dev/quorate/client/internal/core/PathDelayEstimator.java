@@ -1,13 +1,13 @@
-package dev.quorate.protocol;
+package dev.quorate.client.internal.core;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 /**
  * Estimates the standing queue on the path of one connection: in the network, and in front of the
  * event loops at both ends. Fewer frames shorten that queue. The samples exclude the time for which
- * the other end works on its answer, on which the number of frames has little effect.
+ * the leader replicates a request, on which the number of frames has little effect.
  */
-public final class PathDelayEstimator {
+final class PathDelayEstimator {
   /** A queue grows within a few frames, so the estimate follows it at once. */
   private static final double RISE_GAIN = 1.0 / 2;
 
@@ -21,7 +21,7 @@ public final class PathDelayEstimator {
   private int minRoundTripUs = Integer.MAX_VALUE;
   private double queueDelayUs;
 
-  public void recordRoundTrip(int roundTripUs) {
+  void recordRoundTrip(int roundTripUs) {
     if (roundTripUs < 0) {
       return; // One of the two clocks has skipped.
     }
@@ -34,12 +34,12 @@ public final class PathDelayEstimator {
   }
 
   /** Returns false also for a leader of release 0.4 or earlier, which echoes no time. */
-  public boolean hasSample() {
+  boolean hasSample() {
     return minRoundTripUs != Integer.MAX_VALUE;
   }
 
   /** Returns the smoothed part of the recent round trips that exceeds the shortest one. */
-  public long getQueueDelayNanos() {
+  long getQueueDelayNanos() {
     return MICROSECONDS.toNanos((long) queueDelayUs);
   }
 }
