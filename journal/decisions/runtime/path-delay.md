@@ -71,6 +71,22 @@ A vote waited 2 ms for the connection's next request, and only if frames were un
 That saves a sixth of the segments. The CPU falls by up to 4% with SQLite, which is near the noise. No commit waits for such a vote.
 The cost is that more votes follow their outcome. Each is then relayed to the home group, and a rollback writes a barrier for its branch, which the vote later removes.
 
+## A full network is at a flat optimum
+
+At full size, on 16 machines with SQLite, a branch waits 9.7 ms for its frame and 3.0 ms as a held reply, and half of a coordinator's packets go to its peers. I calculated that turns 2 ms apart would save 15 to 35 ms of a checkout. **That was wrong.**
+Every exchange of a wait for packets was returned by the round trip.
+
+| 40,000/s, 21 to 24 s per variant; the range of three load machines | p50 | p99 | A client's mean round trip |
+|---|---|---|---|
+| Unchanged | 178 to 182 | 300 to 313 | 5.5 to 6.0 |
+| Turns 1.2 ms apart | 181 to 185 | 318 to 325 | 5.2 to 5.6 |
+| Turns 2.2 ms apart | 179 to 181 | 297 to 303 | 4.7 to 5.0 |
+| 1.2 ms, and replies held for at most 2 ms | 183 to 187 | 293 to 309 | 5.7 to 6.2 |
+| 1.2 ms, and requests held for at most 10 ms | 177 to 183 | 391 to 397 | 6.2 to 6.7 |
+| 1.2 ms, and both | 188 to 192 | 355 to 364 | 6.9 to 7.7 |
+
+Commit 5b52e597 derives the turn interval from the queue between nodes, and the next commit removes it. So on those machines only fewer rounds or cheaper packets help.
+
 ## What gained nothing
 
 | Attempt | Result |
