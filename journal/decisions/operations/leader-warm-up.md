@@ -24,12 +24,16 @@ A leader is killed and restarted under 6,000 or 8,750 checkouts/s with `memory` 
 |---|---|---|
 | None | 261 and 60; 387 and 65; 393 and 65 | |
 | 500 | 88 and 50 | 3.0 s for 300 |
+| 1,000, once the node follows | 117 and 60; 77 and 45, and 172 at a later group | 4.9 s |
 | 3,000 | 95 and 60; 91 and 35 | 10.6 s |
 | 20,000 | 169 and 55 | 20 s |
 
-So the stall was class loading and the interpreter, and not the lack of optimized code. **The node runs 1,000,** which took 4.9 s. A node with under three processors skips them.
+So the stall was class loading and the interpreter, and not the lack of optimized code. **The node runs 1,000,** which took 1.3 s on its thread in one restart. A node with under three processors skips them.
 
-| Per node, in one run of the deadlock storm | None | 500 | 3,000 |
+The warm-up does not help the survivors of a failover. The second of the kill had a p99 of 300 to 430 ms with and without it, in runs whose processes were all still compiling.
+With the chosen trigger, the black-box check passes, and its longest begin took 1.5 s.
+
+| Per node, in one run of the deadlock storm, with a warm-up at every start | None | 500 | 3,000 |
 |---|---|---|---|
 | Classes loaded from second 5 to 14 of the JVM, in which the load starts | About 490 | About 200 | About 230 |
 | Deoptimizations in the load's first second | About 20 | About 25 | About 40 |
