@@ -53,7 +53,7 @@ The fixes added no statement and no commit. The [column identities](../migration
 | `PRAGMA foreign_keys`, which SQLite compiles at every execution, is read only if the schema contains `REFERENCES` | The setting affects nothing else, and a new key changes the schema cookie | One statement, **and none in a schema with foreign keys** |
 | The driver's `BEGIN` and its query of the generated key are suspended during each statement of a write transaction | They are enabled whenever other code can call the driver. With `explicitReadOnly`, nothing is suspended | Four or five steps of SQLite. The benchmark already disabled the key query, which is on by default |
 | These four together | | 148.2 to 130.1 µs, and 101.8 to 91.4; not separated |
-| An insert whose parameters determine its row has no `RETURNING` | The schema version precedes it, and an update's image is computed by the same conversion | 159.5 to 155.2 µs |
+| An insert whose parameters determine its row has no `RETURNING` | The schema version precedes it, and an update's image is computed by the same conversion. A [repeated column](../../bugs/undo/sqlite-insert-repeats-a-column.md) needed an exception | 159.5 to 155.2 µs |
 | SQL is composed once per plan, the commit lists its rows once, and a record is encoded into one array | | 114.6 to 112.1 µs, and 3,100 bytes. It applies to all databases |
 | A table and a plan keep what each write had searched for | | 128.4 and 124.5 to 125.1 and 123.9 µs, and in another comparison none; 2% in the interpreter. It applies to all databases |
 | A batch's first transaction stores its later checkpoint | See below | One or two commits per batch, each with a sync under `synchronous=FULL`; under 1% otherwise |
@@ -77,6 +77,9 @@ Every run committed all eligible checkouts, and none had a safety violation.
 | 48312 | 971 to 874 | 1,452 to 1,352 | 25.8 to 26.3 | 52 to 48 | 12; 32 |
 
 So the services need about 9% less, and the machine 4 to 7%. No `--saturate` run separates these changes from others.
+
+In four pairs of short runs of `scripts/bench-checkout --parts counts` on a busy machine, the round trips were 20.6, 21.5, 21.4 and 20.8 before, and 24.0, 21.4, 20.2 and 20.2 after. The waits were 6.6 to 6.8, and 6.6 to 6.9.
+I did not trace the 24.0. The changes add no statement on a server, and `RoundTripTest` and `CheckoutDatabaseCostTest` pass unchanged.
 
 ## Tried without a gain
 

@@ -331,6 +331,7 @@ final class InsertPlan implements Plan.Write {
     if (statement.rows().size() != 1
         || statement.conflictAction() != ConflictAction.FAIL
         || !statement.returningList().isEmpty()
+        || rows.hasRepeatedColumn()
         || table.hasTriggers()) {
       return null;
     }

@@ -29,6 +29,8 @@ final class InsertRows {
   /** For each column of the table, its position in a row of the statement, or -1. */
   private final int[] positions;
 
+  private final boolean hasRepeatedColumn;
+
   /** The statement up to its rows or query, and up to its conflict clause. */
   private final SqlFragment target;
 
@@ -50,6 +52,9 @@ final class InsertRows {
     for (int position = 0; position < statement.columns().size(); position++) {
       positions[table.getColumnIndex(statement.columns().get(position))] = position;
     }
+    hasRepeatedColumn =
+        Arrays.stream(positions).filter(position -> position >= 0).count()
+            < statement.columns().size();
     if (statement.columns().isEmpty()) {
       assignImplicitPositions(dialect.getSingleWriter().isPresent());
     }
@@ -58,6 +63,11 @@ final class InsertRows {
   static boolean isUpsert(Insert statement) {
     return statement.conflictAction() == ConflictAction.UPDATE
         || statement.conflictAction() == ConflictAction.REPLACE;
+  }
+
+  /** SQLite accepts that, and the kind of the column decides which value it stores. */
+  boolean hasRepeatedColumn() {
+    return hasRepeatedColumn;
   }
 
   /** Returns the position of a column in a row of the statement, or -1. */

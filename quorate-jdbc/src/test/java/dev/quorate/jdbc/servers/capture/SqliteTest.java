@@ -17,10 +17,14 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What only SQLite has: storage classes, conflict clauses and its own parameter syntax. */
 final class SqliteTest {
@@ -36,6 +40,51 @@ final class SqliteTest {
   @AfterEach
   void dropDatabase() throws Exception {
     wrapped.close();
+  }
+
+  /** SQLite stores the first value of a repeated column, but the last one of the row id. */
+  @Test
+  void insertMayNameAColumnTwice() throws Exception {
+    database.execute("CREATE TABLE note (id INTEGER PRIMARY KEY, size INT)");
+    wrapped.assertUndone(
+        "note",
+        "INSERT INTO note (id, size, size) VALUES (1, 2, 3)",
+        "INSERT INTO note (id, id, size) VALUES (4, 5, 6)");
+  }
+
+  /** The wrapper computes such a row from the parameters, unless SQLite may convert one. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "INT", "TEXT", "REAL", "BLOB", "NUMERIC", "TEXT COLLATE NOCASE UNIQUE"})
+  void insertedValueOfEachClassIsUndone(String columnType) throws Exception {
+    database.execute("CREATE TABLE note (id INTEGER PRIMARY KEY, body " + columnType + ")");
+    List<@Nullable Object> values =
+        Arrays.asList(
+            null,
+            7,
+            Long.MIN_VALUE,
+            1.0,
+            true,
+            "",
+            "12",
+            " 1e3",
+            "a\0b",
+            "\uFEFFa",
+            "\uD800",
+            new byte[0],
+            new byte[] {0, -1});
+    wrapped.assertUndone(
+        List.of("note"),
+        connection -> {
+          try (PreparedStatement insert =
+              connection.prepareStatement("INSERT INTO note VALUES (?, ?)")) {
+            for (int index = 0; index < values.size(); index++) {
+              insert.setInt(1, index);
+              insert.setObject(2, values.get(index));
+              insert.executeUpdate();
+            }
+          }
+        });
   }
 
   @Test
