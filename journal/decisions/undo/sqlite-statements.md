@@ -42,6 +42,8 @@ Only figures of one such comparison are comparable. A warm loop had shown 0.3 to
 | CPU, relative | 0.97 | 1 | 0.85 |
 | The same in the interpreter | 0.94 | 1 | 0.83 |
 
+The benchmark disables the driver's query of the generated key. With that default left on, one comparison had 211 µs for 56d60d96, 221 for 156da38d and 157 now. Without it, it had 190 for 56d60d96 and 162 now.
+
 The fixes added no statement and no commit. The [column identities](../migrations/column-identities.md) repeated the table and its columns in each record, and larger records split more pages of the undo table.
 
 ## Changes
