@@ -78,6 +78,9 @@ Real runs switched both changes every 2 s, with SQLite at scale 0.05 on 10 busy 
 | Loopback | 783, 865 | 967, 980 |
 | A link of 1 ms | 404, 416 | 393, 423 |
 
+**The unchanged file has not been shown to reach 0.8.** At 8d7ff671 it had 0.11 on 10 saturated cores, of a machine that lost 141 processor seconds to its host. Shortened runs at scale 0.1 and load averages near 70
+had 0.15 and 0.09 at 156da38d, and between those 0.27 at 8d7ff671, which has other changes too.
+
 **Cost.** Each acquire after a transaction's first has two more bytes. A waiter causes up to seven small commands. A waiter that blocks nobody can be passed by later ones with as many branches.
 
 **Tests.** `LockWaitTest`, `CallIdsTest`, and `LockTableTest`, which compares random raises with a scanning lock table.
