@@ -43,7 +43,20 @@ The model has one enlistment, so it does not cover concurrent ones. `EarlyAccept
 
 ## Result
 
-`checkout.toml --participants memory --tls --scale 0.25 --duration 45` ran on a 1 ms link and 10 cores with fsync, alternately without and with this change alone. Other work kept the host's load average between 50 and 150, and the first pair met its peak.
+`checkout.toml --participants memory --tls --duration 54` ran at 40,000/s on a 1 ms link and 32 quiet cores with fsync, alternately at ac700849 and 7f2f2f7b, which differ only in this change. Each run had a new seed, and none had a safety violation.
+
+| Three pairs | Before | After |
+|---|---|---|
+| **A checkout's p50 (ms)** | **61.9; 59.4; 58.4** | **54.0; 47.7; 47.6** |
+| Its p99 (ms) | 103; 111; 103 | 85; 124; 82 |
+| An acquire's p50 (ms) | 10.8; 10.4; 10.2 | 8.4; 6.9; 6.9 |
+| A begin's p50 (ms) | 7.3; 6.9; 6.7 | 7.7; 7.1; 7.2 |
+| Coordinator CPU per checkout (µs) | 236; 236; 236 | 249; 250; 257 |
+| Total CPU per checkout (µs) | 420; 420; 421 | 440; 448; 460 |
+
+The median falls by a fifth, for 6% more processor time. One p99 rose.
+
+Earlier, the same workload ran with `--scale 0.25 --duration 45` on 10 shared cores. Other work kept the host's load average between 50 and 150, and the first pair met its peak.
 No run had a safety violation.
 
 | Seeds 11; 41; 42; 43 | Before | After |
@@ -58,7 +71,7 @@ The p99 shows the host and not the change. Replies that come sooner clock more f
 
 - **At full size,** in one run each, the acceptance came 2.4 ms after the acquire's own entry was applied, instead of 8.6 ms.
 - **Concurrent calls,** one pair on `checkout_concurrent.toml`: predicting several enlistments of a transaction took an acquire's excess over a begin from 3.9 to 1.8 ms, and the p50 from 44 to 37 ms. The second build also had [compact messages](../consensus/compact-messages.md).
-- **On loopback it gains nothing,** at 2,000/s or at 24,000/s, and no cost showed above the noise.
+- **On loopback** no gain or cost showed above the noise, in single runs at 2,000/s and 24,000/s. The highest rate with SQLite was not measured.
 - **It costs** about two more messages of 48 bytes per checkout, which share the packets of their turns. Its methods had about 1.5% of a node's samples.
 
 What remains is one more wait for the end of a turn, two hand-overs between threads, and the choice of the faster follower, which only the resource group's own entry has.
