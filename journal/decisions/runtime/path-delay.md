@@ -71,6 +71,18 @@ A vote waited 2 ms for the connection's next request, and only if frames were un
 That saves a sixth of the segments. The CPU falls by up to 4% with SQLite, which is near the noise. No commit waits for such a vote.
 The cost is that more votes follow their outcome. Each is then relayed to the home group, and a rollback writes a barrier for its branch, which the vote later removes.
 
+## Result
+
+Whole runs with and without both changes, in alternating pairs with one seed each: 10,000/s at scale 0.25, 1 ms, two link threads, on 10 cores of an overloaded host. None had a safety violation.
+
+| | p50 (ms) | p99 (ms) | Total CPU per checkout (µs) |
+|---|---|---|---|
+| The previous rule | 88, 86, 145 | 180, 203, 296 | 408, 381, 335 |
+| This rule | 84, 64, 105 | 193, 132, 265 | 408, 434, 368 |
+
+So the p50 falls by 4 to 28%, and the additional frames cost up to 14% more CPU. **At 40,000/s on 32 cores, pacing cannot reach a p50 of 42 ms:** six link threads are full at 12 segments per checkout, and requests that never wait need 17.
+The final constants were not run there. Neighbouring ones lowered the p50 by 4 to 11%, and did not lower the p99.
+
 ## A full network is at a flat optimum
 
 At full size, on 16 machines with SQLite, a branch waits 9.7 ms for its frame and 3.0 ms as a held reply, and half of a coordinator's packets go to its peers. I calculated that turns 2 ms apart would save 15 to 35 ms of a checkout. **That was wrong.**
