@@ -28,14 +28,14 @@ and writes to its peers. It repeats the first step at least every 0.3 ms. Withou
 
 **The p99 did not move** beyond its error of 3 to 5 points. I first landed the wait in `epoll`, because it cost only 5% with one thread per node. With four, the threads also wake each other for every message between groups.
 
-**Whole runs have not confirmed the gain.** The only ones ran on 10 cores of a machine with a load average of 45 to 120, and the change lost all three pairs:
+**Whole runs have not confirmed the gain.** The only ones ran on 10 cores of a machine with a load average of 45 to 135, and the change lost three of four pairs:
 
-| The link at 10,000/s and scale 0.25; p50, p99 (ms) | Seed 811 | 812 | 813 |
-|---|---|---|---|
-| Before | 58, 108 | 61, 164 | 72, 160 |
-| With the park | 76, 156 | 103, 395 | Ended before its report; its phases had a p50 of 75 against 69 |
+| The link at 10,000/s and scale 0.25; p50, p99 (ms) | Seed 811 | 812 | 813 | 814 |
+|---|---|---|---|---|
+| Before | 58, 108 | 61, 164 | 72, 160 | 195, 979 |
+| With the park | 76, 156 | 103, 395 | Ended before its report; its phases had a p50 of 75 against 69 | 97, 257 |
 
-A further run on that machine had a p50 of 144 ms in both variants, and its phases differed by +5 ± 5%. So that noise exceeds the differences, but a loss on a machine without free processors is not excluded.
+A further run on that machine had a p50 of 144 ms in both variants, and its phases differed by +5 ± 5%. In an overload there, they differed by −1 ± 4%. So that noise exceeds the differences, but a loss on a machine without free processors is not excluded.
 I suspected that pings, which now can wait for the turn, raise the round trip and with it the interval. They do not: the estimate was 1.66 ms before, and 1.63 both with the change and with pings kept out of the first step.
 The change stays for the quiet figures. Whole runs on quiet cores should decide; to compare, remove the call of `serveInputUntilTurnMayFinish` and restore the park of 156da38d.
 

@@ -130,8 +130,12 @@ public final class FaultyNetwork implements ChannelCustomizer {
     void runOnEventLoop(Runnable task) {
       if (channel.isRegistered() && channel.eventLoop().inEventLoop()) {
         task.run();
-      } else if (channel.isOpen()) {
+      } else if (channel.isRegistered()) {
         channel.eventLoop().execute(() -> runOnEventLoop(task));
+      } else if (channel.isOpen()) {
+        // The previous loop hands the channel over only when its task queue is empty.
+        CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run)
+            .execute(() -> runOnEventLoop(task));
       }
     }
 

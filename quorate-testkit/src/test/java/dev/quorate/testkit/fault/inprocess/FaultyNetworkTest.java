@@ -53,6 +53,18 @@ class FaultyNetworkTest {
         .allMatch(client -> client.attr(ChannelCustomizer.CLIENT_NAME).get().equals("stock.0"));
   }
 
+  @Test
+  void movingChannelQueuesNoTaskOnItsPreviousLoop() {
+    EmbeddedChannel channel = openChannel(Hello.Purpose.CLIENT, "client");
+    var _ = channel.deregister();
+    channel.runPendingTasks();
+
+    network.setFault(NetworkFault.NONE);
+
+    assertThat(channel.hasPendingTasks()).isFalse();
+    var _ = channel.close();
+  }
+
   private EmbeddedChannel openChannel(Hello.Purpose purpose, String clientName) {
     EmbeddedChannel channel = new EmbeddedChannel();
     network.customizeChannel(channel);
