@@ -67,3 +67,84 @@ A second run, of 160 s on other machines, switched between four variants every 1
 **The enlistment sets an acquire's time.** It takes a round trip to the home group's leader and then that group's replication, while the limit counts one round trip. [checkout-accounting.md](checkout-accounting.md) had found it off the critical path.
 
 **The wait for a frame cannot simply be removed on these machines.** Without it, the coordinators' tunnels queue, and a branch takes almost twice as long.
+
+## After each change
+
+Each row is one run, and the rows ran on different machines. No run had a safety violation. The last column is the p50 from an acquire's arrival at the leader to its applied entry, and to its enlistment.
+
+| Code | p50, p99 (ms) | Echo; limit (ms) | p50 over the limit | CPU per checkout (µs) | Applied; enlisted (ms) |
+|---|---|---|---|---|---|
+| 156da38d | 327, 959 | 6.65; 117 | 2.8 | 959 | 12.0; 20.6, in the second run |
+| With the [early acceptance](../decisions/coordinator/early-acceptance.md) | 317, 667 | 9.2; 160 | 1.98 | 895 | 12.6; 15.0 |
+| ac7df353: also [compact messages](../decisions/consensus/compact-messages.md), [input between turns](../decisions/runtime/serving-between-turns.md) and [fewer statements](../decisions/undo/sqlite-statements.md) | 202, 439 | 4.9; 87 | 2.33 | 872 | 5.7; 7.4 |
+| c38a2f19: also [pacing by the path's delay](../decisions/runtime/path-delay.md), and fewer frames for the benchmark's branch calls, of which a part was not kept | 209, 368 | 6.15; 108 | 1.93 | 780 | 8.4; 10.3 |
+
+**The two ratios below 2 do not meet the aim.** In those runs the host took 50 and 38% of one coordinator, which then led almost nothing. A third of the machines still timed their echo against it, which raised the limit.
+
+These variants gained nothing at full size. Each alternated with the unchanged code in phases of 3 s, except the last.
+
+| Variant | p50 on one load machine (ms) | Unchanged |
+|---|---|---|
+| Frames sent sooner, four settings | 284 to 324 | 262 |
+| Frames at least 30 or 45 ms apart | 215, 233 | 200 |
+| A node's turns 1.2 or 2.2 ms apart, for fewer packets between nodes | 181, 180 | 182 |
+| With 1.2 ms: replies held for at most 2 ms; frames for at most 10 ms; both | 186; 177; 191 | 182 |
+| Less inlining, for a shorter cold start; separate runs | 204 | 202 |
+
+## After the speed work
+
+Release 0.4 (56d60d96) and 82029cb1 alternated on the same machines, each with its own benchmark code. No run had a safety violation. **The p50 is 2.25 times the limit in the median run, and the aim of 2 is missed.**
+
+| Seed | Code | p50 (ms) | p99 (ms) | Commit share | Echo; limit (ms) | p50 over the limit | CPU per checkout (µs) | Most that the host took of a machine |
+|---|---|---|---|---|---|---|---|---|
+| 248011 | 0.4 | 257 | 492 | 0.9999 | 6.1; 107 | 2.39 | 1,067 | 25% |
+| | 82029cb1 | 188 | 358 | 0.9999 | 4.9; 87 | 2.16 | 957 | 39% |
+| 248012 | 0.4 | 239 | 1,005 | 0.940 | 5.1; 90 | 2.64 | 1,060 | 46% |
+| | 82029cb1 | 251 | **3,740** | **0.655** | 5.85; 103 | 2.44 | 882 | 48% |
+| 248013 | 0.4 | 248 | 467 | 0.9999 | 6.15; 108 | 2.30 | 1,066 | 13% |
+| | 82029cb1 | **215** | 388 | 0.9999 | 5.4; 95 | **2.25** | 929 | 25% |
+
+The median p50 fell from 248 to 215 ms, and the ranges overlap. The ratio fell less than the p50, because the echo is lower too. The limit still counts 17 round trips; with the 13 of today's protocol, the ratios are 2.8, 3.2 and 2.9.
+
+The tables are for the median run, with the seed 248013.
+
+| ms | p50 | p90 | p99 | Limit |
+|---|---|---|---|---|
+| Begin | 24 | 35 | 49 | 11 |
+| Branches | 164 | 222 | 286 | 67 |
+| Commit | 32 | 44 | 58 | 17 |
+| Checkout, whole run | 215 | | 388 | 95 |
+
+| One branch, ms | Mean | p50 | p90 | p99 | Mean in the slowest 1% of branches | Limit |
+|---|---|---|---|---|---|---|
+| The call and its response | 6.0 | 4.7 | 10.2 | 25 | 17 | 5.4 |
+| The service's and the client's queues | 0.9 | 0.2 | | | 4 | 0 |
+| **The acquire waits for its frame** | 10.4 | 10.2 | 19.5 | 23 | 14 | 0 |
+| To the leader and back | 7.9 | 6.9 | 12.1 | 24 | 21 | 5.4 |
+| **In the leader** | 14.4 | 13.2 | 19.4 | 42 | 60 | 5.8 |
+| Of that: until the entry is applied | 8.2 | 7.5 | 11.1 | 19 | 33 | 5.8 |
+| Of that: until it is enlisted, at the same time | 11.0 | 9.9 | 15.4 | 36 | 39 | 5.8 |
+| Of that: the held reply | 3.1 | 1.9 | 8.0 | 13 | 3 | 0 |
+| After the grant | 1.1 | 0.7 | 2.2 | 7 | 5 | 0.2 |
+| Branch | 40.7 | 38.7 | 54.4 | 92 | 121 | 16.8 |
+
+| Share of all cores | Computing in the JVMs | Other, mostly the tunnel | Waiting for the disk | Taken by the host | Idle |
+|---|---|---|---|---|---|
+| Coordinators | 28% | 18% | 3% | 6% | 46% |
+| Services | 35% | 10% | 1% | 10% | 46% |
+| Load | 18% | 16% | 0% | 14% | 52% |
+
+The slowest 1% of this run waited mostly in a leader, on both coordinators that led; the third, of which the host took 15%, led almost nothing. In the first 25 s, the three runs rolled back 3, 36 and 3% of their begun transactions, against 4, 16 and 10% for 0.4. The workload scripts 3%.
+
+### The run that committed 0.655
+
+One service machine served almost nothing from the 30th second on, and a third of the checkouts visit it. The host took 48% of it. Its JVM stopped for 5 to 12 s at a time, while the collector's threads ran mostly in the kernel.
+The probable cause is a loop: the benchmark's service accepts any number of calls, those of one pause survive the next collection, and the heap grows into memory that the host supplies slowly. Release 0.4 lost 6% of its load
+in the run before, with the same machine at 46%, but had no such pauses. This was not reproduced, so a part of the speed work in it is not excluded. That JVM also had up to 341 `quorate-resolve` threads.
+
+## What stands in the way
+
+**Packets are scarce on these machines.** The wait for a frame and the held reply are 13.5 of a branch's 41 ms, and without them the p50 would be about 1.4 times the limit, by calculation. But 400 instances each have a connection of their own, and the coordinators' tunnels queue
+as soon as frames leave sooner: every such variant above was slower or equal. A network with spare packets would not have these waits, and none was available at this size.
+
+The rest is an enlistment that still takes 2.8 ms more than the entry, and the visits to busy threads. [remaining-rounds.md](../decisions/coordinator/remaining-rounds.md) says why the begin and the commit keep their rounds.
