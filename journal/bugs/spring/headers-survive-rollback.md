@@ -4,8 +4,7 @@
 
 **Cause.** Only the body waited for the decision.
 
-**Fix.** `DeferredHeaders` holds headers and cookies until the commit, and shows them in its getters. Removing them afterwards was no option: Servlet 6.0 has only `reset`, which also drops earlier output and the session's cookie.
-The status, the content type and the length are not deferred. A filter that writes its headers at a flush inside the transaction, as Spring Security does, loses them in a rollback too.
+**Fix.** `RevertibleHeaders` reverts them unless the transaction commits. The first fix held them until the commit, which [lost headers](deferred-headers-are-lost.md). The status, the content type and the length are not reverted.
 
 **Test.** `EarlyResponseTest.headersFollowTheOutcome`
 

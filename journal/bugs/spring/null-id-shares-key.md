@@ -4,9 +4,9 @@
 
 **Cause.** A null component, or a null property in a format, has the text "null".
 
-**Fix.** **Partial.** A null id must remove or fail the key, and a null coupon must keep it (retest-01-null-component-removes-key.md). The two differ only in their names, so no rule on values can be right for both. The call is now refused if the name's last word denotes an identifier.
+**Fix.** **Partial.** A null id must remove or fail the key, and a null coupon must keep it (retest-01-null-component-removes-key.md). The two differ only in their names, so no rule on values can be right for both. The call is now refused if the name denotes a request's identifier. [A wider rule](null-coupon-id-is-refused.md) failed ordinary orders.
 Refusing every null was rejected, because it fails each order without a coupon that 0.4 served correctly. Adding a hash of the other arguments was rejected, because a retry with another trace header would pay twice.
 
 **Test.** `KeyExpressionTest.absentIdBesideAnotherValueIsRefused`. `absentIdWithAnotherNameIsRefused` is expected to fail.
 
-**Cost.** A key with a null `couponId` needs a default.
+**Cost.** A key with a null `requestId` needs a default.

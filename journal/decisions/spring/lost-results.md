@@ -59,10 +59,10 @@ The first version looked for the caller's wait twice, once to end the hold and o
 
 If a JDK changes one of these details, the probe sees no timeout, and the tests of `LostResultTest` fail.
 
-**False rollbacks.** If a lookup times out while a writing task with a stage runs, and the caller does not wait for that stage within a second of the task's end, the transaction rolls back. So does one whose caller gets a timeout and then only polls `isDone`.
+**False rollbacks.** [A tester found more](../../bugs/spring/delivered-write-rolls-back.md), which refined these rules. If a stage of a lookup times out while a writing task with a stage runs, and the caller does not wait for that stage within a second of the task's end, the transaction rolls back. So does one whose caller gets a timeout and then only polls `isDone`.
 
 **Remains.** The caller's wait ends like any other if the timeout is `completeOnTimeout` on a stage, or an `orTimeout` on a stage that another stage follows. `getNow`, `isDone` and a `get` without time do not wait at all. A stage's `Async` form is submitted too late for a probe.
 A write that has ended before its `allOf` times out commits too. Its future is then complete, so a caller that goes on with `debit.join()` leaves the same trace as one that falls back.
-Three tests of `LostResultTest` and one of `ScheduledResultTest` are expected to fail.
+Four tests of `LostResultTest` and one of `ScheduledResultTest` are expected to fail.
 
 **Cost.** No wait and no message without a timeout. A task of `CompletableFuture` in a transaction costs one serialization of a single object, and each future eight markers and one queue node. While a future is unfinished, one thread wakes 200 times per second, and serializes two objects for each new wait of a caller whose future has stages. The CPU time was not measured.

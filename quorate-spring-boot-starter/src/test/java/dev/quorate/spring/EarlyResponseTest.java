@@ -65,6 +65,7 @@ import org.springframework.grpc.server.lifecycle.GrpcServerLifecycle;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.ProblemDetail;
 import org.springframework.http.ResponseEntity;
+import org.springframework.security.web.util.OnCommittedResponseWrapper;
 import org.springframework.util.function.ThrowingConsumer;
 import org.springframework.web.ErrorResponse;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -417,6 +418,53 @@ class EarlyResponseTest {
           });
     }
 
+    @GetMapping("/forward-in-transaction")
+    void forwardAsInitiator(HttpServletRequest request, HttpServletResponse response)
+        throws Exception {
+      transactions.runGlobal(
+          () -> request.getRequestDispatcher("/confirmation").forward(request, response));
+    }
+
+    @GetMapping("/confirmation")
+    String getConfirmation() {
+      return BODY;
+    }
+
+    @GetMapping("/cookies/{action}")
+    void setCookiesAsInitiator(
+        @PathVariable String action, HttpServletRequest request, HttpServletResponse response)
+        throws Exception {
+      // Like Spring Security, it writes its header once, when the response seems to be committed.
+      HttpServletResponse filtered =
+          new OnCommittedResponseWrapper(response) {
+            @Override
+            protected void onResponseCommitted() {
+              setHeader("X-Frame-Options", "DENY");
+            }
+          };
+      transactions.runGlobal(
+          () -> {
+            switch (action) {
+              case "sendError" -> {
+                filtered.addCookie(new Cookie("order", "7"));
+                filtered.sendError(429);
+              }
+              case "edit" -> {
+                filtered.addCookie(new Cookie("order", "7"));
+                filtered.setHeader("Set-Cookie", filtered.getHeader("Set-Cookie") + "; Secure");
+              }
+              default -> {
+                filtered.setHeader("Set-Cookie", "order=7");
+                request.getSession();
+              }
+            }
+            filtered.flushBuffer();
+            if (action.equals("rollback")) {
+              TransactionContext.getCurrent().markRollbackOnly();
+            }
+          });
+    }
+
     private static void startInitiator(
         Consumer<Exception> failureHandler, Transactions.Work response) {
       Runnable lastStep = afterResponse;
@@ -728,8 +776,40 @@ class EarlyResponseTest {
 
     assertThat(response.statusCode()).isEqualTo(fails ? 500 : 200);
     assertThat(response.headers().allValues("Order-State")).containsExactly(fails ? "new" : "paid");
-    assertThat(response.headers().firstValue("Order-Id").orElse("")).isEqualTo(fails ? "" : "7");
+    assertThat(response.headers().firstValue("Order-Id").orElse(null))
+        .isEqualTo(fails ? null : "7");
     assertThat(response.headers().allValues("Set-Cookie").contains("order=7")).isEqualTo(!fails);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sendError, 429, order=7",
+    "edit, 200, order=7; Secure",
+    "session, 200, order=7 JSESSIONID",
+    "rollback, 500, JSESSIONID"
+  })
+  void containerAndFiltersKeepTheirHeaders(String action, int status, String expectedCookies)
+      throws Exception {
+    URI url = URI.create(Applications.getBaseUrl(application) + "/cookies/" + action);
+
+    HttpResponse<String> response =
+        HttpClient.newHttpClient()
+            .send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
+
+    assertThat(response.statusCode()).isEqualTo(status);
+    assertThat(String.join(" ", response.headers().allValues("Set-Cookie")))
+        .matches(expectedCookies.replace("JSESSIONID", "JSESSIONID=\\w+; Path=/; HttpOnly"));
+    assertThat(response.headers().allValues("X-Frame-Options")).containsExactly("DENY");
+  }
+
+  @Test
+  void forwardInsideTransactionKeepsItsBody() throws Exception {
+    URI url = URI.create(Applications.getBaseUrl(application) + "/forward-in-transaction");
+    HttpRequest request = HttpRequest.newBuilder(url).build();
+
+    assertThat(
+            HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body())
+        .isEqualTo(BODY);
   }
 
   private static void sendMessages(int messageCount) {

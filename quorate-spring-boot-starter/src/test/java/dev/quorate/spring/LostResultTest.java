@@ -11,6 +11,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.client.internal.participant.PendingWork;
 import io.github.resilience4j.timelimiter.TimeLimiterConfig;
 import io.github.resilience4j.timelimiter.TimeLimiterRegistry;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -33,7 +35,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -67,6 +72,7 @@ import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
 import org.springframework.web.reactive.function.client.WebClient;
+import reactor.core.publisher.Mono;
 
 /** A call or a task whose caller has not got its result does not commit its writes. */
 @SuppressWarnings("removal") // Spring Boot 4.2 deprecates RestTemplate.
@@ -112,6 +118,21 @@ class LostResultTest {
     }
   }
 
+  @SuppressWarnings("serial")
+  static class RetryingExecutor extends ThreadPoolTaskExecutor {
+    @Override
+    public <T> Future<T> submit(Callable<T> task) {
+      return super.submit(
+          () -> {
+            try {
+              return task.call();
+            } catch (IllegalStateException failure) {
+              return task.call();
+            }
+          });
+    }
+  }
+
   static class Tasks {
     @Async("jdkPool")
     public CompletableFuture<Boolean> startWithStage(Runnable task) {
@@ -149,6 +170,16 @@ class LostResultTest {
     @Bean("SimpleAsyncTaskExecutor")
     static SimpleAsyncTaskExecutor createSimpleExecutor() {
       return new SimpleAsyncTaskExecutor();
+    }
+
+    @Bean("stoppedExecutor")
+    static ThreadPoolTaskExecutor createStoppedExecutor() {
+      return new ThreadPoolTaskExecutor();
+    }
+
+    @Bean("retryingExecutor")
+    static ThreadPoolTaskExecutor createRetryingExecutor() {
+      return new RetryingExecutor();
     }
 
     @Bean
@@ -454,6 +485,161 @@ class LostResultTest {
           release.complete(true);
           Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
           waitForTimeout(all, "get");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"runAsync", "WebClient"})
+  void anyOfWithAnotherTaskIsNoTimeout(String source) throws Exception {
+    transactions.runGlobal(
+        () -> {
+          CompletableFuture<?> debit = (CompletableFuture<?>) startSlowDebit(source);
+          CompletableFuture<Boolean> lookupRelease = new CompletableFuture<>();
+          CompletableFuture<?> first =
+              CompletableFuture.anyOf(
+                  debit, CompletableFuture.supplyAsync(lookupRelease::join, getPool()));
+          lookupRelease.complete(true);
+          first.join();
+          release.complete(true);
+          Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"runAsync", "WebClient"})
+  void timeoutsOfLookupKeepTheResultOfAnotherStage(String source) throws Exception {
+    transactions.runGlobal(
+        () -> {
+          Future<?> debit = ((CompletableFuture<?>) startSlowDebit(source)).thenRun(() -> {});
+          Future<?> lookup = CompletableFuture.supplyAsync(release::join, getPool());
+          waitForSampledTimeout(lookup);
+          waitForSampledTimeout(lookup);
+          release.complete(true);
+          Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @Test
+  void callerThatPollsAnAsyncStageCommits() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          Future<?> stage =
+              ((CompletableFuture<?>) startSlowDebit("runAsync"))
+                  .thenRunAsync(() -> LockSupport.parkNanos(MILLISECONDS.toNanos(50)), getPool());
+          waitForSampledTimeout(stage);
+          release.complete(true);
+          stage.get();
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @Test
+  void lookupThatEndsBetweenTwoPollsOfAllOfCommits() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          CompletableFuture<?> debit = (CompletableFuture<?>) startSlowDebit("runAsync");
+          CompletableFuture<Boolean> lookupRelease = new CompletableFuture<>();
+          CompletableFuture<?> all =
+              CompletableFuture.allOf(
+                  debit, CompletableFuture.supplyAsync(lookupRelease::join, getPool()));
+          waitForSampledTimeout(all);
+          release.complete(true);
+          while (!debit.isDone()) {
+            waitForSampledTimeout(all);
+          }
+          lookupRelease.complete(true);
+          Thread.sleep(50); // The caller's work between two polls.
+          all.get();
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @Test
+  void overrideOfSubmitWrapsTheTaskOfItsCaller() throws Exception {
+    AsyncTaskExecutor executor = application.getBean("retryingExecutor", AsyncTaskExecutor.class);
+    AtomicInteger attemptCount = new AtomicInteger();
+    Callable<String> lookup =
+        () -> {
+          if (attemptCount.incrementAndGet() == 1) {
+            throw new IllegalStateException("Intended failure");
+          }
+          return "price";
+        };
+
+    transactions.runGlobal(() -> assertThat(executor.submit(lookup).get()).isEqualTo("price"));
+  }
+
+  @Test
+  void shutdownCancelsAQueuedSubmission() {
+    ThreadPoolTaskExecutor executor =
+        application.getBean("stoppedExecutor", ThreadPoolTaskExecutor.class);
+    executor.execute(release::join); // It occupies the only thread.
+
+    transactions.assertRollback(
+        () -> {
+          Future<?> queued = executor.submit(() -> {});
+          executor.shutdown();
+          assertThat(queued).isCancelled();
+          TransactionContext.getCurrent().markRollbackOnly();
+        });
+  }
+
+  @Test
+  void waitOfTheClientDeliversNoResult() {
+    assertUndone(
+        () -> {
+          CompletableFuture<Boolean> reply = new CompletableFuture<>();
+          waitForSampledTimeout(
+              ((CompletableFuture<?>) startSlowDebit("runAsync"))
+                  .thenRun(() -> reply.complete(true)));
+          release.complete(true);
+          FutureWaits.joinResult(reply); // As for a lock that the fallback requests.
+        });
+  }
+
+  @Test
+  void streamThatIsClosedAfterItsValueCommits() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          CompletableFuture<Boolean> callEnd = new CompletableFuture<>();
+          try (Stream<String> values =
+              retrieveResponse(createUrl("/debit/"))
+                  .bodyToMono(String.class)
+                  .concatWith(Mono.<String>never().doOnSubscribe(ignored -> callEnd.complete(true)))
+                  .toStream()) {
+            assertThat(values.findFirst()).isPresent();
+            callEnd.join();
+          }
+        });
+
+    Applications.waitForEntryCount(database, orderId, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A sampled wait does not show which of two futures with stages it belongs to",
+      withExceptions = AssertionError.class)
+  void waitForAnotherStageAfterTimeoutDeliversNoResult() {
+    assertUndone(
+        () -> {
+          CompletableFuture<?> debit = (CompletableFuture<?>) startSlowDebit("runAsync");
+          CompletableFuture<?> lookup =
+              CompletableFuture.runAsync(
+                      () -> {
+                        release.join();
+                        Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
+                      },
+                      getPool())
+                  .thenRun(() -> {});
+          waitForSampledTimeout(debit.thenRun(() -> {}));
+          release.complete(true);
+          lookup.join();
         });
   }
 

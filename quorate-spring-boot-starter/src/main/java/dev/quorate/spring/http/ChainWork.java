@@ -52,18 +52,21 @@ final class ChainWork {
    * Observes the final {@code subscriber} of a chain, if the calling thread has a transaction.
    *
    * @param future the result of {@code toFuture}, which {@code subscriber} completes
+   * @param isIterator whether {@code subscriber} has no timeout, and cancels only if its consumer
+   *     needs no further value
    */
   static CoreSubscriber<? super Object> observeChain(
       Publisher<?> operator,
       CoreSubscriber<? super Object> subscriber,
-      @Nullable Future<?> future) {
+      @Nullable Future<?> future,
+      boolean isIterator) {
     TransactionContext transaction = TransactionContext.getCurrent();
     return transaction == null
         ? subscriber
         : new SignalObserver(
             new ChainWork(transaction, null),
             subscriber,
-            /* expectsAllValues= */ !(operator instanceof Mono),
+            /* expectsAllValues= */ !isIterator && !(operator instanceof Mono),
             future instanceof CompletableFuture<?> result ? result : null);
   }
 

@@ -32,7 +32,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
 
   private final Lock lock = new ReentrantLock();
   private final Thread requestThread = Thread.currentThread();
-  private final DeferredHeaders headers;
+  private final RevertibleHeaders headers;
   private DeferredBody body = new DeferredBody();
 
   /** The body of an unknown outcome, which a retry may confirm before the first dispatch ends. */
@@ -61,10 +61,10 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   }
 
   InitiatorResponse(HttpServletResponse response) {
-    this(new DeferredHeaders(response));
+    this(new RevertibleHeaders(response));
   }
 
-  private InitiatorResponse(DeferredHeaders headers) {
+  private InitiatorResponse(RevertibleHeaders headers) {
     super(headers);
     this.headers = headers;
   }
@@ -187,7 +187,6 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     Consumer<Boolean> decisionListener =
         isTransactionCommitted -> {
           if (isTransactionCommitted) {
-            headers.applyCommittedChanges();
             end.run();
           } else {
             super.resetBuffer();
@@ -252,6 +251,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     }
     if (deferredOutputs == null && !initiators.isEmpty()) {
       deferredOutputs = new ArrayList<>();
+      headers.hideFromTomcat();
       DecisionListeners outermost = initiators.get(initiators.size() - 1);
       outermost.addListener(isCommitted -> handleDecision(outermost, isCommitted));
     }
@@ -336,7 +336,6 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   }
 
   private void sendOutput(DeferredBody bytes, List<Output> outputs) throws IOException {
-    headers.applyCommittedChanges();
     if (bytes.getByteCount() > 0) {
       bytes.writeTo(super.getOutputStream());
     }

@@ -162,8 +162,8 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
     isClosed = true;
   }
 
-  /** After a forward, Tomcat 11 unwraps the response and makes it ignore all later output. */
-  private static HttpServletResponse hideFromTomcat(HttpServletResponse response) {
+  /** After a forward, Tomcat unwraps the response and makes it ignore all later output. */
+  static HttpServletResponse hideFromTomcat(HttpServletResponse response) {
     return IS_TOMCAT_PRESENT
         ? InterfaceProxies.createProxy(
             HttpServletResponse.class, response, (method, target) -> target.proceed())

@@ -73,7 +73,9 @@ record SubscriberBinding(
     return ChainWork.observeChain(
         publisher,
         new ContextSubscriber(subscriber, context.put(SubscriberBinding.class, binding)),
-        binding.future());
+        binding.future(),
+        // The class is not public. It subscribes for toStream and toIterable.
+        /* isIterator= */ subscriber.getClass().getName().endsWith("$SubscriberIterator"));
   }
 
   /** Gives the operators above {@code delegate} another context. */

@@ -23,7 +23,12 @@ public final class FutureWaits {
     if (mayRunOtherTasks(future)) {
       waitForCompletion(future, Long.MAX_VALUE);
     }
-    return future.get();
+    WaitSampler.Caller caller = beginOwnWait(future);
+    try {
+      return future.get();
+    } finally {
+      endOwnWait(caller);
+    }
   }
 
   /** Like {@link CompletableFuture#get(long, TimeUnit)}. */
@@ -36,15 +41,11 @@ public final class FutureWaits {
         throw new TimeoutException();
       }
     }
-    WaitSampler.Caller caller = future.isDone() ? null : WaitSampler.findCaller();
-    if (caller == null) {
-      return future.get(timeout, unit);
-    }
-    caller.isInOwnWait = true;
+    WaitSampler.Caller caller = beginOwnWait(future);
     try {
       return future.get(timeout, unit);
     } finally {
-      caller.isInOwnWait = false;
+      endOwnWait(caller);
     }
   }
 
@@ -61,7 +62,27 @@ public final class FutureWaits {
     if (wasInterrupted) {
       Thread.currentThread().interrupt();
     }
-    return future.join();
+    WaitSampler.Caller caller = beginOwnWait(future);
+    try {
+      return future.join();
+    } finally {
+      endOwnWait(caller);
+    }
+  }
+
+  /** Hides the wait from each {@link TimeoutProbe}. Returns the argument of {@link #endOwnWait}. */
+  private static WaitSampler.@Nullable Caller beginOwnWait(CompletableFuture<?> future) {
+    WaitSampler.Caller caller = future.isDone() ? null : WaitSampler.findCaller();
+    if (caller != null) {
+      caller.isInOwnWait = true;
+    }
+    return caller;
+  }
+
+  private static void endOwnWait(WaitSampler.@Nullable Caller caller) {
+    if (caller != null) {
+      caller.isInOwnWait = false;
+    }
   }
 
   private static boolean mayRunOtherTasks(CompletableFuture<?> future) {

@@ -7,11 +7,15 @@ import java.io.ObjectStreamClass;
 import java.io.ObjectStreamField;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool.ManagedBlocker;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One wait of a thread for a {@link CompletableFuture}. The JDK does not show which future. */
@@ -66,10 +70,20 @@ final class SampledWait {
   /** The number of tasks that were running at this wait's timeout, and have woken it later. */
   final AtomicInteger deliveryCount = new AtomicInteger();
 
+  /** Each returns whether one future has lost a dependent since its sample during this wait. */
+  final Map<TimeoutProbe, BooleanSupplier> removalChecks = new ConcurrentHashMap<>();
+
+  /** The probes that have seen such a removal after the timeout. */
+  final Set<TimeoutProbe> awaitedProbes = ConcurrentHashMap.newKeySet();
+
+  /** Whether the result of a writing task depends on {@link #deliveryCount}. */
+  volatile boolean isDeliveryNeeded;
+
   private final Thread thread;
   private final ManagedBlocker blocker;
 
   private volatile boolean isTimed;
+  private volatile boolean isKnownToHaveExpired;
   private volatile @Nullable CompletableFuture<?> awaitedFuture;
 
   private SampledWait(Thread thread, ManagedBlocker blocker) {
@@ -114,6 +128,23 @@ final class SampledWait {
 
   /** Returns whether its own timeout, or the {@code orTimeout} of its future, has ended it. */
   boolean hasExpired() {
+    if (!isKnownToHaveExpired && checkExpiry()) {
+      isKnownToHaveExpired = true;
+    }
+    return isKnownToHaveExpired;
+  }
+
+  /** Follows the timeout. */
+  void recordRemovals() {
+    removalChecks.forEach(
+        (probe, hasRemoval) -> {
+          if (hasRemoval.getAsBoolean()) {
+            awaitedProbes.add(probe);
+          }
+        });
+  }
+
+  private boolean checkExpiry() {
     CompletableFuture<?> future = awaitedFuture;
     if (future != null
         && future.isCompletedExceptionally()

@@ -29,10 +29,19 @@ public final class TimeoutProbe {
   private final CompletableFuture<?> future;
   private final int initialDependentCount;
 
-  /** The caller's first sampled wait that has expired, or else its latest one. */
+  /** The caller's first sampled wait that has expired and is relevant, or else its latest one. */
   private volatile @Nullable SampledWait sampledWait;
 
-  private volatile boolean hasExpiredWait;
+  private volatile @Nullable SampledWait latestWait;
+
+  /** The caller's number of ended completions when the markers were last seen. */
+  private int endedCompletionCount;
+
+  private volatile boolean hasLostMarkers;
+
+  /** The number of dependents just before the completion, which removes them all, or -1. */
+  private volatile int finalDependentCount = -1;
+
   private volatile Delivery delivery = Delivery.ASSUMED;
 
   private enum Delivery {
@@ -45,9 +54,7 @@ public final class TimeoutProbe {
   private TimeoutProbe(TransactionContext context, CompletableFuture<?> future) {
     this.context = context;
     this.future = future;
-    CompletableFuture<?>[] sources = new CompletableFuture<?>[MARKER_COUNT];
-    Arrays.fill(sources, future);
-    CompletableFuture.anyOf(sources).complete(true);
+    addMarkers();
     initialDependentCount = future.getNumberOfDependents();
   }
 
@@ -60,23 +67,30 @@ public final class TimeoutProbe {
 
   /** Runs {@code completion}, which completes the future. */
   public void completeFuture(Runnable completion) {
-    completeFuture(completion, () -> false);
+    completeFuture(completion, () -> false, /* mayBlock= */ false);
   }
 
   /**
    * After a timeout, it first gives a caller that polls up to one second to wait again, as long as
-   * {@code isResultNeeded} is true.
+   * {@code isResultNeeded} is true, or the result of an earlier task depends on this one's.
    */
   void completeFuture(Runnable completion, BooleanSupplier isResultNeeded) {
+    completeFuture(completion, isResultNeeded, /* mayBlock= */ true);
+  }
+
+  private void completeFuture(
+      Runnable completion, BooleanSupplier isResultNeeded, boolean mayBlock) {
     if (!hasTimedOut()) {
-      completion.run();
+      runCompletion(completion);
       return;
     }
     long startNanos = System.nanoTime();
+    SampledWait expired = findExpiredWait();
     SampledWait wait = findWait();
     while (wait == null
         && !future.isDone()
-        && isResultNeeded.getAsBoolean()
+        && mayBlock
+        && (isResultNeeded.getAsBoolean() || (expired != null && expired.isDeliveryNeeded))
         && !Thread.currentThread().isInterrupted()
         && System.nanoTime() - startNanos < MAX_HOLD_NANOS) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
@@ -85,65 +99,135 @@ public final class TimeoutProbe {
     // Each verdict precedes the completion, after which the caller can commit.
     if (wait == null) {
       delivery = Delivery.MISSED;
-      completion.run();
+      runCompletion(completion);
       return;
     }
-    addDeliveries(1);
-    completion.run();
+    addDeliveries(expired, 1);
+    int workCount = PendingWork.countBegunWork(context);
+    runCompletion(completion);
     if (!wait.isReleased()) {
-      addDeliveries(-1);
-      delivery = Delivery.INDIRECT;
+      addDeliveries(expired, -1);
+      // A stage that has begun more work passes the result on later, where no probe sees it.
+      if (PendingWork.countBegunWork(context) == workCount) {
+        delivery = Delivery.INDIRECT;
+        if (expired != null && isResultNeeded.getAsBoolean()) {
+          expired.isDeliveryNeeded = true;
+        }
+      }
     }
   }
 
   /** It is final once all tasks and calls of the transaction have ended. */
   boolean isResultLost() {
-    SampledWait expired = hasExpiredWait ? sampledWait : null;
-    return delivery == Delivery.MISSED
-        || (delivery == Delivery.INDIRECT && (expired == null || expired.deliveryCount.get() == 0));
+    if (delivery != Delivery.INDIRECT) {
+      return delivery == Delivery.MISSED;
+    }
+    SampledWait expired = findExpiredWait();
+    return expired == null || expired.deliveryCount.get() == 0;
+  }
+
+  private void runCompletion(Runnable completion) {
+    int dependentCount = future.getNumberOfDependents();
+    if (!future.isDone()) {
+      finalDependentCount = dependentCount;
+    }
+    caller.begunCompletionCount.incrementAndGet();
+    try {
+      completion.run();
+    } finally {
+      caller.endedCompletionCount.incrementAndGet();
+    }
   }
 
   private boolean sampleCaller() {
     if (future.isDone() || context.getRemainingTime().isZero()) {
       return false;
     }
+    checkMarkers();
     // In this order, so that the previous wait has ended before a new one replaces it.
     SampledWait wait =
         future.getNumberOfDependents() > initialDependentCount ? caller.findWait() : null;
-    if (checkExpiry()) {
-      return false;
-    } else if (wait != null) {
+    if (wait == null) {
+      return true;
+    }
+    // Counted again, because the first count may precede the wait.
+    int countInWait = future.getNumberOfDependents();
+    if (wait.isParked()) {
+      wait.removalChecks.putIfAbsent(this, () -> hasFewerDependents(countInWait));
+    }
+    latestWait = wait;
+    if (findExpiredWait() == null) {
       sampledWait = wait;
     }
     return true;
   }
 
   private boolean hasTimedOut() {
-    // In this order, because a completion removes the markers too.
-    return (checkExpiry() || hasLostMarkers()) && !future.isDone();
+    checkMarkers();
+    return (hasLostMarkers || findExpiredWait() != null) && !future.isDone();
   }
 
-  private boolean hasLostMarkers() {
-    return initialDependentCount >= MARKER_COUNT && future.getNumberOfDependents() < MARKER_COUNT;
+  private void addMarkers() {
+    endedCompletionCount = caller.endedCompletionCount.get();
+    CompletableFuture<?>[] sources = new CompletableFuture<?>[MARKER_COUNT];
+    Arrays.fill(sources, future);
+    CompletableFuture.anyOf(sources).complete(true);
   }
 
-  private boolean checkExpiry() {
-    SampledWait wait = sampledWait;
-    if (!hasExpiredWait && wait != null && wait.hasExpired()) {
-      hasExpiredWait = true;
+  /** The winner of an {@code anyOf} removes the markers too. Another task is no timeout. */
+  private synchronized void checkMarkers() {
+    if (initialDependentCount < MARKER_COUNT) {
+      return;
     }
-    return hasExpiredWait;
+    int endedCount = caller.endedCompletionCount.get();
+    // In this order, because a completion removes the markers too.
+    if (future.getNumberOfDependents() >= MARKER_COUNT || future.isDone()) {
+      endedCompletionCount = endedCount;
+      return;
+    }
+    SampledWait wait = latestWait;
+    boolean hasExpired = wait != null && wait.hasExpired();
+    if (wait != null && hasExpired) {
+      wait.awaitedProbes.add(this);
+    }
+    if (hasExpired || caller.begunCompletionCount.get() == endedCompletionCount) {
+      hasLostMarkers = true;
+    }
+    addMarkers();
   }
 
-  private void addDeliveries(int count) {
+  /**
+   * A wait that expires removes its dependent from the awaited future. So it concerns only that
+   * future, if any probe has seen a removal.
+   */
+  private @Nullable SampledWait findExpiredWait() {
     SampledWait wait = sampledWait;
-    if (hasExpiredWait && wait != null) {
-      wait.deliveryCount.addAndGet(count);
+    if (wait == null || !wait.hasExpired()) {
+      return null;
+    }
+    if (wait.awaitedProbes.isEmpty()) {
+      wait.recordRemovals();
+    }
+    return wait.awaitedProbes.isEmpty() || wait.awaitedProbes.contains(this) ? wait : null;
+  }
+
+  private boolean hasFewerDependents(int earlierCount) {
+    int count = future.getNumberOfDependents();
+    int lastCount = future.isDone() ? finalDependentCount : count;
+    return lastCount >= 0 && lastCount < earlierCount;
+  }
+
+  private static void addDeliveries(@Nullable SampledWait expired, int count) {
+    if (expired != null) {
+      expired.deliveryCount.addAndGet(count);
     }
   }
 
   /** Returns the caller's current wait, if it may be one for the future or for a stage of it. */
   private @Nullable SampledWait findWait() {
-    return future.getNumberOfDependents() > 0 ? SampledWait.findWait(caller.thread) : null;
+    int dependentCount = future.getNumberOfDependents();
+    boolean hasConsumer = dependentCount > 0 && dependentCount != MARKER_COUNT;
+    SampledWait wait = hasConsumer ? SampledWait.findWait(caller.thread) : null;
+    return wait != null && !caller.isInOwnWait && wait.isParked() ? wait : null;
   }
 }

@@ -4,6 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,13 @@ final class WaitSampler {
   static final class Caller {
     final Thread thread = Thread.currentThread();
 
-    /** Whether the thread is in a wait of the client, whose timeout no application code sees. */
+    /** Whether the thread is in a wait of the client, whose end no application code sees. */
     volatile boolean isInOwnWait;
+
+    /** They count the completions of this thread's futures, each of which can end an anyOf. */
+    final AtomicInteger begunCompletionCount = new AtomicInteger();
+
+    final AtomicInteger endedCompletionCount = new AtomicInteger();
 
     /** Only the sampler's thread uses it. */
     private @Nullable SampledWait lastWait;

@@ -18,6 +18,7 @@ public final class DecisionListeners {
 
   private final CompletableFuture<Boolean> decision;
   private final Queue<BooleanSupplier> outputRestorers = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> outputReverters = new ConcurrentLinkedQueue<>();
   private volatile boolean isRolledBack;
 
   private DecisionListeners(CompletableFuture<Boolean> decision) {
@@ -61,6 +62,11 @@ public final class DecisionListeners {
     var unused = decision.thenAccept(listener);
   }
 
+  /** Without a confirmed commit, {@code reverter} runs before any listener can end a response. */
+  public void addOutputReverter(Runnable reverter) {
+    outputReverters.add(reverter);
+  }
+
   /**
    * Follows an unknown outcome that has withheld a response's output. If a retry confirms the
    * commit, {@code restorer} sends that output, or returns false if it cannot.
@@ -79,11 +85,6 @@ public final class DecisionListeners {
     return decision.isDone();
   }
 
-  /** Returns whether the listeners have been notified of a confirmed commit. */
-  public boolean isCommitted() {
-    return decision.getNow(false);
-  }
-
   /** Returns false after a commit and after an unknown outcome. */
   public boolean isRolledBack() {
     return isRolledBack;
@@ -92,6 +93,13 @@ public final class DecisionListeners {
   /** {@code knownOutcome} is {@code UNDECIDED} if the initiator has not learned the outcome. */
   public void notifyListeners(Outcome knownOutcome) {
     isRolledBack = knownOutcome == Outcome.ROLLED_BACK;
-    decision.complete(knownOutcome == Outcome.COMMITTED);
+    boolean isCommitted = knownOutcome == Outcome.COMMITTED;
+    if (!isCommitted && !decision.isDone()) {
+      // As with a listener, a failure on a response that has ended must not reach the initiator.
+      for (Runnable reverter : outputReverters) {
+        var unused = CompletableFuture.runAsync(reverter, Runnable::run);
+      }
+    }
+    decision.complete(isCommitted);
   }
 }

@@ -35,10 +35,9 @@ final class KeyOperands {
   private static final List<Class<?>> CONTAINER_TYPES =
       List.of(Optional.class, OptionalInt.class, OptionalLong.class, Record.class, List.class);
 
-  /** Names whose last word, in camel case or snake case, denotes an identifier. */
+  /** Names of a request's identifier, in camel case or snake case, unlike {@code couponId}. */
   private static final Pattern IDENTIFIER_NAME =
-      Pattern.compile(
-          "(^|.*_|.*[a-z0-9](?=[A-Z]))(?i:id|uuid|guid|key|token|nonce|ref|reference|number|no)");
+      Pattern.compile("(?i).*((request|idempotency|deduplication)_?(id|uuid|key|token)|nonce)");
 
   private KeyOperands() {}
 

@@ -37,6 +37,8 @@ class KeyExpressionTest {
 
   public record Payment(String customer, String attempt) {}
 
+  public record Cart(String id, String couponId, String phoneNumber, String discountKey) {}
+
   public interface Handler {
     void placeOrder(Object value, @RequestHeader String header, Order order);
   }
@@ -106,6 +108,14 @@ class KeyExpressionTest {
       assertThatThrownBy(() -> evaluateKey(source, new Checkout("ann", id)))
           .hasMessageContainingAll("requestId", "has no value");
     }
+  }
+
+  @Test
+  void absentIdOfAnotherObjectKeepsTheKey() {
+    Cart cart = new Cart("7", null, null, null);
+
+    assertThat(evaluateKey("'a/' + #p0", cart)).isEqualTo("a/" + cart);
+    assertThat(evaluateKey("'%s/%s'.formatted(#p0.id, #p0.couponId)", cart)).isEqualTo("7/null");
   }
 
   @Test
