@@ -10,3 +10,5 @@ An entity that the callback gets as the future's value, or from a query when the
 **Test.** `SuspensionTest.callbackDoesNotChangeAnEntityOfTheCompletingThread`. `callbackDoesNotChangeAnEntityThatItGetsFromTheFuture` is expected to fail.
 
 **Cost.** One inspection of the stack for each lookup and each query in a scope. The completing thread's own later change of such an entity is refused too.
+
+**Open.** A model, testing the fix, found that the flush also fails if the callback only reads the entity, and the completing thread changes it afterwards. No event marks a callback's end. Exempting entities that the session had already loaded would let a callback's change commit silently again, so the refusal stays. `completingThreadMayChangeAnEntityThatACallbackHasRead` is expected to fail.

@@ -373,6 +373,25 @@ class SuspensionTest {
 
   @Test
   @ExpectedToFail(
+      value = "No event marks the end of a callback, so each later change counts as its own",
+      withExceptions = AssertionError.class)
+  void completingThreadMayChangeAnEntityThatACallbackHasRead() {
+    CompletableFuture<Integer> shared = new CompletableFuture<>();
+    var unused = shared.thenApply(amount -> findAccount());
+    Transactions.Work debit =
+        () -> {
+          Account account = findAccount();
+          shared.complete(10);
+          account.balance -= 10;
+        };
+
+    var unusedFailure = catchThrowable(() -> transactions.runGlobalAndLocal(debit));
+
+    assertThat(readSettledBalance()).isEqualTo(90);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "Nothing records which code has changed an entity that a callback has not loaded",
       withExceptions = AssertionError.class)
   void callbackDoesNotChangeAnEntityThatItGetsFromTheFuture() {
