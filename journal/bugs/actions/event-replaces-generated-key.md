@@ -15,4 +15,4 @@ Only `nextval` selects the sequence of PostgreSQL's `lastval()`, so it cannot be
 
 **Cost.** On MariaDB and MySQL, a local transaction with events has one more round trip, and a second one in prepared mode or if its connection runs another statement.
 
-**Open.** On PostgreSQL, a write that uses no sequence ends the refusal too, and `lastval()` then returns the event's number. Comparing the two values would refuse a correct one that equals it by chance.
+**Later.** On PostgreSQL, a write that used no sequence [ended the refusal too](lastval-after-insert-without-sequence.md).

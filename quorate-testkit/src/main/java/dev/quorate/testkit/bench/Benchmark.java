@@ -210,7 +210,13 @@ public final class Benchmark implements AutoCloseable {
             Runtime.getRuntime().availableProcessors());
     Report report =
         Report.create(
-            outcome.log(), setup, analysis.computeFigures(), floorMs, checkResult, failures);
+            outcome.log(),
+            setup,
+            analysis.computeFigures(),
+            floorMs,
+            checkResult,
+            failures,
+            driver.sampler().listUnexpectedServiceExits());
     Files.write(
         output.getFaultFile(), outcome.log().faultEvents().stream().map(String::valueOf).toList());
     Files.writeString(output.getReportFile(), report.formatJson() + "\n");

@@ -89,6 +89,12 @@ final class Sampler implements AutoCloseable {
         .toList();
   }
 
+  List<String> listUnexpectedServiceExits() {
+    return statesByHost.values().stream()
+        .flatMap(state -> state.unexpectedServiceExits().stream())
+        .toList();
+  }
+
   @Override
   public void close() {
     isClosed = true;

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param floorMs the latency of a bare replicated, synced operation, or null on several machines
  * @param safetyViolations descriptions of the first violations
+ * @param inconclusiveSafetyReason why the violations may be pending phase two, or null
  * @param overlappingDeltaCount permitted overlaps of two deltas on a reservable column
  */
 public record Report(
@@ -27,6 +28,7 @@ public record Report(
     @Nullable Double floorMs,
     long safetyViolationCount,
     List<String> safetyViolations,
+    @Nullable String inconclusiveSafetyReason,
     long overlappingDeltaCount,
     List<String> failedExpectations,
     List<String> missedTargets,
@@ -53,6 +55,7 @@ public record Report(
    * Judges a load.
    *
    * @param runFailures problems that the controller saw, such as a process that exited
+   * @param serviceExits descriptions of the service processes that ended without a fault
    */
   public static Report create(
       RunLog log,
@@ -60,7 +63,8 @@ public record Report(
       Figures figures,
       @Nullable Double floorMs,
       CheckResult checkResult,
-      List<String> runFailures) {
+      List<String> runFailures,
+      List<String> serviceExits) {
     Verdict verdict = Verdict.evaluateFigures(log.workload().expectations(), figures);
     List<String> failures = new ArrayList<>(runFailures);
     log.streamEvents(FaultEvent.InjectionFailure.class)
@@ -93,6 +97,10 @@ public record Report(
         floorMs,
         checkResult.countViolations() + grants.size(),
         Stream.concat(grants.stream().distinct(), checkResult.examples().stream()).toList(),
+        serviceExits.isEmpty() || checkResult.countViolations() == 0
+            ? null
+            : "the violations may be phase two that is pending because a service process ended without a fault: "
+                + String.join(", ", serviceExits),
         checkResult.overlappingDeltaCount(),
         failures,
         verdict.missedTargets(),
@@ -138,6 +146,9 @@ public record Report(
             figures.maxOutageMs(),
             figures.maxBacklogDrainS()));
     lines.add("Safety      " + safetyViolationCount + " violations");
+    if (inconclusiveSafetyReason != null) {
+      lines.add("Cause       " + inconclusiveSafetyReason);
+    }
     safetyViolations.stream()
         .limit(MAX_PRINTED_VIOLATION_COUNT)
         .forEach(violation -> lines.add("VIOLATION   " + violation));

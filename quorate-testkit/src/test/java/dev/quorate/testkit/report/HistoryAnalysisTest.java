@@ -3,6 +3,8 @@ package dev.quorate.testkit.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.quorate.testkit.check.CheckResult;
+import dev.quorate.testkit.check.SafetyCheck;
 import dev.quorate.testkit.history.AcquireRecord;
 import dev.quorate.testkit.history.BranchRecord;
 import dev.quorate.testkit.history.BranchResult;
@@ -20,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -228,6 +231,34 @@ class HistoryAnalysisTest {
     assertThat(figures.recoveryP99Ms()).isCloseTo(80, within(0.1));
     assertThat(figures.p999Ms()).isCloseTo(4, within(0.01));
     assertThat(figures.subsets().getFirst().arrivalCount()).isEqualTo(1_800 - 425);
+  }
+
+  @Test
+  void reportNamesAServiceExitBesideItsViolations() {
+    Figures figures = measureHistory(_ -> {});
+    String exit = "service-stock-0 exited with code 137";
+
+    Report report = createReportWithViolations(figures, List.of(exit));
+
+    assertThat(report.hasPassed()).isFalse();
+    assertThat(report.safetyViolationCount()).isEqualTo(7);
+    assertThat(report.inconclusiveSafetyReason()).contains("phase two", exit);
+    assertThat(report.formatSummary())
+        .containsSequence(
+            "Safety      7 violations", "Cause       " + report.inconclusiveSafetyReason());
+    assertThat(report.formatJson()).contains("\"inconclusive_safety_reason\":\"the violations");
+    assertThat(createReportWithViolations(figures, List.of()).inconclusiveSafetyReason()).isNull();
+  }
+
+  private Report createReportWithViolations(Figures figures, List<String> serviceExits) {
+    return Report.create(
+        new RunLog(WORKLOAD, START_US, toTimeUs(60_000), events, List.of(createSample(0))),
+        new Report.Setup("sqlite", "full", false, false, 1, 1, false, 1, 1),
+        figures,
+        null,
+        new CheckResult(Map.of(SafetyCheck.CLEANUP, 7L), List.of(), 0, Set.of(), Map.of()),
+        serviceExits,
+        serviceExits);
   }
 
   private Figures measureHistory(Consumer<Arrival> customizer) {

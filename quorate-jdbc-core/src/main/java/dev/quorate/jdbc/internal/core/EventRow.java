@@ -15,7 +15,7 @@ public record EventRow(List<@Nullable Object> values, int sizeBytes) {
 
   /** What both modes refuse, because PostgreSQL cannot restore that value. */
   public static final String LAST_VALUE_CONSTRUCT =
-      "lastval() after an event, whose sequence number it would return; use currval or generated keys";
+      "lastval() after an event, whose sequence number it could return; use currval or generated keys";
 
   public static final List<String> COLUMNS =
       List.of(

@@ -5,6 +5,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.OpenBranches;
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.internal.core.EventRow;
+import dev.quorate.jdbc.internal.core.LastValueGuard;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.SqlStates;
 import java.lang.reflect.InvocationHandler;
@@ -35,15 +36,13 @@ public final class LogicalConnection implements InvocationHandler {
   private final Map<String, DriverCall> settings = new LinkedHashMap<>();
   private final Set<StatementHandler> statements = new HashSet<>();
   private final PendingEvents events = new PendingEvents();
+  private final LastValueGuard lastValueGuard = new LastValueGuard();
   private @Nullable LocalTarget localTarget;
   private @Nullable LocalTransaction transaction;
   private boolean isAutoCommit;
   private boolean isReadOnly;
   private int isolation;
   private volatile boolean isClosed;
-
-  /** Whether an event has replaced PostgreSQL's {@code lastval()}, which cannot be restored. */
-  private boolean hasEventValue;
 
   /** Whose driver connection the application has unwrapped, and may use at any time. */
   private @Nullable Target exposedTarget;
@@ -132,9 +131,10 @@ public final class LogicalConnection implements InvocationHandler {
       throw SqlStates.createRefusal(
           "a savepoint, commit or rollback as SQL, or a statement that commits implicitly, in a local transaction that has published an event; publish it afterwards");
     }
-    if (hasEventValue
+    if (lastValueGuard.hasEvent()
         && scanSql(sql).readsDiagnostics()
-        && sql.toLowerCase(Locale.ROOT).contains("lastval")) {
+        && sql.toLowerCase(Locale.ROOT).contains("lastval")
+        && lastValueGuard.mayReturnEventNumber(proxy)) {
       throw SqlStates.createRefusal(EventRow.LAST_VALUE_CONSTRUCT);
     }
     String savepoint = TransactionStatements.findRollbackSavepoint(sql);
@@ -192,7 +192,9 @@ public final class LogicalConnection implements InvocationHandler {
       transaction = isAutoCommit ? null : current;
     }
     current.isImplicit = false;
-    hasEventValue &= !effects.access().mayWrite();
+    if (effects.access().mayWrite()) {
+      lastValueGuard.recordWrite();
+    }
     try {
       return target.executeStatement(current, effects, statement, execution);
     } catch (SQLException failure) {
@@ -324,12 +326,17 @@ public final class LogicalConnection implements InvocationHandler {
     boolean isPostgresql = resource.database().dialect.abortsOnFailure();
     // Unlike LAST_INSERT_ID(), this is not refused after a statement of another connection.
     String savedKey = isPostgresql ? null : Queries.queryString(proxy, "SELECT @@last_insert_id");
-    hiddenEvents.announceEvents(
-        proxy, events.insertEvents(proxy, tableSql, findTransactionId(context), announces));
+    PendingEvents.SequenceNumbers numbers =
+        events.insertEvents(proxy, tableSql, findTransactionId(context), isPostgresql);
+    if (numbers != null) {
+      lastValueGuard.recordEvent(numbers.lastNumber());
+      if (announces) {
+        hiddenEvents.announceEvents(proxy, numbers.firstByKeyHash());
+      }
+    }
     if (savedKey != null) {
       Queries.executeSql(proxy, "DO LAST_INSERT_ID(" + savedKey + ")");
     }
-    hasEventValue = isPostgresql;
   }
 
   /**

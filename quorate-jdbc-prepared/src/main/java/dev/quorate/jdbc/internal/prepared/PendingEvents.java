@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events of an open local transaction. They are inserted directly before its commit, when it
@@ -19,6 +20,9 @@ import java.util.Map;
 final class PendingEvents {
   private static final int KEY_INDEX = EventRow.COLUMNS.indexOf("event_key");
   private static final int KEY_HASH_INDEX = EventRow.COLUMNS.indexOf("key_hash");
+
+  /** The first sequence number of each key by its hash, and the number of the last event. */
+  record SequenceNumbers(Map<Long, Long> firstByKeyHash, long lastNumber) {}
 
   private final List<EventRow> rows = new ArrayList<>();
   private final IdentityHashMap<Object, Integer> countsBySavepoint = new IdentityHashMap<>(0);
@@ -48,10 +52,9 @@ final class PendingEvents {
   /**
    * {@code connection} is the application's, so the rows follow its transaction.
    *
-   * @return the first sequence number of each key by its hash, or nothing without {@code
-   *     returnsNumbers}
+   * @return null without {@code returnsNumbers}
    */
-  Map<Long, Long> insertEvents(
+  @Nullable SequenceNumbers insertEvents(
       Connection connection, String tableSql, long transactionId, boolean returnsNumbers)
       throws SQLException {
     List<EventRow> inserted = List.copyOf(rows);
@@ -79,22 +82,26 @@ final class PendingEvents {
         statement.addBatch();
       }
       statement.executeBatch();
-      return returnsNumbers ? readFirstNumbers(statement, inserted) : Map.of();
+      return returnsNumbers ? readNumbers(statement, inserted) : null;
     }
   }
 
-  private static Map<Long, Long> readFirstNumbers(Statement statement, List<EventRow> inserted)
+  private static SequenceNumbers readNumbers(Statement statement, List<EventRow> inserted)
       throws SQLException {
     Map<Long, Long> numbersByKeyHash = new HashMap<>();
+    long lastNumber = 0;
     try (ResultSet numbers = statement.getGeneratedKeys()) {
       for (EventRow row : inserted) {
-        if (numbers.next()
-            && row.values().get(KEY_INDEX) != null
+        if (!numbers.next()) {
+          break;
+        }
+        lastNumber = numbers.getLong(1);
+        if (row.values().get(KEY_INDEX) != null
             && row.values().get(KEY_HASH_INDEX) instanceof Long keyHash) {
-          numbersByKeyHash.putIfAbsent(keyHash, numbers.getLong(1));
+          numbersByKeyHash.putIfAbsent(keyHash, lastNumber);
         }
       }
     }
-    return numbersByKeyHash;
+    return new SequenceNumbers(numbersByKeyHash, lastNumber);
   }
 }

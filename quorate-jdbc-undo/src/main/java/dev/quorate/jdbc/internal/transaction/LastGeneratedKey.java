@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.jdbc.internal.core.EventRow;
+import dev.quorate.jdbc.internal.core.LastValueGuard;
 import dev.quorate.jdbc.internal.product.PostgresqlErrors;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.session.Session;
@@ -28,8 +29,7 @@ public final class LastGeneratedKey {
   /** The application's key, while the session has that of an event. */
   private @Nullable BigInteger savedKey;
 
-  /** Whether an event has replaced PostgreSQL's {@code lastval()}, which cannot be restored. */
-  private boolean hasEventValue;
+  private final LastValueGuard lastValueGuard = new LastValueGuard();
 
   boolean wasLost() {
     return wasLost;
@@ -39,7 +39,7 @@ public final class LastGeneratedKey {
     wasLost = true;
     needsErasure = true;
     savedKey = null;
-    hasEventValue = false;
+    lastValueGuard.clearEvent();
     advancedSequences.clear();
   }
 
@@ -49,10 +49,15 @@ public final class LastGeneratedKey {
   void saveKey(Session session) throws SQLException {
     String query = session.getDialect().getGeneratedKeyQuery();
     if (query == null) {
-      hasEventValue = true;
+      lastValueGuard.recordEvent(0); // An insert that fails returns no sequence number.
     } else if (savedKey == null) {
       savedKey = new BigInteger(Queries.queryString(session.getConnection(), query));
     }
+  }
+
+  /** Follows the insert of events on PostgreSQL, of which the last has {@code sequenceNumber}. */
+  void recordEvent(long sequenceNumber) {
+    lastValueGuard.recordEvent(sequenceNumber);
   }
 
   /** Precedes each use of {@code session}. */
@@ -70,7 +75,9 @@ public final class LastGeneratedKey {
       Session session = sessions.getSession();
       session.getDialect().assignGeneratedKey(session.getConnection(), key);
       savedKey = null;
-    } else if (hasEventValue && effects.hasKind(SessionEffects.Kind.READS_LAST_SEQUENCE)) {
+    } else if (lastValueGuard.hasEvent()
+        && effects.hasKind(SessionEffects.Kind.READS_LAST_SEQUENCE)
+        && lastValueGuard.mayReturnEventNumber(sessions.getSession().getConnection())) {
       throw SqlErrors.createRefusal(EventRow.LAST_VALUE_CONSTRUCT);
     }
     if (!wasLost
@@ -91,7 +98,9 @@ public final class LastGeneratedKey {
   /** Follows a successful statement with {@code effects}. */
   void recordStatement(SessionEffects effects) {
     advancedSequences.addAll(effects.advancedSequences());
-    hasEventValue &= !effects.hasKind(SessionEffects.Kind.GENERATES_KEY);
+    if (effects.hasKind(SessionEffects.Kind.GENERATES_KEY)) {
+      lastValueGuard.recordWrite();
+    }
   }
 
   /** Replaces PostgreSQL's error for the erased value of a sequence. */

@@ -85,13 +85,14 @@ public final class PendingEvents {
     Session session = holder.getSession();
     if (locks instanceof BranchLocks branch) {
       long transactionId = branch.getTransactionId();
-      EventRows.insertEvents(session, transactionId, rows);
+      EventRows.insertEvents(session, transactionId, rows)
+          .ifPresent(holder.getLastKey()::recordEvent);
       branch
           .getUndoRecord()
           .statements()
           .add(List.of(EventRows.createChange(session, transactionId)));
     } else {
-      EventRows.insertEvents(session, 0, rows);
+      EventRows.insertEvents(session, 0, rows).ifPresent(holder.getLastKey()::recordEvent);
     }
   }
 }

@@ -6,8 +6,10 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The statements of branches and of phase two on the event table. A relay delivers the events of a
@@ -21,9 +23,14 @@ public final class EventRows {
 
   private EventRows() {}
 
-  /** {@code transactionId} is 0 outside a global transaction. */
-  public static void insertEvents(Session session, long transactionId, List<EventRow> rows)
+  /**
+   * {@code transactionId} is 0 outside a global transaction.
+   *
+   * @return the last sequence number, or empty if the dialect can restore the last generated key
+   */
+  public static OptionalLong insertEvents(Session session, long transactionId, List<EventRow> rows)
       throws SQLException {
+    OptionalLong lastNumber = OptionalLong.empty();
     for (int index = 0; index < rows.size(); ) {
       SqlBuilder insert =
           new SqlBuilder(
@@ -51,10 +58,16 @@ public final class EventRows {
       } while (index < rows.size()
           && rowCount < MAX_STATEMENT_ROW_COUNT
           && sizeBytes + rows.get(index).sizeBytes() <= MAX_STATEMENT_BYTES);
-      session.executeUpdate(insert);
+      if (session.getDialect().getGeneratedKeyQuery() == null) {
+        insert.appendText(" RETURNING sequence_number");
+        lastNumber = session.executeQuery(insert, EventRows::readLastNumber);
+      } else {
+        session.executeUpdate(insert);
+      }
       session.getWriteCounter().addExpectedRows(rowCount);
       session.getWriteCounter().recordCommand();
     }
+    return lastNumber;
   }
 
   /** Returns the change by which an undo finds that its transaction has events. */
@@ -95,6 +108,14 @@ public final class EventRows {
         throw failure;
       }
     }
+  }
+
+  private static OptionalLong readLastNumber(ResultSet numbers) throws SQLException {
+    OptionalLong lastNumber = OptionalLong.empty();
+    while (numbers.next()) {
+      lastNumber = OptionalLong.of(numbers.getLong(1));
+    }
+    return lastNumber;
   }
 
   private static boolean mayHaveEvents(byte[] payload) {

@@ -37,6 +37,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -550,6 +551,40 @@ class OutboxTest {
     transaction.commit();
     assertThat(database.getDatabase().queryRows("SELECT balance FROM account WHERE id = 2"))
         .containsExactly("71");
+  }
+
+  @Test
+  void restoredKeyAddsNoStatementToLaterSqliteWrites() throws Exception {
+    openOutbox(new WrappedDatabase(Engine.SQLITE));
+    DataSource source = database.getInstance().getDataSource();
+    try (Connection first = source.getConnection();
+        Connection second = source.getConnection()) {
+      countStatementsOfDebits(first, second);
+      int expectedCount = countStatementsOfDebits(first, second);
+      first.setAutoCommit(false);
+      Queries.executeSql(first, DEBIT);
+      publishEvent(first, "a", "event");
+      first.commit();
+      first.setAutoCommit(true);
+      Queries.queryString(first, "SELECT last_insert_rowid()");
+
+      assertThat(countStatementsOfDebits(first, second)).isEqualTo(expectedCount);
+    }
+  }
+
+  /** Counts the intercepted statements, such as catalog queries, of two debits per connection. */
+  private int countStatementsOfDebits(Connection first, Connection second) throws SQLException {
+    AtomicInteger statementCount = new AtomicInteger();
+    Thread testThread = Thread.currentThread();
+    database
+        .getInstance()
+        .getPausePoint()
+        .setExecutionListener(
+            sql -> statementCount.addAndGet(Thread.currentThread().equals(testThread) ? 1 : 0));
+    for (Connection connection : List.of(first, second, first, second)) {
+      Queries.executeSql(connection, DEBIT);
+    }
+    return statementCount.get();
   }
 
   private void openOutbox(WrappedDatabase wrapped) throws SQLException {

@@ -156,19 +156,38 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     CompletableFuture<Void> report =
         startReader(
             Scope.LOCAL, connection -> runRepeatableReport(connection, "SELECT id FROM note"));
-    // The report has released its connection when only phase two and the permit holders have one.
-    createWait()
-        .until(
-            () ->
-                !values.isEmpty()
-                    && wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections()
-                        == permitHolders.size() + 1);
+    waitUntilReportReleasesConnection(permitHolders.size());
     database.execute("INSERT INTO note VALUES (8)");
     writer.commit();
     report.join();
     blocker.commit();
     permitHolders.forEach(CompletableFuture::join);
     assertThat(values).containsExactly("20", "7");
+  }
+
+  /** The undo invalidates the snapshot, so the report is replayed and row 2 must not change. */
+  @Test
+  void lastQueryWithoutAPermitOmitsAnUndoneInsert() throws Exception {
+    createStock();
+    GlobalTransaction blocker = beginWriter(UPDATE + 1);
+    List<CompletableFuture<?>> permitHolders = startPermitHolders();
+    GlobalTransaction writer = beginWriter(formatInsert(0));
+    CompletableFuture<Void> report =
+        startReader(
+            Scope.LOCAL,
+            connection -> {
+              connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+              connection.setAutoCommit(false);
+              values.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 2"));
+              values.addAll(queryStrings(connection, LATEST + "LIMIT 2"));
+              connection.commit();
+            });
+    waitUntilReportReleasesConnection(permitHolders.size());
+    writer.rollback();
+    blocker.commit();
+    report.join();
+    permitHolders.forEach(CompletableFuture::join);
+    assertThat(values).containsExactly("20", "30", "20");
   }
 
   @Test
@@ -298,6 +317,16 @@ final class BusyTableReadTest extends UndecidedWriteTest {
     } finally {
       wrapped.rollBack(writer);
     }
+  }
+
+  /** The report has released its connection when only phase two and the permit holders have one. */
+  private void waitUntilReportReleasesConnection(int permitHolderCount) {
+    createWait()
+        .until(
+            () ->
+                !values.isEmpty()
+                    && wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections()
+                        == permitHolderCount + 1);
   }
 
   private void runRepeatableReport(Connection connection) throws SQLException {

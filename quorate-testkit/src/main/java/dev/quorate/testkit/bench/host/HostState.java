@@ -9,10 +9,12 @@ import java.util.List;
  *
  * @param awaitsCoordinatorStart true until its coordinators are started, so also after a reboot
  * @param unexpectedExits descriptions of the processes that ended without a fault
+ * @param unexpectedServiceExits those of {@code unexpectedExits} that describe a service process
  */
 public record HostState(
     boolean awaitsCoordinatorStart,
     List<Sample.Coordinator> coordinators,
     long workerCpuTimeUs,
     LoadCounters counters,
-    List<String> unexpectedExits) {}
+    List<String> unexpectedExits,
+    List<String> unexpectedServiceExits) {}

@@ -123,6 +123,12 @@ final class HostWorkers {
     }
   }
 
+  List<String> listUnexpectedServiceExits() {
+    return serviceProcesses.stream()
+        .flatMap(service -> service.getProcess().findUnexpectedExit().stream())
+        .toList();
+  }
+
   long measureCpuTimeUs() {
     return databases.measureServerCpuTimeUs()
         + streamProcesses().mapToLong(process -> process.measureUsage().cpuTimeUs()).sum();

@@ -70,7 +70,8 @@ public final class LocalHost implements Host {
         workers.getCounters(),
         Stream.concat(coordinators.streamProcesses(), workers.streamProcesses())
             .flatMap(process -> process.findUnexpectedExit().stream())
-            .toList());
+            .toList(),
+        workers.listUnexpectedServiceExits());
   }
 
   @Override

@@ -18,6 +18,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class LoopAssignmentTest {
   private static final int LOOP_COUNT = 30;
 
+  /** For checkout.toml: thousands of branches per second, times their cost, per database. */
+  private static final Map<String, Double> EXPECTED_COSTS_BY_SERVICE =
+      Map.of(
+          "order", 40 * 5.0 / 30,
+          "stock", 40 * 6.5 / 30,
+          "wallet", 40 * 6.0 / 30,
+          "coupon", 12 * 6.0 / 9,
+          "shipping", 28 * 5.0 / 21);
+
   @ParameterizedTest
   @ValueSource(ints = {16, 17, 18, 19, 20, LOOP_COUNT})
   void busiestLoopIsWithinTwoPercentOfTheMean(int loopCount) throws Exception {
@@ -32,7 +41,7 @@ final class LoopAssignmentTest {
     double[] loopCosts = new double[loopCount];
     loopIndexes.forEach(
         (database, loopIndex) ->
-            loopCosts[loopIndex] += LoopAssignment.estimatePeakCost(workload, database));
+            loopCosts[loopIndex] += EXPECTED_COSTS_BY_SERVICE.get(database.service().name()));
     DoubleSummaryStatistics statistics = Arrays.stream(loopCosts).summaryStatistics();
     assertThat(statistics.getMax()).isLessThan(1.02 * statistics.getAverage());
   }

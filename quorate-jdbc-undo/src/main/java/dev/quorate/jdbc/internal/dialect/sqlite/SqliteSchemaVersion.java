@@ -23,6 +23,12 @@ record SqliteSchemaVersion(
   private static final String FOREIGN_KEY_SQL =
       "SELECT count(*) FROM main.sqlite_schema WHERE instr(upper(sql), 'REFERENCES')";
 
+  /**
+   * Only some connections have {@code quorate_rowid}, and their versions must equal the others'.
+   */
+  private static final String TEMPORARY_DEFINITION_SQL =
+      "SELECT sql FROM temp.sqlite_schema WHERE name <> 'quorate_rowid'";
+
   static SqliteSchemaVersion readVersion(CoreSession session, SchemaVersion previous)
       throws SQLException {
     long cookie = queryNumber(session, "PRAGMA main.schema_version");
@@ -32,7 +38,7 @@ record SqliteSchemaVersion(
             : queryNumber(session, FOREIGN_KEY_SQL) > 0;
     return new SqliteSchemaVersion(
         cookie,
-        session.queryRows("SELECT sql FROM temp.sqlite_schema", SqliteSchemaVersion::readTexts),
+        session.queryRows(TEMPORARY_DEFINITION_SQL, SqliteSchemaVersion::readTexts),
         mayHaveForeignKeys,
         mayHaveForeignKeys && queryNumber(session, "PRAGMA foreign_keys") != 0);
   }
