@@ -10,6 +10,8 @@
 
 On PostgreSQL a commit also keeps the transaction's settings. So in the third case the global transaction rolls back if the session is modified, as by a session lock. It also rolls back if a read-only transaction cannot be replayed.
 
+Both refusals and the commit were bugs, and [are replaced](local-rollback-commits-write.md).
+
 **Test.** `OutsideMigrationTest#migrationWaitsForALockHolderOnAReadOnlyConnection`, `#migrationWaitsForALockHolderThatRollsBackOutsideItsScope` and `#lockHolderThatCannotBeReplayedKeepsItsRowLockUntilItsRecord`.
 
 **Cost.** The first two now pay for a [lock record](../../decisions/migrations/lock-records.md), and the first also for a replay.

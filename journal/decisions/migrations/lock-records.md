@@ -24,6 +24,11 @@ A local rollback keeps the global locks, so it commits the record too ([upgrade-
 | Option at a local rollback | Verdict |
 |---|---|
 | Fail the global transaction | Rejected. Closing a connection after a query is ordinary use |
-| Roll back, and then insert the record | Rejected, [at first only for a transaction that can be replayed](../../bugs/migrations/lock-holder-without-record.md). A migration that waits for the row can finish between the two |
+| Roll back, and then insert the record | Rejected. A migration that waits for the row can finish between the two |
 | Insert it on a second connection first | Rejected. It can exhaust the pool, and SQLite has one writer |
-| **Commit instead, if the transaction has only queried and locked. Otherwise roll back, replay the queries and locks, and commit** | Chosen. The replay notices a row that has changed in between |
+| Commit instead, if the transaction has only queried and locked. Otherwise roll back, replay the queries and locks, and commit | Chosen at first, and kept for SQLite, which has no stored code. On a server it [committed a function's write, and needed a replay](../../bugs/migrations/local-rollback-commits-write.md) |
+| The same, with a flag for queries that have side effects | Rejected. A locking read can call such a function itself, and each missed side effect would be committed |
+| **Read the locked rows, roll back, read them again, and commit the record if they are equal** | Chosen. The record's transaction runs none of the application's SQL |
+
+A failed statement or a savepoint may have freed row locks before the rollback. If the transaction can be replayed, it therefore first repeats and compares its queries, and that replay is rolled back too.
+The branch keeps only the keys of its locked rows until then. Reading their images with the lock would cost every checkout a query.

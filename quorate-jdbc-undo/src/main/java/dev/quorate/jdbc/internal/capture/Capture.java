@@ -67,6 +67,9 @@ public final class Capture implements SessionSupplier {
     /** Notes that the branch relies on row locks of {@code table} without changing those rows. */
     void recordLockedTable(TableName table);
 
+    /** Notes a row whose lock the branch requests without writing it. The row may be absent. */
+    void recordLockedRow(Table table, Tuple image);
+
     /** Refuses {@code table} unless its schema belongs to the branch's resource. */
     void claimSchema(TableName table) throws SQLException;
   }
@@ -135,6 +138,14 @@ public final class Capture implements SessionSupplier {
   public void recordLockedTable(TableName table) {
     if (branch != null) {
       branch.recordLockedTable(table);
+    }
+  }
+
+  /** Adds the locks of a row that is not written; see {@link BranchState#recordLockedRow}. */
+  public void addLockedRow(Table table, Tuple image) {
+    table.getLockKeyFormat().addLocks(image, image, locks);
+    if (branch != null) {
+      branch.recordLockedRow(table, image);
     }
   }
 

@@ -165,7 +165,8 @@ public final class LockingReadPlan implements Plan {
     for (RowSelector selector : selectors) {
       List<Tuple> keys = selector.computeKeys(parameters);
       if (keys != null) {
-        selector.addKeyLocks(capture, keys);
+        Table table = selector.getTable();
+        keys.forEach(key -> capture.addLockedRow(table, table.createKeyImage(key)));
         isCountKnown = false;
       } else {
         List<Tuple> images = queryRows(capture, selector, parameters);
@@ -194,7 +195,7 @@ public final class LockingReadPlan implements Plan {
               && Arrays.stream(RowSets.getIdentity(table, image).copyValues())
                   .allMatch(Objects::isNull);
       if (!isAbsent) {
-        table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
+        capture.addLockedRow(table, image);
       }
     }
   }

@@ -134,7 +134,7 @@ public final class SkipLockedQuery {
     LockKeyFormat format = selector.getTable().getLockKeyFormat();
     List<Row> rows = new ArrayList<>();
     for (Tuple image : plan.queryRows(capture, selector, parameters)) {
-      format.addLocks(image, image, capture.getLocks());
+      capture.addLockedRow(selector.getTable(), image);
       rows.add(
           new Row(
               selectorIndex,

@@ -72,6 +72,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final BranchEscrow escrow;
   private final List<TableInsert> inserts = new ArrayList<>(0);
   private final Set<TableName> lockedTables = new CompactSet<>();
+  private final LockedRows lockedRows = new LockedRows();
   private final Map<LockKey, Long> grantNanosByKey = new HashMap<>(2);
   private final EarlyMarks earlyMarks = new EarlyMarks();
 
@@ -364,6 +365,16 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public void recordLockedTable(TableName table) {
     lockedTables.add(table);
+  }
+
+  @Override
+  public void recordLockedRow(Table table, Tuple image) {
+    lockedRows.addRow(table, image);
+  }
+
+  /** See {@link LockedRows#createComparison}. */
+  Step createRowComparison() {
+    return lockedRows.createComparison(this::holdsWriteLock);
   }
 
   /**

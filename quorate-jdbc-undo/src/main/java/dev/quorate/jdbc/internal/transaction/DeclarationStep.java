@@ -68,7 +68,7 @@ public final class DeclarationStep implements Step {
       }
       query.appendText(session.getDialect().getLockingClause(null));
       for (Tuple image : session.executeSelect(query, table.getImageFormat()::readImages)) {
-        table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
+        capture.addLockedRow(table, image);
       }
     }
   }

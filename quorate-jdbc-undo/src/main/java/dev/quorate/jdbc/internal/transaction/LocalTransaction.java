@@ -35,11 +35,11 @@ public final class LocalTransaction {
 
   private final Participant participant;
   private final SessionHolder holder;
-  private final ReplayLog log = new ReplayLog();
   private final AdmittedStatements admittedStatements = new AdmittedStatements();
   private final PendingEvents events = new PendingEvents();
 
   private final ReadTracker reads;
+  private ReplayLog log = new ReplayLog();
   private @Nullable CommitConditions conditions;
   private @Nullable GlobalLocks locks;
 
@@ -362,6 +362,9 @@ public final class LocalTransaction {
       events.requireMembership(this, branch);
       if (!hasAttemptedWrite && !branch.listUnrecordedTables().isEmpty()) {
         if (holder.getSession().getConnectionForSettings().isReadOnly()) {
+          if (!log.isRecording()) {
+            separateLockRecord(branch, /* commits= */ true);
+          }
           suspendForReplay();
           holder.getSession().suspendReadOnlyFlag();
         }
@@ -438,7 +441,7 @@ public final class LocalTransaction {
   public void rollback() throws SQLException {
     if (state != State.ENDED && branch != null && needsLockRecord(branch)) {
       try (TransactionContext.Scope ignored = branch.getContext().bind()) {
-        commitLockRecord();
+        commitLockRecord(branch);
       }
     } else if (state != State.ENDED) {
       try {
@@ -465,10 +468,10 @@ public final class LocalTransaction {
   }
 
   /**
-   * Ends a transaction that rolls back by committing only its lock marks. If that fails, the global
+   * Rolls back, and then commits only the lock marks of the transaction. If that fails, the global
    * transaction rolls back. See journal/decisions/migrations/lock-records.md.
    */
-  private void commitLockRecord() {
+  private void commitLockRecord(BranchLocks branchLocks) {
     // A query may have changed the state of a modified session.
     boolean retainsQueries = !holder.isSessionModified();
     Predicate<Step> isRetained =
@@ -476,17 +479,16 @@ public final class LocalTransaction {
             !(step instanceof FailedStep)
                 && (step.getAccess() != Access.READ || (retainsQueries && step.getRead() != null));
     try {
-      if (!log.isRecording()) {
-        // It keeps its row locks, and a commit differs from a rollback only in its settings.
-        if (!retainsQueries && participant.sessions().getDialect().hasTransactionalSettings()) {
-          log.checkReplayable(null);
-        }
-      } else if (!retainsQueries || !log.hasOnlySteps(isRetained)) {
+      // A failure or a savepoint may have freed row locks, which only a replay can take again.
+      if (log.isRecording() && (!retainsQueries || !log.hasOnlySteps(isRetained))) {
         // The replay fails if a migration changes a locked row after this rollback.
         holder.prepareReplay();
         holder.rollBackSession();
         log.retainSteps(isRetained);
         setSuspended(true);
+      }
+      if (holder.hasServer()) { // SQLite has no stored code through which a query could write.
+        separateLockRecord(branchLocks, /* commits= */ false);
       }
       commit();
     } catch (SQLException failure) {
@@ -496,6 +498,28 @@ public final class LocalTransaction {
               "The global transaction rolls back, because the record of its row locks was not committed after a local rollback",
               failure);
     }
+  }
+
+  /**
+   * Ends the application's database transaction. The commit of the lock record then begins another,
+   * which fails if a migration has changed a locked row between the two.
+   */
+  private void separateLockRecord(BranchLocks branchLocks, boolean commits) throws SQLException {
+    resumeTransaction();
+    confirmConditions();
+    Step comparison = branchLocks.createRowComparison();
+    runStep(comparison, /* precedesCommit= */ true); // It also validates the remaining reads.
+    reads.verifyTableNames(/* precedesCommit= */ false);
+    if (commits) {
+      holder.getSession().commit();
+    } else {
+      holder.rollBackSession();
+    }
+    holder.recordTransactionEnd();
+    log.discardSteps("it has ended"); // Its open results now pin the session.
+    log = new ReplayLog();
+    log.addStep(comparison);
+    setSuspended(true);
   }
 
   /**
