@@ -143,6 +143,21 @@ One service machine served almost nothing from the 30th second on, and a third o
 The probable cause is a loop: the benchmark's service accepts any number of calls, those of one pause survive the next collection, and the heap grows into memory that the host supplies slowly. Release 0.4 lost 6% of its load
 in the run before, with the same machine at 46%, but had no such pauses. This was not reproduced, so a part of the speed work in it is not excluded. That JVM also had up to 341 `quorate-resolve` threads.
 
+## Faults at the full rate
+
+Commit 82029cb1 and unchanged workload files, one run each. All ran on the same machines, and the last two rows are a pair. **No run had a safety violation, and every run missed its p99 and its commit share.**
+
+| Workload | Code; seed | Commit share of all; of those that met a failover | Longest begin; outage (s) | Most that the host took of a machine |
+|---|---|---|---|---|
+| `mixed_faults --audit`, 13 faults | 82029cb1; 248021 | 0.85; 0.18 | 2.1; **130** | 42% |
+| `failover_undecided --audit` | 82029cb1; 248022 | 0.83; 0.994 | 3.9; 1.0 | 65% |
+| `deadlock_and_timeout_storm` | 82029cb1; 248023 | 0.94, and 0.065 of the contended orders | 2.4; 2.2 | 60% |
+| `failover_undecided --audit` | 0.4; 248024 | 0.975; 0.78 | 1.2; 7.2 | 39% |
+| `failover_undecided --audit` | 82029cb1; 248024 | 0.951; 0.99998 | 1.2; 0.2 | Not summarized |
+
+In `mixed_faults`, the slowest service machine fell behind during the cold start, before the first fault, and served little until the 155th second. Its collector's threads ran for most of that time, as in the run that committed 0.655.
+Afterwards the run carried its load through the remaining faults. **So two of the seven runs of 82029cb1 lost a service machine in this way, and none of the four of release 0.4.** The cause is open.
+
 ## What stands in the way
 
 **Packets are scarce on these machines.** The wait for a frame and the held reply are 13.5 of a branch's 41 ms, and without them the p50 would be about 1.4 times the limit, by calculation. But 400 instances each have a connection of their own, and the coordinators' tunnels queue
