@@ -41,6 +41,22 @@ Steal distorts the first run, so compare with the other two of 56d60d96. The p50
 The tail was not traced. The two worst runs of eb34452a each had an outage of about 100 ms, and one had 6,558 open transactions in its 55th second, instead of about 1,700.
 An [earlier pacer](../decisions/runtime/frame-interval.md#result) that sent more packets over this link also lowered the p50 and raised the p99.
 
+## The deadlock storm
+
+`bin/quorate bench workloads/deadlock_and_timeout_storm.toml --scale 0.25 --seed SEED`, with SQLite, over loopback without TLS. Cells with two values list `stock_first`; `wallet_first`. Every run met the workload's required expectations, and its unrelated checkouts had a commit share of 1.
+
+| Commit | Seed | Commit share at 1,000 contended orders/s | Their p99 (ms) | Commits/s at 5,000 contended orders/s | p50, p99 of unrelated checkouts (ms) | Steal / wall (s) |
+|---|---|---|---|---|---|---|
+| 56d60d96 | 110401 | 0.986; 0.984 | 159; 156 | 588; 592 | 14.7, 27.2 | 4 / 154 |
+| 2b458cd3 | 110401 | 0.988; 0.983 | 122; 117 | 683; 680 | 13.1, 23.9 | 3 / 145 |
+| 56d60d96 | 110402 | 0.971; 0.974 | 168; 157 | 593; 594 | 14.4, 27.7 | 2 / 145 |
+| 2b458cd3 | 110402 | 0.986; 0.987 | 119; 117 | 663; 663 | 12.7, 24.2 | 1 / 145 |
+| 56d60d96 | 110403 | 0.972; 0.975 | 141; 158 | 636; 633 | 13.9, 27.3 | 1 / 146 |
+| 2b458cd3 | 110403 | 0.973; 0.973 | 159; 137 | 672; 670 | 12.9, 26.5 | 3 / 145 |
+
+**The target of 0.8 is met at this scale, but release 0.4 meets it too,** and the ranges of the share overlap. At 5,000 contended orders/s, 6 to 16% more commit, which is a share of 0.27 to 0.28 instead of 0.24 to 0.26.
+These runs do not show whether the share of 0.10 that 0.4 had at full size has changed.
+
 ## The Spring checkout
 
 `scripts/bench-checkout --repeats 1 --modes quorate --parts rate,cpu,counts --seed SEED`, over loopback. PostgreSQL and MySQL have fsync on. Cells list the seeds 110101; 110102; 110103, with **the median in bold**.
