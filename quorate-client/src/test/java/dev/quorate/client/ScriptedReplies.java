@@ -27,7 +27,6 @@ public final class ScriptedReplies {
   public volatile int queueDelayMs;
   public volatile int clusterFormatVersion;
   public volatile int batchLevel = Batching.FULL_LEVEL;
-  public volatile boolean echoesSendTime = true;
   public volatile boolean reportsOutcomeQueriesAsWaiting;
 
   public volatile long arrivalIndex;
@@ -39,7 +38,6 @@ public final class ScriptedReplies {
         ReplyBatch.newBuilder().setPosition(LogPosition.newBuilder().setTerm(term).setIndex(7));
     batch.addAllUrgentTransactionIds(urgentTransactionIds).setQueueDelayMs(queueDelayMs);
     batch.setClusterFormatVersion(clusterFormatVersion);
-    batch.setEchoTimeUs(echoesSendTime ? requests.getSendTimeUs() : 0);
     if (batchLevel < Batching.FULL_LEVEL) {
       batch.setBatchLevel(batchLevel);
     }

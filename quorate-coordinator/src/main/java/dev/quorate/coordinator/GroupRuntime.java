@@ -16,11 +16,6 @@ public interface GroupRuntime {
    */
   long getTimeMs();
 
-  /** Returns a clock with an arbitrary origin, which only times the wait of a client's frame. */
-  default long getMonotonicTimeUs() {
-    return 1_000 * getTimeMs();
-  }
-
   /** Returns the Unix time. It only keeps a restored group from issuing an id again. */
   long getWallTimeMs();
 

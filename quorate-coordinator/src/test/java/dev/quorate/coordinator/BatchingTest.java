@@ -81,26 +81,6 @@ class BatchingTest {
         .containsExactly(Status.COMMITTED);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1000, 7, 8000", "-3000, 7, 4000", "1000, 101, 0", "0, 7, 0"})
-  void replyEchoesTheSendTimePlusItsOwnDelay(int sendTimeUs, int delayMs, int expectedTimeUs) {
-    TestClient initiator = cluster.connectToHome();
-    cluster.getGroup(0).isQuorumLost = true;
-    initiator.call(
-        (batch, id) ->
-            batch
-                .setSendTimeUs(sendTimeUs)
-                .addBeginsBuilder()
-                .setRequestId(id)
-                .setTimeoutMs(TestCluster.TIMEOUT_MS));
-    cluster.runFor(delayMs - 1);
-    cluster.getGroup(0).isQuorumLost = false;
-    cluster.runFor(1);
-
-    assertThat(initiator.lastFrame.getRepliesCount()).isEqualTo(1);
-    assertThat(initiator.lastFrame.getEchoTimeUs()).isEqualTo(expectedTimeUs);
-  }
-
   @Test
   void lockWaitHoldsNoOtherReply() {
     stock.prepare(1);

@@ -55,7 +55,6 @@ public final class Leader {
         new ClientSessions(
             context.contention.getUrgentTransactionIds(),
             () -> context.nowMs,
-            context.runtime::getMonotonicTimeUs,
             context.runtime::getClusterFormatVersion,
             context.runtime::getBatchLevel,
             signer,

@@ -257,11 +257,6 @@ public final class HostedGroup {
     }
 
     @Override
-    public long getMonotonicTimeUs() {
-      return runtime.getMonotonicTimeUs();
-    }
-
-    @Override
     public int getBatchLevel() {
       return runtime.getBatchLevel();
     }

@@ -13,11 +13,6 @@ public interface LoopRuntime extends Executor {
   /** Returns a clock that never decreases and that advances while the process is paused. */
   long getMonotonicTimeMs();
 
-  /** Like {@link #getMonotonicTimeMs}, in microseconds. */
-  default long getMonotonicTimeUs() {
-    return 1_000 * getMonotonicTimeMs();
-  }
-
   /** Returns the Unix time, which may be wrong. */
   default long getWallTimeMs() {
     return System.currentTimeMillis();

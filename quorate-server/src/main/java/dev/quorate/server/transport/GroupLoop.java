@@ -135,11 +135,6 @@ final class GroupLoop implements LoopRuntime {
   }
 
   @Override
-  public long getMonotonicTimeUs() {
-    return System.nanoTime() / 1_000;
-  }
-
-  @Override
   public void sendToNode(NodeEndpoint node, PeerMessage message) {
     thread.getPeers().sendMessage(node, message);
   }

@@ -1,6 +1,5 @@
 package dev.quorate.client.internal.core;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.protocol.Batching;
@@ -8,45 +7,40 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Decides when a connection sends its open request frame: at once if no reply is due, and otherwise
- * one <em>frame interval</em> after the previous frame.
+ * Decides when a connection sends its open request frame. Reply frames are the clock: the frame
+ * leaves with the last reply that is due within its <em>hold limit</em>, or at once if none is. So
+ * it also carries the votes of the branches that those replies granted.
  *
- * <p>The interval grows with the {@link PathDelayEstimator queue on the path}. So neither distance
- * nor a slow log holds a request, and a congested path has one frame in flight. The leader's {@link
- * Batching batch level} scales the interval, because under a light load frames do not cause that
- * queue. See journal/decisions/runtime/path-delay.md.
+ * <p>The limit is twice the queueing delay that the requests of one frame meet together, where that
+ * delay is the part of the response time above the shortest one. So distance alone holds nothing
+ * back, and a busy connection on a congested path has one frame in flight. See
+ * journal/decisions/runtime/frame-pacing.md. The leader's {@link Batching batch level} scales the
+ * limit, because under a light load that delay is only the leader's syncs.
  */
 final class FramePacer {
   /** The gain of TCP's smoothed round-trip time. */
   private static final double SMOOTHING_GAIN = 1.0 / 8;
 
-  /** The waits for turns of the two event loops add up to this, at any frame rate. */
-  private static final long TOLERATED_QUEUE_DELAY_NANOS = MICROSECONDS.toNanos(700);
-
-  /** The interval is this multiple of a short queueing delay. */
-  private static final int INTERVAL_PER_QUEUE_DELAY = 4;
-
-  /** Each such part of the delay raises that multiple by one. */
-  private static final long QUEUE_DELAY_STEP_NANOS = MICROSECONDS.toNanos(500);
-
-  /** A vote that follows its outcome costs some log commands, which is less than a frame costs. */
-  private static final long DEFERRAL_NANOS = MILLISECONDS.toNanos(12);
+  /** A vote that waited longer would often arrive after its outcome, which costs more messages. */
+  private static final long MAX_DEFERRAL_NANOS = MILLISECONDS.toNanos(2);
 
   /** On a sparser connection, most deferrals would cost a timer and save no frame. */
-  private static final long MAX_DEFERRING_GAP_NANOS = MILLISECONDS.toNanos(15);
+  private static final long MAX_DEFERRING_GAP_NANOS = MILLISECONDS.toNanos(5);
 
   private static final long MAX_GAP_SAMPLE_NANOS = 4 * MAX_DEFERRING_GAP_NANOS;
 
   private static final long NOT_OPEN = Long.MAX_VALUE;
-  private static final long NO_REQUEST = -1;
 
   /** Only requests whose callers wait count; a frame without any gets no reply frame. */
-  private record SentFrame(long firstRequestId, long sendNanos) {}
+  private record SentFrame(long firstRequestId, int requestCount, long sendNanos) {}
 
   private final long maxHoldNanos;
   private final Queue<SentFrame> unansweredFrames = new ArrayDeque<>();
-  private final PathDelayEstimator pathDelay = new PathDelayEstimator();
-  private long openFirstRequestId = NO_REQUEST;
+  private double minResponseNanos = Double.POSITIVE_INFINITY;
+  private double queueDelayNanos;
+  private double requestsPerFrame = 1;
+  private long openFirstRequestId;
+  private int openRequestCount;
   private long openNanos = NOT_OPEN;
   private double requiredFrameGapNanos = MAX_GAP_SAMPLE_NANOS;
   private long requiredFrameNanos;
@@ -61,31 +55,20 @@ final class FramePacer {
   /** Returns the time at which to send the open frame. Call it again after each reply. */
   long computeReleaseNanos(long nowNanos) {
     openNanos = Math.min(openNanos, nowNanos);
-    if (isUrgent) {
+    if (!isRequired && !isUrgent && requiredFrameGapNanos < MAX_DEFERRING_GAP_NANOS) {
+      return openNanos + Math.min(maxHoldNanos, MAX_DEFERRAL_NANOS);
+    }
+    SentFrame oldest = unansweredFrames.peek();
+    // A request waits for half of the limit on average.
+    long limitNanos =
+        Batching.scaleLimit((long) (2 * requestsPerFrame * queueDelayNanos), batchLevel);
+    if (isUrgent
+        || oldest == null
+        || minResponseNanos + queueDelayNanos - (openNanos - oldest.sendNanos())
+            > (double) limitNanos) {
       return nowNanos;
     }
-    long intervalEndNanos =
-        Math.min(requiredFrameNanos + computeIntervalNanos(), openNanos + maxHoldNanos);
-    if (!isRequired && requiredFrameGapNanos < MAX_DEFERRING_GAP_NANOS) {
-      return Math.max(intervalEndNanos, openNanos + Math.min(maxHoldNanos, DEFERRAL_NANOS));
-    }
-    return unansweredFrames.isEmpty() ? nowNanos : intervalEndNanos;
-  }
-
-  /** A path without samples counts as congested. */
-  private long computeIntervalNanos() {
-    if (!pathDelay.hasSample()) {
-      return Batching.scaleLimit(maxHoldNanos, batchLevel);
-    }
-    long excessNanos = Math.max(0, pathDelay.getQueueDelayNanos() - TOLERATED_QUEUE_DELAY_NANOS);
-    return Batching.scaleLimit(
-        INTERVAL_PER_QUEUE_DELAY * excessNanos + excessNanos * excessNanos / QUEUE_DELAY_STEP_NANOS,
-        batchLevel);
-  }
-
-  /** Records the time that a frame and a reply frame took, without the time between them. */
-  void recordRoundTrip(int roundTripUs) {
-    pathDelay.recordRoundTrip(roundTripUs);
+    return openNanos + Math.min(maxHoldNanos, limitNanos);
   }
 
   /** Returns the age of the oldest frame whose reply is due, or 0 if there is none. */
@@ -110,34 +93,45 @@ final class FramePacer {
 
   /** Records that the open frame has a request whose caller waits for the reply. */
   void recordAwaitedRequest(long requestId) {
-    if (openFirstRequestId == NO_REQUEST) {
+    if (openRequestCount++ == 0) {
       openFirstRequestId = requestId;
     }
   }
 
   void recordSend(long nowNanos) {
-    if (openFirstRequestId != NO_REQUEST) {
-      unansweredFrames.add(new SentFrame(openFirstRequestId, nowNanos));
+    if (openRequestCount > 0) {
+      unansweredFrames.add(new SentFrame(openFirstRequestId, openRequestCount, nowNanos));
     }
     if (isRequired) {
       long gapNanos = Math.min(nowNanos - requiredFrameNanos, MAX_GAP_SAMPLE_NANOS);
       requiredFrameGapNanos += SMOOTHING_GAIN * ((double) gapNanos - requiredFrameGapNanos);
       requiredFrameNanos = nowNanos;
     }
-    openFirstRequestId = NO_REQUEST;
+    openRequestCount = 0;
     isRequired = false;
     openNanos = NOT_OPEN;
     isUrgent = false;
   }
 
-  /**
-   * Records that an awaited request was answered, or waits for another transaction. That ends its
-   * frame and the earlier ones.
-   */
-  void recordReply(long requestId) {
+  /** Records that a request waits for another transaction, which is not congestion. */
+  void recordWait(long requestId) {
+    unansweredFrames.removeIf(frame -> frame.firstRequestId() <= requestId);
+  }
+
+  /** Records the reply to an awaited request. It ends the earlier frames too. */
+  void recordReply(long requestId, long nowNanos) {
+    SentFrame answered = null;
     while (!unansweredFrames.isEmpty()
         && unansweredFrames.element().firstRequestId() <= requestId) {
-      unansweredFrames.remove();
+      answered = unansweredFrames.remove();
     }
+    if (answered == null) {
+      return;
+    }
+    double responseNanos = (double) (nowNanos - answered.sendNanos());
+    minResponseNanos = Math.min(minResponseNanos, responseNanos);
+    double delayNanos = Math.min((double) maxHoldNanos, responseNanos - minResponseNanos);
+    queueDelayNanos += SMOOTHING_GAIN * (delayNanos - queueDelayNanos);
+    requestsPerFrame += SMOOTHING_GAIN * (answered.requestCount() - requestsPerFrame);
   }
 }

@@ -1,7 +1,6 @@
 package dev.quorate.client.internal.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
@@ -36,9 +35,6 @@ final class GroupSession implements LeaderTracker.Listener {
   private static final long MAX_REPLY_DELAY_NANOS = MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
   private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(Timeouts.IDLE_MS);
 
-  /** Each reply changes the frame interval a little, which is not worth a new timer. */
-  private static final long HOLD_TIMER_TOLERANCE_NANOS = 200_000;
-
   private final int groupId;
   private final ClientEnvironment environment;
   private final ClusterView view;
@@ -69,7 +65,6 @@ final class GroupSession implements LeaderTracker.Listener {
   private FramePacer pacer;
   private List<Long> urgentTransactionIds = List.of();
   private @Nullable Runnable holdTimerCanceller;
-  private long holdTimerDueNanos;
   private long lastUseNanos;
   private long lastAcknowledgementNanos;
   private int unreportedBatchCount;
@@ -298,18 +293,16 @@ final class GroupSession implements LeaderTracker.Listener {
     branchWindow.setSlowLogLatencyMs(replies.getSlowLogLatencyMs());
     pacer.setBatchLevel(replies.hasBatchLevel() ? replies.getBatchLevel() : Batching.FULL_LEVEL);
     urgentTransactionIds = replies.getUrgentTransactionIdsList();
-    if (replies.getEchoTimeUs() != 0) {
-      pacer.recordRoundTrip(getWrappingTimeUs() - replies.getEchoTimeUs());
-    }
+    long nowNanos = environment.getTimeNanos();
     for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {
-      completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance());
+      completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance(), nowNanos);
     }
     for (int index = 0; index < replies.getRepliesCount(); index++) {
       Reply reply = replies.getReplies(index);
-      completeCall(reply.getRequestId(), reply);
+      completeCall(reply.getRequestId(), reply, nowNanos);
     }
     replies.getArrivalIndexesList().forEach(this::recordArrivalIndex);
-    replies.getWaitingRequestIdsList().forEach(pacer::recordReply);
+    replies.getWaitingRequestIdsList().forEach(pacer::recordWait);
     scheduleFlush();
   }
 
@@ -328,11 +321,11 @@ final class GroupSession implements LeaderTracker.Listener {
     }
   }
 
-  private void completeCall(long requestId, Reply reply) {
+  private void completeCall(long requestId, Reply reply, long nowNanos) {
     Call call = sentCalls.removeCall(requestId);
     if (call != null) {
       if (call.isAwaited()) {
-        pacer.recordReply(requestId);
+        pacer.recordReply(requestId, nowNanos);
       }
       if (reply.getStatus() == Status.MOVED && call.getRoutedResource() != null) {
         moveFollower.handleMove(call, groupId, reply);
@@ -390,16 +383,14 @@ final class GroupSession implements LeaderTracker.Listener {
 
   private void sendFrame(long nowNanos) {
     pacer.recordSend(nowNanos);
-    cancelHoldTimer();
+    if (holdTimerCanceller != null) {
+      holdTimerCanceller.run();
+      holdTimerCanceller = null;
+    }
     int queueDelayMs = queueDelay.getDelayMs(nowNanos);
     branchWindow.recordQueueDelay(
         queueDelayMs, leaderQueueDelayMs, frame.getRequestCount(), nowNanos);
-    tracker.send(frame.takeContent(queueDelayMs, getWrappingTimeUs()));
-  }
-
-  /** Reads the clock, because the start of a turn would count that turn's work as a queue. */
-  private int getWrappingTimeUs() {
-    return (int) NANOSECONDS.toMicros(environment.getTimeNanos());
+    tracker.send(frame.takeContent(queueDelayMs));
   }
 
   private void expireCalls(long nowNanos) {
@@ -424,19 +415,8 @@ final class GroupSession implements LeaderTracker.Listener {
     }
   }
 
-  private void cancelHoldTimer() {
-    if (holdTimerCanceller != null) {
-      holdTimerCanceller.run();
-      holdTimerCanceller = null;
-    }
-  }
-
   private void scheduleHoldTimer(long dueNanos, long nowNanos) {
-    if (dueNanos < holdTimerDueNanos - HOLD_TIMER_TOLERANCE_NANOS) {
-      cancelHoldTimer();
-    }
     if (holdTimerCanceller == null) {
-      holdTimerDueNanos = dueNanos;
       holdTimerCanceller =
           environment.scheduleCancellable(
               dueNanos - nowNanos,

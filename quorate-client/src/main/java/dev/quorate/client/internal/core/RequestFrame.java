@@ -2,7 +2,6 @@ package dev.quorate.client.internal.core;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.WireFormat;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,8 +15,6 @@ import java.util.Arrays;
 final class RequestFrame {
   private static final int INITIAL_CAPACITY_BYTES = 512;
   private static final int MAX_RETAINED_CAPACITY_BYTES = 16 << 10;
-  private static final byte SEND_TIME_TAG =
-      (RequestBatch.SEND_TIME_US_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_FIXED32;
 
   private byte[] bytes = new byte[INITIAL_CAPACITY_BYTES];
   private int sizeBytes;
@@ -56,8 +53,7 @@ final class RequestFrame {
   /**
    * Returns the encoding, which is valid until the next request is added, and empties the frame.
    */
-  ByteBuffer takeContent(int queueDelayMs, int sendTimeUs) {
-    addSendTime(sendTimeUs);
+  ByteBuffer takeContent(int queueDelayMs) {
     if (queueDelayMs > 0) {
       addFields(RequestBatch.newBuilder().setQueueDelayMs(queueDelayMs));
     }
@@ -71,15 +67,6 @@ final class RequestFrame {
     requestCount = 0;
     if (bytes.length > MAX_RETAINED_CAPACITY_BYTES) {
       bytes = new byte[INITIAL_CAPACITY_BYTES];
-    }
-  }
-
-  /** Every frame has this field, so it is encoded without a builder. */
-  private void addSendTime(int sendTimeUs) {
-    ensureCapacity(Byte.BYTES + Integer.BYTES);
-    bytes[sizeBytes++] = SEND_TIME_TAG;
-    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
-      bytes[sizeBytes++] = (byte) (sendTimeUs >>> shift);
     }
   }
 

@@ -44,9 +44,6 @@ final class MockCluster implements ClientEnvironment {
   long oneWayDelayNanos = 200_000;
   long handshakeNanos;
 
-  /** How long a leader takes to answer a frame, which its echo reports. */
-  int replicationUs;
-
   /** Until then, the nodes are completing the handshakes of other clients of the process. */
   private long otherHandshakesEndNanos = Long.MIN_VALUE;
 
@@ -273,14 +270,7 @@ final class MockCluster implements ClientEnvironment {
       runOnNode(
           () -> {
             ReplyBatch replies = createReplies(requests);
-            if (replies != null && replicationUs > 0 && replies.getEchoTimeUs() != 0) {
-              ReplyBatch delayed =
-                  replies.toBuilder()
-                      .setEchoTimeUs(replies.getEchoTimeUs() + replicationUs)
-                      .build();
-              schedule(
-                  1_000L * replicationUs, () -> respond(() -> listener.handleReplies(delayed)));
-            } else if (replies != null) {
+            if (replies != null) {
               respond(() -> listener.handleReplies(replies));
             }
           });

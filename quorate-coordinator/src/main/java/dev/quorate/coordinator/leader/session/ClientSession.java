@@ -31,9 +31,6 @@ public final class ClientSession {
 
   private static final int MAX_ORDER_BYTES_PER_FRAME = 1 << 20;
 
-  /** Over a longer time, the drift between two clocks would distort the client's round trip. */
-  private static final long MAX_ECHO_DELAY_US = 100_000;
-
   private static final int INITIAL_ID_CAPACITY = 16;
   private static final int MAX_RETAINED_ID_CAPACITY = 256;
 
@@ -56,11 +53,6 @@ public final class ClientSession {
   private long checkpointResourceId;
 
   private long minCheckpoint;
-
-  /** The send time of the latest request batch, or 0 if a frame has echoed it. */
-  private int clientSendTimeUs;
-
-  private long batchStartTimeUs;
   private int replyCount;
   private int orderBytes;
   private int queueDelayMs;
@@ -176,8 +168,6 @@ public final class ClientSession {
    */
   public void startRequestBatch(RequestBatch batch, long delayMs) {
     queueDelayMs = (int) delayMs;
-    clientSendTimeUs = batch.getSendTimeUs();
-    batchStartTimeUs = sessions.getMonotonicTimeUs();
     long holdLimitMs = Batching.scaleLimit(Batching.MAX_FRAME_DELAY_MS, sessions.getBatchLevel());
     if (holdLimitMs > 0
         && batch.getBeginsCount() + batch.getAcquiresCount() + batch.getDecidesCount() > 1) {
@@ -245,16 +235,6 @@ public final class ClientSession {
     return replies;
   }
 
-  private void addEchoTime(ReplyBatch.Builder frame) {
-    if (clientSendTimeUs != 0) {
-      long delayUs = sessions.getMonotonicTimeUs() - batchStartTimeUs;
-      if (delayUs <= MAX_ECHO_DELAY_US) {
-        frame.setEchoTimeUs(clientSendTimeUs + (int) delayUs);
-      }
-      clientSendTimeUs = 0;
-    }
-  }
-
   private void send(LogPosition position) {
     ReplyBatch.Builder frame = replies == null ? ReplyBatch.newBuilder() : replies;
     for (int index = 0; index < succeededCount; index++) {
@@ -263,7 +243,6 @@ public final class ClientSession {
     if (succeededIds.length > MAX_RETAINED_ID_CAPACITY) {
       succeededIds = new long[INITIAL_ID_CAPACITY];
     }
-    addEchoTime(frame);
     int batchLevel = sessions.getBatchLevel();
     if (batchLevel < Batching.FULL_LEVEL) {
       frame.setBatchLevel(batchLevel);

@@ -19,7 +19,6 @@ public final class ClientSessions {
   private final ArrayDeque<BatchTimeout> batchTimeouts = new ArrayDeque<>();
   private final Iterable<Long> urgentTransactionIds;
   private final LongSupplier clockMs;
-  private final LongSupplier monotonicClockUs;
   private final IntSupplier clusterFormatVersion;
   private final IntSupplier batchLevel;
   private final PositionSigner signer;
@@ -32,14 +31,12 @@ public final class ClientSessions {
   public ClientSessions(
       Iterable<Long> urgentTransactionIds,
       LongSupplier clockMs,
-      LongSupplier monotonicClockUs,
       IntSupplier clusterFormatVersion,
       IntSupplier batchLevel,
       PositionSigner signer,
       long appliedIndex) {
     this.urgentTransactionIds = urgentTransactionIds;
     this.clockMs = clockMs;
-    this.monotonicClockUs = monotonicClockUs;
     this.clusterFormatVersion = clusterFormatVersion;
     this.batchLevel = batchLevel;
     this.signer = signer;
@@ -65,10 +62,6 @@ public final class ClientSessions {
 
   int getClusterFormatVersion() {
     return clusterFormatVersion.getAsInt();
-  }
-
-  long getMonotonicTimeUs() {
-    return monotonicClockUs.getAsLong();
   }
 
   int getBatchLevel() {

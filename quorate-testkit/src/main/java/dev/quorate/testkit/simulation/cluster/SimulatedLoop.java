@@ -89,11 +89,6 @@ final class SimulatedLoop implements LoopRuntime {
   }
 
   @Override
-  public long getMonotonicTimeUs() {
-    return TimeUnit.NANOSECONDS.toMicros(process.getClockNanos());
-  }
-
-  @Override
   public void sendToNode(NodeEndpoint node, PeerMessage message) {
     peerFrames.computeIfAbsent(node.id(), absent -> new ArrayList<>()).add(message);
   }
