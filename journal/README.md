@@ -162,7 +162,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [How a client finds the leader](decisions/runtime/client-failover.md)
 - [Page faults inside collection pauses](decisions/runtime/collection-pauses.md)
 - [Isolating the client's dependencies](decisions/runtime/dependency-isolation.md)
-- [A frame interval that follows the queueing delay](decisions/runtime/frame-interval.md) (partly superseded)
+- [A frame interval that follows the queueing delay](decisions/runtime/frame-interval.md)
 - [Clocking request frames by replies](decisions/runtime/frame-pacing.md) (partly superseded)
 - [Nodes that restart under new addresses](decisions/runtime/host-resolution.md)
 - [Spending latency only where packets are scarce](decisions/runtime/latency-budget.md)
@@ -172,7 +172,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [The node runtime: turns, routing and one port](decisions/runtime/node-runtime.md)
 - [Admission under overload](decisions/runtime/overload.md) (partly superseded)
 - [Pacing event loops and connections](decisions/runtime/pacing.md) (superseded)
-- [Pacing frames by the queue on the path](decisions/runtime/path-delay.md)
+- [Pacing frames by the queue on the path](decisions/runtime/path-delay.md) (superseded)
 - [Reconnecting 400 TLS clients](decisions/runtime/reconnection.md)
 - [Admission in a Spring service](decisions/runtime/service-admission.md)
 - [Serving input while a turn waits](decisions/runtime/serving-between-turns.md)

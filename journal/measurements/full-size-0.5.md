@@ -96,6 +96,8 @@ These variants gained nothing at full size. Each alternated with the unchanged c
 
 Release 0.4 (56d60d96) and 82029cb1 alternated on the same machines, each with its own benchmark code. No run had a safety violation. **The p50 is 2.25 times the limit in the median run, and the aim of 2 is missed.**
 
+**These runs had [pacing by the path's queue](../decisions/runtime/path-delay.md#why-it-was-removed), which was removed afterwards.** In alternating phases at this size, it had tied with the current rule.
+
 | Seed | Code | p50 (ms) | p99 (ms) | Commit share | Echo; limit (ms) | p50 over the limit | CPU per checkout (µs) | Most that the host took of a machine |
 |---|---|---|---|---|---|---|---|---|
 | 248011 | 0.4 | 257 | 492 | 0.9999 | 6.1; 107 | 2.39 | 1,067 | 25% |

@@ -4,6 +4,8 @@ Every run of the series, with the misses. All ran on 32 virtual AMD EPYC cores t
 The old and the new commit alternated, with unchanged workload files and one new seed for each pair. Steal is the CPU time that the host took during a run. No run was repeated to replace its result, and none had a safety violation.
 [full-size-0.5.md](full-size-0.5.md) has the runs on 16 machines.
 
+**These runs had [pacing by the path's queue](../decisions/runtime/path-delay.md#why-it-was-removed), which was removed afterwards.** Only the link was timed again without it.
+
 **Each commit ran its own benchmark code.** Since 156da38d, 267bfd37, 590ac0e6, fa7dd40b, 0ee70559 and b3c595e1 changed only the benchmark: how its SQLite services are scheduled, placed on processors and called.
 This series does not separate their gain from the product's. 56d60d96 is release 0.4, and 156da38d adds the bug fixes that preceded the speed work.
 

@@ -1,8 +1,8 @@
 # A frame interval that follows the queueing delay
 
-Status: partly superseded by [Pacing frames by the queue on the path](path-delay.md).
+Status: current.
 
-**The interval was removed again, because it [raised the p99](frame-interval.md#result).** Commit 7ed0816c has it, with the longer wait of votes.
+**The interval was removed again, because it [raised the p99](frame-interval.md#result).** Commit 7ed0816c has it, with the longer wait of votes. Frames stay [clocked by replies](frame-pacing.md).
 
 Figures are for `checkout.toml --participants memory --tls` with fsync, on a virtual machine, over `scripts/add-round-trip`. Variants are single phases of 2.5 or 3 s within one warm run, switched through a temporary file.
 So rows of one table compare, and tables do not. "Segments" are TCP segments per checkout.

@@ -1,6 +1,6 @@
 # Clocking request frames by replies
 
-Status: partly superseded by [Pacing frames by the queue on the path](path-delay.md).
+Status: partly superseded by [One batch level for every wait](batch-level.md).
 
 The limit below now applies at the full [batch level](batch-level.md).
 

@@ -1,8 +1,8 @@
 # Pacing frames by the queue on the path
 
-Status: current.
+Status: superseded by [Clocking request frames by replies](frame-pacing.md).
 
-It replaces the signal and the limit of [clocking frames by replies](frame-pacing.md), and explains the tail of [the frame interval](frame-interval.md).
+**This rule and the longer wait of votes were [removed again](#why-it-was-removed).** Commits 1b042e95 and e2f4b736 have them. This entry also explains the tail of [the frame interval](frame-interval.md).
 
 Figures are for `checkout.toml --participants memory --tls` with fsync, on virtual machines, over `scripts/add-round-trip`. Unless stated, the variants of one table took turns every 1.5 to 3 s within one warm run, so its rows compare
 and tables do not. A cell is p50, p99 in ms; TCP segments per checkout. Each variant had only 4 to 11 s, so differences of the p99 under a third are noise.
@@ -110,3 +110,16 @@ Commit 5b52e597 derives the turn interval from the queue between nodes, and the 
 | Frames at least 30 or 45 ms apart, at full size | A p50 of 210 and 228 against 196. The round trip fell by only 0.3 ms |
 | A longest wait of 50 ms instead of 20, at full size | 207 against 196 |
 | Avoiding pure acknowledgements | Not built. Linux sends one when a read empties the socket after two small segments, and only leaving data unread prevents that |
+
+## Why it was removed
+
+Whole runs at 40,000/s on 32 quiet cores had a p50 of 42 to 43 ms, but p99s of 96, 164 and 163 ms, where [release 0.4 had 86 and 95](../../measurements/speed-work-0.5.md#a-link-with-a-round-trip-of-1-ms). Three alternating pairs then differed only in the two commits:
+
+| Seed | With them: p50, p99 (ms); CPU (µs); steal (s) | Without them |
+|---|---|---|
+| 110501 | 47, 125; 497; 52 | 64, 120; 424; 293 |
+| 110502 | 80, 182; 428; 335 | 61, 112; 432; 163 |
+| 110503 | 73, 263; 436; 330 | 64, 182; 417; 210 |
+
+The p99 was lower without them in every pair, but the steal differs in the same direction in two, so these pairs alone prove little. The product's number is a rate at a bounded p99, the rule gained nothing at full size, and it costs
+up to 18% more CPU. It would probably lower the p50 by about 5 ms on a network with spare packets, which no run has confirmed with a good p99.
