@@ -7,6 +7,8 @@ One 32-core machine cannot run 40,000 SQLite checkouts per second beside three c
 1. **What does a branch wait for at full size?** On release 0.4 it took over three times its limit, and nobody traced it.
 2. **After each big change: how far is the checkout's p50 from its limit?** The aim is a factor of two.
 3. **Do the speed changes stay safe under faults at the full rate?** The testers' machine was too busy to reach it.
+4. **Does the fixed code survive the brief's three failures at full size?** Their backlogs and rates do not fit on one machine.
+5. **Why does a service machine collapse?** Logs of the collections should show whether its heap grows.
 
 The smallest cluster that has carried this load is 16 machines with 8 cores: 3 for coordinators, 10 for services and 3 for load.
 
