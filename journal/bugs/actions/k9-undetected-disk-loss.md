@@ -20,4 +20,7 @@ The manual's backup stops the node, and the next start replaces the marker.
 One restored volume of three suffices. Nodes 1 and 2 commit while node 3 is down, node 2 is restored, and nodes 2 and 3 start. Those two, and every database, then hold exactly what they would if node 2 had lost power at its snapshot and nothing had committed.
 In that history they must serve without node 1. So a fix needs a witness outside the majority in every commit, or must give up serving after a restart while one node is down.
 
+**Partial fix.** That argument overlooked the node's other volumes. A [witness file](../../decisions/consensus/lost-state-detection.md#restored-volumes) outside the data directory now reveals a restore on the same machine.
+`MarkerWitnessTest` covers it. With loop devices, the reproduction of K17 then kept the balance, and the group refused to serve. It still fails once the witness file is deleted too.
+
 **Test.** `ForcedRecoveryTest.oneRestoredVolumeLosesNoCommittedEntry` is expected to fail. `WitnessedPositionTest.restoredGroupWithoutWitnessForgetsLaterTransactions` pins the result for a whole group.

@@ -33,6 +33,27 @@ restart of all nodes left no group with a leader.
 The renewal costs two background fsyncs per second. It newly detects `rsync --inplace` of any older backup of the same run. It newly misses
 `cp -a` in place of a backup from the node's last second of writing. Markers of 0.1 recorded the `ctime` of a new file, which is its birth time.
 
+## Restored volumes
+
+K17 was recorded as impossible, because a restored volume equals one that lost power at the snapshot. That argument assumed that a node has no state but its volume.
+Take the two histories: A and B commit while C is down, and B is restored; or B loses power at the time of the snapshot. In both, B and C start without A.
+
+| Evidence | Verdict |
+|---|---|
+| Start counters or incarnations that peers store | No gain. C is down from before the snapshot, so it stores the same in both histories. If it ran afterwards, its acknowledgement table already reveals B |
+| The highest position of a client or checkpoint | Built earlier. In the reproduction the only client that saw the commit is dead, and no database was told |
+| Store each decision in a database or a third replica before the reply | A commit would need more than a majority, so one failure would stop it |
+| After a restart, vote only once every voter has answered | Exact, but a power loss of two nodes, of which one stays down, would need a forced recovery. That is the restore's history with one fault less, so it is more common |
+| The same, only if the block device's serial number has changed | Would cover a cloud volume on a new machine. Not built: we had no such devices to learn which serial numbers are stable, and a rollback in place keeps them |
+| **The newest marker's number, in a file on another volume of the machine** | Chosen. It is written after the marker is durable, so it never accuses an intact directory, and costs no availability |
+
+The file is named after the data directory's path, and has the log id and the lock file's identity, so a copy or a new format at that path is no evidence. Its directory has no setting: `quorate recover groups` must find
+the same file without the service's environment, or the next start would detect the restore and void the recovery. `/var/tmp` was rejected, because `PrivateTmp` empties it at each stop.
+The cost is one unsynced write of 32 bytes per second, on a background thread. An embedded node has no witness file.
+
+**What provably remains.** If B's machine keeps nothing from after the snapshot, and no reachable process does, then every input is equal in both histories. A protocol that serves in the second one loses the commit in the first.
+That covers the restore of a whole machine. A new machine or pod is the same case unless its devices are identified, and so is a snapshot from the last second in which the node wrote.
+
 ## Torn tail or damage
 
 A batch is written only after the previous one is durable, so any valid header after an invalid batch proves damage.

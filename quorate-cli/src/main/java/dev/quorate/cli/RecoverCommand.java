@@ -77,7 +77,8 @@ final class RecoverCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       NodeConfig config = NodeConfigFile.read(nodeFile);
-      OfflineRecovery recovery = new OfflineRecovery(config, NodeEnvironment.SYSTEM.disk());
+      OfflineRecovery recovery =
+          new OfflineRecovery(config, NodeEnvironment.createWithWitness().disk());
       List<StoredReplica> stored = recovery.listReplicas();
       RecoveryEvidence evidence = collectEvidence(config, recovery.listPeerAddresses());
       List<StoredReplica> replicas = selectReplicas(stored, evidence);

@@ -28,7 +28,7 @@ final class ServerCommand extends Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = NodeConfigFile.read(requireNonNull(configFile));
-    QuorateServer server = QuorateServer.start(config, NodeEnvironment.SYSTEM);
+    QuorateServer server = QuorateServer.start(config, NodeEnvironment.createWithWitness());
     HeapPreToucher.startThread();
     WarmUpThread.startThread(server.getLoops());
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "leadership-handover"));

@@ -9,4 +9,9 @@ public record NodeEnvironment(Disk disk, ChannelCustomizer channelCustomizer) {
   /** The real file system and unmodified sockets. */
   public static final NodeEnvironment SYSTEM =
       new NodeEnvironment(new FileSystemDisk(), channel -> {});
+
+  /** Like {@link #SYSTEM}, and a file outside the data directory reveals a restored volume. */
+  public static NodeEnvironment createWithWitness() {
+    return new NodeEnvironment(FileSystemDisk.createWithWitness(), SYSTEM.channelCustomizer());
+  }
 }

@@ -8,6 +8,7 @@ import dev.quorate.raft.storage.StorageException;
 import dev.quorate.raft.storage.StorageException.Kind;
 import dev.quorate.raft.storage.disk.Disk;
 import dev.quorate.raft.storage.disk.DiskFile;
+import dev.quorate.raft.storage.disk.FileIdentity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,6 +68,11 @@ public record DataDirectory(Disk disk, Path root) {
   /** Like {@link #acquireLock}, but creates no file. Without the lock file no node is running. */
   public Closeable acquireExistingLock() throws IOException {
     return disk.listFiles(root).contains(LOCK_FILE) ? acquireLock() : () -> {};
+  }
+
+  /** Returns the identity of the lock file, which is never written. The file must exist. */
+  public FileIdentity readLockIdentity() throws IOException {
+    return disk.getFileIdentity(root.resolve(LOCK_FILE));
   }
 
   /** Starts a format. The directory is unformatted until {@link #commitIdentity}. */

@@ -9,6 +9,7 @@ import java.io.IOException;
  */
 public final class MarkerRenewal {
   private final NumberedFiles files;
+  private final MarkerWitness witness;
   private final TaskQueue tasks;
 
   /** The marker that the last durable batch records. */
@@ -17,7 +18,9 @@ public final class MarkerRenewal {
   private volatile Marker newestMarker;
   private boolean isInProgress;
 
-  public MarkerRenewal(NumberedFiles files, Marker recordedMarker, TaskQueue tasks) {
+  public MarkerRenewal(
+      NumberedFiles files, Marker recordedMarker, MarkerWitness witness, TaskQueue tasks) {
+    this.witness = witness;
     this.files = files;
     this.tasks = tasks;
     this.recordedMarker = recordedMarker;
@@ -48,5 +51,6 @@ public final class MarkerRenewal {
 
   private void createMarker() throws IOException {
     newestMarker = Marker.createMarker(files, 0);
+    witness.recordMarker(newestMarker);
   }
 }

@@ -44,6 +44,11 @@ public interface Disk {
   /** Returns the attributes of {@code file} that a copy cannot preserve. */
   FileIdentity getFileIdentity(Path file) throws IOException;
 
+  /** Returns a directory of the real file system that a restore of this disk does not change. */
+  default Optional<Path> findWitnessDirectory() {
+    return Optional.empty();
+  }
+
   /**
    * Creates {@code file} if necessary and locks it exclusively, until the result is closed or the
    * process ends. Returns empty if this or another process holds the lock.

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The real file system of a POSIX operating system. */
 public final class FileSystemDisk implements Disk {
@@ -30,6 +31,36 @@ public final class FileSystemDisk implements Disk {
    * from this process must be refused before it opens the file.
    */
   private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
+
+  private static final Path SYSTEM_WITNESS_DIRECTORY = Path.of("/var/cache/quorate");
+
+  private final @Nullable Path witnessDirectory;
+
+  /** Creates a disk that writes nothing outside the data directory. */
+  public FileSystemDisk() {
+    witnessDirectory = null;
+  }
+
+  public FileSystemDisk(Path witnessDirectory) {
+    this.witnessDirectory = witnessDirectory;
+  }
+
+  /**
+   * Creates the disk of a node that is a process of its own. Its witness directory depends only on
+   * the user, because a forced recovery must use the same one as the service.
+   */
+  public static FileSystemDisk createWithWitness() {
+    Path home = Path.of(System.getProperty("user.home"));
+    return new FileSystemDisk(
+        Files.isWritable(SYSTEM_WITNESS_DIRECTORY) || !home.isAbsolute()
+            ? SYSTEM_WITNESS_DIRECTORY
+            : home.resolve(".local/state/quorate"));
+  }
+
+  @Override
+  public Optional<Path> findWitnessDirectory() {
+    return Optional.ofNullable(witnessDirectory);
+  }
 
   @Override
   public void createDirectories(Path directory) throws IOException {

@@ -11,6 +11,7 @@ import dev.quorate.raft.storage.StorageStatistics;
 import dev.quorate.raft.storage.directory.DataDirectory;
 import dev.quorate.raft.storage.directory.DataDirectory.StoredIdentity;
 import dev.quorate.raft.storage.directory.Lifecycle;
+import dev.quorate.raft.storage.directory.MarkerWitness;
 import dev.quorate.raft.storage.disk.Disk;
 import dev.quorate.raft.storage.log.LogRecovery;
 import dev.quorate.raft.storage.log.LogRecovery.RecoveredLog;
@@ -114,11 +115,14 @@ public final class NodeStorage implements AutoCloseable {
       requireOwner(path, identity.node(), expectedClusterId, expectedNodeId);
       Closeable lock = directory.acquireLock();
       try {
+        MarkerWitness witness = new MarkerWitness(directory, identity.logId());
+        witness.deleteOutdatedMarkers();
         RecoveredLog log =
             LogRecovery.recoverLog(directory, identity.logId(), settings.snapshotChunkBytes());
+        witness.recordMarker(log.state().marker());
         Lifecycle lifecycle = new Lifecycle(path, onFailure);
         OpenStorage storage =
-            OpenStorage.startComponents(directory, log, settings, background, lifecycle);
+            OpenStorage.startComponents(directory, log, witness, settings, background, lifecycle);
         return new NodeStorage(directory, lock, identity.node(), lifecycle, storage);
       } catch (IOException | RuntimeException exception) {
         lock.close();

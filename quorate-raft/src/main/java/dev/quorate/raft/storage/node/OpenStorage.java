@@ -4,6 +4,7 @@ import dev.quorate.raft.storage.StorageSettings;
 import dev.quorate.raft.storage.directory.DataDirectory;
 import dev.quorate.raft.storage.directory.Lifecycle;
 import dev.quorate.raft.storage.directory.MarkerRenewal;
+import dev.quorate.raft.storage.directory.MarkerWitness;
 import dev.quorate.raft.storage.directory.NumberedFiles;
 import dev.quorate.raft.storage.directory.TaskQueue;
 import dev.quorate.raft.storage.disk.DiskFile;
@@ -37,6 +38,7 @@ record OpenStorage(
   static OpenStorage startComponents(
       DataDirectory directory,
       RecoveredLog log,
+      MarkerWitness witness,
       StorageSettings settings,
       Executor background,
       Lifecycle lifecycle)
@@ -55,7 +57,10 @@ record OpenStorage(
     SegmentWriter segmentWriter = new SegmentWriter(segments, log.segmentNumber(), log.offset());
     MarkerRenewal markers =
         new MarkerRenewal(
-            directory.getMarkerFiles(), log.state().marker(), new TaskQueue(background, lifecycle));
+            directory.getMarkerFiles(),
+            log.state().marker(),
+            witness,
+            new TaskQueue(background, lifecycle));
     LogWriter writer =
         new LogWriter(
             segmentWriter,
