@@ -75,12 +75,13 @@ class DatabaseBindingTest {
     stock.report(oldBatch, OrderReport.newBuilder());
 
     assertThat(claim.getStatus()).isEqualTo(Status.OK);
-    assertThat(stock.lock(cluster.begin(), 2).getStatus()).isEqualTo(Status.WRONG_DATABASE);
+    assertThat(stock.lock(cluster.begin(), 2).getStatus()).isEqualTo(Status.MOVED);
     assertThat(stock.applyOrders().getUndosList()).isEmpty();
     assertThat(other.applyOrders().getNewCheckpoint()).isGreaterThan(checkpoint);
     assertThat(other.applyOrders().getUndosList()).hasSize(1).isEqualTo(oldBatch.getUndosList());
     assertThat(claimDatabase(stock, SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
         .isEqualTo(Status.WRONG_DATABASE);
+    assertThat(stock.lock(cluster.begin(), 2).getStatus()).isEqualTo(Status.WRONG_DATABASE);
   }
 
   @Test

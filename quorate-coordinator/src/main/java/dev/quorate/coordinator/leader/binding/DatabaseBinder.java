@@ -61,6 +61,9 @@ public final class DatabaseBinder {
   /** A checkpoint can overtake every claim, so a repeated one needs only what the first lacked. */
   private final Map<ClientSession, Long> requiredCheckpoints = new HashMap<>();
 
+  /** The sessions that were on the bound server at a takeover, and have made no claim since. */
+  private final Set<ClientSession> displacedSessions = new HashSet<>();
+
   /** Includes the commands that are not applied yet. */
   private DatabaseBinding binding;
 
@@ -145,6 +148,15 @@ public final class DatabaseBinder {
    * Returns whether an attached session may start a branch, and otherwise refuses {@code request}.
    */
   public boolean checkServer(Request request) {
+    if (displacedSessions.contains(request.session())) {
+      // The client repeats the request, while an empty batch makes its instance claim a server.
+      request.refuse(Status.MOVED, describeBinding() + ". This client has not claimed it yet");
+      return false;
+    }
+    return checkBoundServer(request);
+  }
+
+  private boolean checkBoundServer(Request request) {
     if (lostEntriesRefusal != null) {
       request.refuse(Status.WRONG_DATABASE, lostEntriesRefusal);
       return false;
@@ -164,11 +176,17 @@ public final class DatabaseBinder {
     return isAllowed;
   }
 
-  /** Like {@link #checkServer}, for a check of locks and reads, which leads to no order. */
-  public boolean checkReadServer(Request request) {
-    return attachments.getServerId(request.session()) == NO_SERVER
-        ? checkOwnership(request)
-        : checkServer(request);
+  /**
+   * Like {@link #checkServer}, for a check of locks and reads, which leads to no order.
+   *
+   * @param precedesWrite if false, a displaced session is refused, because no commit would notice
+   *     that its query has run on the previous server
+   */
+  public boolean checkReadServer(Request request, boolean precedesWrite) {
+    if (attachments.getServerId(request.session()) == NO_SERVER) {
+      return checkOwnership(request);
+    }
+    return precedesWrite ? checkServer(request) : checkBoundServer(request);
   }
 
   /** A client repeats a request that gets MOVED. */
@@ -188,6 +206,7 @@ public final class DatabaseBinder {
   public void removeSession(ClientSession session) {
     attachments.removeSession(session);
     requiredCheckpoints.remove(session);
+    displacedSessions.remove(session);
     claims.removeIf(claim -> claim.request.session().equals(session));
   }
 
@@ -207,6 +226,7 @@ public final class DatabaseBinder {
     if (binding.getRebindId() != commandId) {
       isVerified = false;
       requiredCheckpoints.clear();
+      displacedSessions.clear();
       logBinding(
           DatabaseBinding.newBuilder()
               .setServerId(serverId)
@@ -290,6 +310,7 @@ public final class DatabaseBinder {
       } else {
         context.alerts.raise(context.nowMs, refusal);
       }
+      displacedSessions.remove(claim.request.session());
       claim.request.refuse(Status.WRONG_DATABASE, refusal);
       return true;
     }
@@ -303,6 +324,8 @@ public final class DatabaseBinder {
     if (isTakeover && !isUncontested && context.nowMs - claim.arrivalMs < TAKEOVER_DELAY_MS) {
       requestCheckpoint();
       return false;
+    } else if (isTakeover) {
+      displacedSessions.addAll(attachments.listSessionsOnServer(getServerId()));
     }
 
     if (getServerId() != message.getServerId() || !hasEndpoint(message)) {
@@ -326,6 +349,7 @@ public final class DatabaseBinder {
     recordVerification(message.getClaim().getCheckpoint());
     attachments.setServerId(claim.request.session(), message.getServerId());
     requiredCheckpoints.remove(claim.request.session());
+    displacedSessions.remove(claim.request.session());
     claim.request.reply(Status.OK);
     return true;
   }

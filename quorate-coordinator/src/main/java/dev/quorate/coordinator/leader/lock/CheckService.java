@@ -60,7 +60,8 @@ public final class CheckService {
     Request request = new Request(session, message.getRequestId());
     AttachedResource resource = resources.authorize(request, message.getResourceId());
     if (resource == null
-        || !resource.binder.checkReadServer(request)
+        || !resource.binder.checkReadServer(
+            request, message.getKeysCount() + message.getReservationKeysCount() > 0)
         || !RequestLimits.checkSize(
             request,
             message.getKeysList(),

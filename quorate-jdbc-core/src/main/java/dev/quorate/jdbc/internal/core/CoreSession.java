@@ -16,6 +16,13 @@ public interface CoreSession {
     return getConnection();
   }
 
+  /** Returns whether a query may miss rows that were committed before it began. */
+  default boolean mayHaveOldSnapshot() throws SQLException {
+    Connection connection = getConnectionForSettings();
+    return !connection.getAutoCommit()
+        && connection.getTransactionIsolation() > Connection.TRANSACTION_READ_COMMITTED;
+  }
+
   default <T> T queryRows(String sql, ResultReader<T> reader, Object... parameters)
       throws SQLException {
     try (PreparedStatement statement = getConnection().prepareStatement(sql)) {

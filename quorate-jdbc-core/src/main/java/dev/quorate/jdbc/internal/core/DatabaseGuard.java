@@ -221,7 +221,7 @@ public final class DatabaseGuard {
             >= Math.max(verifiedCheckpoint, claimedCheckpoint)) {
       unclaimedServer = route.server; // A claim would make queries depend on the coordinator.
     } else {
-      claimDatabase(connection);
+      claimDatabase(session);
     }
   }
 
@@ -233,7 +233,7 @@ public final class DatabaseGuard {
   /** Like {@link #verifyConnection}, before a write of {@code session}. */
   public void verifySession(CoreSession session) throws SQLException {
     if (!isAccepted(session.getConnectionForSettings())) {
-      verifyConnection(session.getConnection());
+      identifyServer(session);
     }
   }
 
@@ -280,10 +280,15 @@ public final class DatabaseGuard {
   /** Fails unless {@code connection} reaches the bound database, or one that may take over. */
   public void verifyConnection(Connection connection) throws SQLException {
     if (!isAccepted(connection) || mayChangeServer(connection)) {
-      readRoute(connection);
-      if (!isAccepted(connection)) {
-        claimDatabase(connection);
-      }
+      identifyServer(() -> connection);
+    }
+  }
+
+  private void identifyServer(CoreSession session) throws SQLException {
+    Connection connection = session.getConnection();
+    readRoute(connection);
+    if (!isAccepted(connection)) {
+      claimDatabase(session);
     }
   }
 
@@ -292,7 +297,7 @@ public final class DatabaseGuard {
     Connection connection = session.getConnectionForSettings();
     Route route = findRoute(connection);
     if (route == null || !isAccepted(route) || !route.keepsServer) {
-      verifyConnection(session.getConnection());
+      identifyServer(session);
     }
   }
 
@@ -325,7 +330,7 @@ public final class DatabaseGuard {
    */
   public void verifyCheckpoint(Connection connection, long minCheckpoint) throws SQLException {
     if (!isExpected(checkpoints.readCheckpoint(connection), minCheckpoint)) {
-      claimDatabase(connection);
+      claimDatabase(() -> connection);
     }
   }
 
@@ -350,7 +355,7 @@ public final class DatabaseGuard {
   /** Like {@link #verifyCheckpoint(Connection, long)}, with the statement cache of SQLite. */
   public void verifyCheckpoint(CoreSession session, long minCheckpoint) throws SQLException {
     if (!isExpected(checkpoints.readCheckpoint(session), minCheckpoint)) {
-      claimDatabase(session.getConnection());
+      claimDatabase(session);
     }
   }
 
@@ -446,7 +451,7 @@ public final class DatabaseGuard {
     if (serverId != binding.serverId()
         || !isExpected(checkpoint, binding.minCheckpoint())
         || !isAccepted(connection)) {
-      claimDatabase(connection);
+      claimDatabase(session);
     }
     if (binding.serverId() != 0 && binding.serverId() != serverId) {
       throw new SQLTransientException(
@@ -535,10 +540,11 @@ public final class DatabaseGuard {
         client.getClusterId());
   }
 
-  private void claimDatabase(Connection connection) throws SQLException {
+  private void claimDatabase(CoreSession session) throws SQLException {
     if (isReplica) {
       return;
     }
+    Connection connection = session.getConnection();
     for (int attemptCount = 1; ; attemptCount++) {
       Route route = readRoute(connection);
       DatabaseIdentity identity =
@@ -573,7 +579,10 @@ public final class DatabaseGuard {
             acceptedServer = null;
             hasLostAcceptance = true;
           }
-          throw new SQLNonTransientException(failure.getMessage(), "55000", failure);
+          // The server stays refused in both cases, so that its next use repeats the claim.
+          throw session.mayHaveOldSnapshot()
+              ? new OldSnapshotException(failure)
+              : new SQLNonTransientException(failure.getMessage(), "55000", failure);
         }
       }
     }

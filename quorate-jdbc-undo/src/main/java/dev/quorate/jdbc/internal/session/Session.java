@@ -254,6 +254,15 @@ public final class Session implements CoreSession, SqlExecutor, AutoCloseable {
     return state != State.IDLE;
   }
 
+  @Override
+  public boolean mayHaveOldSnapshot() throws SQLException {
+    return singleWriter != null
+        ? state == State.READING
+        : isInTransaction()
+            && (owner.isIsolationUncertain()
+                || connection.getTransactionIsolation() > Connection.TRANSACTION_READ_COMMITTED);
+  }
+
   /** Returns whether a query of the wrapper has taken InnoDB's snapshot before the application. */
   public boolean hasEarlySnapshot() {
     return hasEarlySnapshot;

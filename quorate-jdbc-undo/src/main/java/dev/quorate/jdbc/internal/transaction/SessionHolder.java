@@ -404,6 +404,15 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return current;
   }
 
+  /** Claims the server of the borrowed connection, and returns false if none is borrowed. */
+  boolean tryClaimServer() throws SQLException {
+    Session current = session;
+    if (current != null) {
+      participant.guard().verifySession(current);
+    }
+    return current != null;
+  }
+
   /** Returns an instant before the snapshot that the next statement reads. */
   Snapshot getSnapshot() {
     return hasStatementSnapshots() ? createSnapshot() : snapshot;

@@ -9,6 +9,7 @@ import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
 import dev.quorate.jdbc.internal.capture.MarginConflictException;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.core.OldSnapshotException;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
@@ -533,7 +534,11 @@ final class StepRunner {
   private @Nullable Schema beginTransaction() throws SQLException {
     Session session = holder.prepareSnapshot();
     if (step.getAccess() != Step.Access.READ) {
-      participant.guard().verifySession(session);
+      try {
+        participant.guard().verifySession(session);
+      } catch (OldSnapshotException inconclusive) {
+        return null; // The next attempt claims the database before it begins a transaction.
+      }
       if (branch != null) {
         participant.guard().checkDurability(holder);
       }

@@ -90,8 +90,6 @@ final class DatabaseFailureTest {
   @Test
   void branchThatHoldsAConnectionDoesNotProbeForAnother() throws Exception {
     recordPastOutage();
-    // See journal/bugs/undo/claim-in-old-snapshot.md.
-    TestCluster.waitUntilIdle(database.getName());
 
     try (GlobalTransaction transaction = client.begin(TestCluster.TIMEOUT);
         Connection connection = dataSource.getConnection()) {
