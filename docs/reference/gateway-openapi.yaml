@@ -37,7 +37,7 @@ paths:
                 properties:
                   transactionId: { $ref: "#/components/schemas/TransactionId" }
                   header: { $ref: "#/components/schemas/Header" }
-                  commitToken: { type: string, description: "A secret that the commit needs. Send it to no other service, because the transactions of one gateway without a key share it." }
+                  commitToken: { type: string, description: "A secret that this transaction's commit needs. Send it to no other service." }
         default: { $ref: "#/components/responses/Error" }
   /v1/commit:
     post:
@@ -58,7 +58,7 @@ paths:
         "200": { $ref: "#/components/responses/Outcome" }
         default:
           $ref: "#/components/responses/Error"
-          description: Only the code ROLLED_BACK reports a rollback. After any other failure, the outcome is unknown.
+          description: Only the code ROLLED_BACK reports a rollback. COMMIT_NOT_VISIBLE reports a commit that a database in prepared mode has not applied yet; repeat the request to wait longer. After any other failure, the outcome is unknown.
   /v1/rollback:
     post:
       operationId: rollBackTransaction
@@ -287,14 +287,11 @@ components:
             required: [outcome]
             properties:
               outcome: { enum: [COMMITTED, ROLLED_BACK, UNDECIDED, EXPIRED] }
-              hasInvisibleWrites:
-                const: true
-                description: Present after a commit that a database in prepared mode has not applied in time. Its writes appear later.
     Error:
       description: |
         400 INVALID_REQUEST; 403 PERMISSION_DENIED; 404 NOT_FOUND; 400 or 413 LIMIT_EXCEEDED;
         409 ROLLED_BACK, ALREADY_COMMITTED, DUPLICATE_KEY, LOCK_WAIT_TIMEOUT or TRANSACTION_CLOSED; 422 TRY_REJECTED; 500 INTERNAL_ERROR; 502 CALLBACK_FAILED;
-        503 UNAVAILABLE, OVERLOADED, BACKLOG_FULL, WRONG_DATABASE, CLOSED or DATABASE_FAILED; 504 OUTCOME_UNKNOWN.
+        503 UNAVAILABLE, OVERLOADED, BACKLOG_FULL, WRONG_DATABASE, CLOSED or DATABASE_FAILED; 504 OUTCOME_UNKNOWN or COMMIT_NOT_VISIBLE.
       content:
         application/json:
           schema:

@@ -30,6 +30,17 @@ export class OutcomeUnknownError extends QuorateError {
   }
 }
 
+/**
+ * The transaction has committed, but a database in prepared mode has not applied it in time, so a
+ * query there can still return the old rows. Do not run the work again.
+ */
+export class CommitNotVisibleError extends OutcomeUnknownError {
+  constructor(transactionId: string, cause: unknown) {
+    super(transactionId, cause);
+    this.message = `Transaction ${transactionId} has committed, but its writes are not visible yet`;
+  }
+}
+
 /** The transaction `transactionId` has committed with the same business key, so no new one began. */
 export class DuplicateTransactionError extends QuorateError {
   constructor(

@@ -1,6 +1,7 @@
 export { type Action, createActionListener } from "./actions.js";
 export type { Database, DatabaseClient } from "./database.js";
 export {
+  CommitNotVisibleError,
   DuplicateTransactionError,
   OutcomeUnknownError,
   QuorateError,

@@ -1,5 +1,6 @@
 import { QuorateError } from "./errors.js";
 import { type Gateway, limitTimeoutMs } from "./gateway.js";
+import { ROUTINE_SOURCE_SQL } from "./session-sql.js";
 import type { ScriptEffects } from "./statements.js";
 import type { OpenBranch, TransactionContext } from "./transaction.js";
 
@@ -59,6 +60,7 @@ export class PreparedBranch implements OpenBranch {
   #requestFinish: (isFailed: boolean) => void = ignoreValue;
   #isFinishing = false;
   #hasWritten = false;
+  readonly #routineNames = new Set<string>();
   /** A failed branch refuses the queries that would reset the session, or rolls them back. */
   #mayHaveChangedSession = false;
   #isConnectionDiscarded = false;
@@ -124,6 +126,7 @@ export class PreparedBranch implements OpenBranch {
   /** Precedes the query that has these `effects`. */
   recordEffects(effects: ScriptEffects): void {
     this.#hasWritten ||= effects.isWrite;
+    effects.routineNames.forEach((name) => this.#routineNames.add(name));
     this.#mayHaveChangedSession ||= effects.changesSession || effects.callsUnknownCode;
   }
 
@@ -223,7 +226,8 @@ export class PreparedBranch implements OpenBranch {
         await client.query("ROLLBACK");
       } else if (
         this.#hasWritten ||
-        isTrue(((await client.query(scripts.writeCheckSql)) as QueryResult).rows[0]?.has_written)
+        isTrue(((await client.query(scripts.writeCheckSql)) as QueryResult).rows[0]?.has_written) ||
+        (await this.#mayHaveNotified(client))
       ) {
         result = "UNKNOWN";
         await runPrepare(client, scripts.prepareSql);
@@ -249,6 +253,16 @@ export class PreparedBranch implements OpenBranch {
       result = isRefused ? "FAILED" : result;
     }
     return result;
+  }
+
+  /** No function lists pending notifications, which the commit of a read-only branch would send. */
+  async #mayHaveNotified(client: PostgresClient): Promise<boolean> {
+    if (this.#routineNames.size === 0) {
+      return false;
+    }
+    const names = [...this.#routineNames].join(" ");
+    const { rows } = (await client.query(ROUTINE_SOURCE_SQL, [names])) as QueryResult;
+    return /\b(?:pg_)?notify\b/i.test(String(rows[0]?.source));
   }
 
   #getClient(): PostgresClient {

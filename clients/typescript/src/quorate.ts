@@ -3,7 +3,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { ConnectionOptions } from "node:tls";
 import type { Action } from "./actions.js";
 import { type Database, WrappedPool } from "./database.js";
-import { OutcomeUnknownError, QuorateError, RolledBackError } from "./errors.js";
+import {
+  CommitNotVisibleError,
+  OutcomeUnknownError,
+  QuorateError,
+  RolledBackError,
+} from "./errors.js";
 import { fetchInTransaction, type Hosts } from "./fetch.js";
 import { Gateway, limitTimeoutMs, REQUEST_TIMEOUT_MS } from "./gateway.js";
 import {
@@ -56,7 +61,7 @@ export class Quorate {
    * Of the transactions with one business `key`, at most one commits.
    *
    * @throws DuplicateTransactionError if one with `key` has committed; `work` then does not run
-   * @throws RolledBackError or OutcomeUnknownError from the commit
+   * @throws RolledBackError, OutcomeUnknownError or its subclass CommitNotVisibleError from the commit
    */
   async runTransaction<T>(
     { timeoutMs, key }: { timeoutMs: number; key?: string | undefined },
@@ -222,14 +227,21 @@ export class Quorate {
           },
           limitTimeoutMs(retryEndMs - performance.now()),
         );
-        context.hasInvisibleWrites = result.hasInvisibleWrites ?? false;
+        if (result.hasInvisibleWrites) {
+          throw new QuorateError("COMMIT_NOT_VISIBLE", "A gateway of 0.4 reports invisible writes");
+        }
+        context.hasInvisibleWrites = false;
         return;
       } catch (failure) {
         if (failure instanceof QuorateError && failure.code === "ROLLED_BACK") {
           throw new RolledBackError(context.id, failure.message);
         }
+        context.hasInvisibleWrites ||=
+          failure instanceof QuorateError && failure.code === "COMMIT_NOT_VISIBLE";
         if (performance.now() >= retryEndMs) {
-          throw new OutcomeUnknownError(context.id, failure);
+          throw context.hasInvisibleWrites
+            ? new CommitNotVisibleError(context.id, failure)
+            : new OutcomeUnknownError(context.id, failure);
         }
       }
       await sleep(COMMIT_RETRY_INTERVAL_MS);

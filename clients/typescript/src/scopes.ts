@@ -1,8 +1,10 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { subscribe, unsubscribe } from "node:diagnostics_channel";
+import type { EventEmitter } from "node:events";
 import type { TransactionContext } from "./transaction.js";
 
 const REQUEST_START_CHANNEL = "http.server.request.start";
+const CONNECTION_CHANNEL = "net.server.socket";
 
 interface Scope {
   readonly context?: TransactionContext | undefined;
@@ -23,11 +25,21 @@ export class Scopes {
     }
   };
 
+  /** In Node.js 20, HTTP/2 has no channel. Its server emits each request as a `stream`. */
+  readonly #observeStreams = (message: unknown): void => {
+    const { server } = (message as { socket: { server?: EventEmitter } }).socket;
+    if (server?.listenerCount("stream", this.#leaveInheritedScope) === 0) {
+      server.prependListener("stream", this.#leaveInheritedScope);
+    }
+  };
+
   constructor() {
+    subscribe(CONNECTION_CHANNEL, this.#observeStreams);
     subscribe(REQUEST_START_CHANNEL, this.#leaveInheritedScope);
   }
 
   close(): void {
+    unsubscribe(CONNECTION_CHANNEL, this.#observeStreams);
     unsubscribe(REQUEST_START_CHANNEL, this.#leaveInheritedScope);
   }
 

@@ -29,6 +29,8 @@ export function formatTriggerFiringSql(immediateNames: string | null): string {
  */
 export const SAVEPOINT_WRITE_CHECK_SQL = `
   SELECT FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid()
+    AND (pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
+      OR EXISTS (SELECT FROM pg_catalog.pg_foreign_table))
   HAVING pg_catalog.count(*) FILTER (WHERE locktype = 'transactionid') > 1
     OR pg_catalog.bool_or(mode <> 'AccessShareLock'
       AND relation IN (SELECT ftrelid FROM pg_catalog.pg_foreign_table))`;
@@ -46,3 +48,12 @@ export const SETTING_NAME_SUFFIX = `, true), pg_catalog.left(pg_catalog.set_conf
 
 /** Returns that log as a JSON array of pairs of a name and a value, and clears it. */
 export const SETTING_LOG_SQL = `SELECT pg_catalog.concat('[', pg_catalog.substr(${LOG_SQL}, 2), ']') AS entries, pg_catalog.set_config('quorate.setting_log', '', true)`;
+
+/** Returns the sources of the stored functions that `$1` names, and of those that they name. */
+export const ROUTINE_SOURCE_SQL = `
+  WITH RECURSIVE reached (source) AS (
+    SELECT CAST($1 AS text) COLLATE "C"
+    UNION SELECT pg_catalog.concat(prosrc, pg_catalog.pg_get_function_sqlbody(oid))
+    FROM reached JOIN pg_catalog.pg_proc ON oid >= 16384 AND proname = ANY (CAST(
+      pg_catalog.regexp_split_to_array(source || ' ' || pg_catalog.lower(source), '[^[:alnum:]_]+') AS name[])))
+  SELECT pg_catalog.string_agg(source, ' ') AS source FROM reached`;

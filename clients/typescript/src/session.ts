@@ -1,9 +1,11 @@
 import { QuorateError } from "./errors.js";
+import { LostUpdateCheck, type QueryConfig } from "./lost-updates.js";
 import type { PreparedBranch } from "./prepared.js";
 import { SessionLock } from "./session-lock.js";
 import {
   DEFERRED_TRIGGER_CHECK_SQL,
   formatTriggerFiringSql,
+  ROUTINE_SOURCE_SQL,
   SAVEPOINT_WRITE_CHECK_SQL,
   SETTING_LOG_SQL,
   SETTING_NAME_PREFIX,
@@ -13,6 +15,7 @@ import { type Boundary, scanScript, type ScriptEffects, wrapSettingNames } from 
 import type { OpenBranch, TransactionContext } from "./transaction.js";
 
 const SAVEPOINT_NAME = "quorate_local";
+const SERIALIZATION_FAILURE_CODE = "40001";
 
 /** The longest lock timeout of a branch's statement. */
 const IDLE_HOLDER_TIMEOUT_MS = 2_000;
@@ -42,6 +45,8 @@ export class BranchSession implements OpenBranch {
   readonly #context: TransactionContext;
   readonly #branch: PreparedBranch;
   readonly #lock: SessionLock;
+  readonly #lostUpdates: LostUpdateCheck;
+  readonly #sourcesByRoutineNames = new Map<string, string>();
   readonly #pendingTasks = new Set<Promise<unknown>>();
   #openTransactionCount = 0;
   /** The local transaction that has set the existing savepoint. */
@@ -52,6 +57,7 @@ export class BranchSession implements OpenBranch {
   constructor(context: TransactionContext, branch: PreparedBranch) {
     this.#context = context;
     this.#branch = branch;
+    this.#lostUpdates = new LostUpdateCheck(branch);
     this.#lock = new SessionLock(IDLE_HOLDER_TIMEOUT_MS, () => {
       this.#failBranch(
         `a query that waited for ${String(IDLE_HOLDER_TIMEOUT_MS)} ms for another client's idle local transaction or session state`,
@@ -103,15 +109,23 @@ export class BranchSession implements OpenBranch {
       throw this.#branch.createClosedError();
     }
     const current = client ?? new SessionClient();
-    const result = this.#addTask(current, () =>
-      boundary === undefined
-        ? this.#runExclusively(
-            current,
-            () => this.#runScript(current, effects, query, values),
-            effects.usesAdvisoryLock,
-          )
-        : this.#runBoundary(current, boundary),
-    );
+    const result = this.#addTask(current, async () => {
+      if (boundary !== undefined) {
+        return this.#runBoundary(current, boundary);
+      }
+      // A query of the pool cannot keep a lock for a later one.
+      if (
+        effects.routineNames.length > 0 &&
+        (client !== undefined || this.#lock.hasAdvisoryLockHolder())
+      ) {
+        await this.#inspectRoutines(current, effects);
+      }
+      return this.#runExclusively(
+        current,
+        () => this.#runScript(current, effects, query, values),
+        effects.usesAdvisoryLock,
+      );
+    });
     if (client === undefined) {
       this.releaseClient(current);
     }
@@ -160,6 +174,20 @@ export class BranchSession implements OpenBranch {
     }
   }
 
+  /** Adds the advisory locks that the sources of its stored functions name to `effects`. */
+  async #inspectRoutines(client: SessionClient, effects: ScriptEffects): Promise<void> {
+    const names = effects.routineNames.join(" ");
+    if (!this.#sourcesByRoutineNames.has(names) && client.transaction?.hasFailedQuery !== true) {
+      const [row] = await this.#runExclusively(client, () =>
+        this.#runInternalQuery(ROUTINE_SOURCE_SQL, [names]),
+      );
+      this.#sourcesByRoutineNames.set(names, String(row?.source));
+    }
+    const source = this.#sourcesByRoutineNames.get(names) ?? "";
+    effects.usesAdvisoryLock ||= /\bpg_(?:try_)?advisory_/i.test(source);
+    effects.changesSession ||= /\bpg_(?:try_)?advisory_lock/i.test(source);
+  }
+
   async #runScript(
     client: SessionClient,
     effects: ScriptEffects,
@@ -174,8 +202,14 @@ export class BranchSession implements OpenBranch {
         `a savepoint outside a local transaction, or with the name ${SAVEPOINT_NAME}`,
       );
     }
-    if (localSettingNames.length > 0 && transaction?.isExclusive === false) {
-      await this.#fireDeferredTriggers(); // Those of earlier work must not get these settings.
+    // Those of earlier work must not get these settings.
+    if (localSettingNames.length > 0 && transaction?.isExclusive !== true) {
+      await this.#fireDeferredTriggers();
+    } else if (localSettingNames.length > 0 && transaction?.mayHaveWritten === false) {
+      // Its savepoints must stay, and a rollback to one makes the triggers pending again.
+      if (this.#mayHavePendingTriggers && !transaction.hasFailedQuery) {
+        await this.#runDeferredTriggers();
+      }
     }
     await this.#moveSavepoint(transaction);
     this.#mayHavePendingTriggers ||= effects.isWrite || effects.callsUnknownCode;
@@ -187,7 +221,7 @@ export class BranchSession implements OpenBranch {
     if (transaction === undefined) {
       // The query's transaction is the branch, so its local settings last until the branch ends.
       try {
-        return await this.#branch.runQuery(query, values);
+        return await this.#runCheckedQuery(effects, query, values);
       } catch (failure) {
         this.#failBranch(`a query failed (${getErrorCode(failure)})`);
         throw failure;
@@ -200,7 +234,7 @@ export class BranchSession implements OpenBranch {
       await this.#saveSettings(localSettingNames, transaction.previousSettings);
       const result = await (localSettingNames.includes(undefined)
         ? this.#runWithSettingLog(query, values, transaction.previousSettings)
-        : this.#branch.runQuery(query, values));
+        : this.#runCheckedQuery(effects, query, values));
       // After a failure, the server accepts only an empty script or a rollback to a savepoint.
       transaction.hasFailedQuery &&= effects.statementCount === 0;
       return result;
@@ -209,6 +243,28 @@ export class BranchSession implements OpenBranch {
       transaction.hasFailedQuery = true;
       throw failure;
     }
+  }
+
+  async #runCheckedQuery(
+    effects: ScriptEffects,
+    query: unknown,
+    values: unknown,
+  ): Promise<unknown> {
+    const config = (typeof query === "string" ? { text: query } : query) as QueryConfig;
+    const statement = { ...config, text: config.text, values: values ?? config.values };
+    const tableName = await this.#lostUpdates.findStaleTable(statement, effects);
+    if (tableName !== undefined) {
+      this.#failBranch(
+        "an update would have replaced a value that another transaction has changed",
+      );
+      throw new QuorateError(
+        SERIALIZATION_FAILURE_CODE,
+        `Transaction ${this.#context.id} would overwrite a row of ${tableName} that another transaction has changed since this one read it. In prepared mode, a lock of the application does not prevent that; use FOR UPDATE, or run the transaction again`,
+      );
+    }
+    const result = await this.#branch.runQuery(query, values);
+    this.#lostUpdates.recordResult(statement, effects, result);
+    return result;
   }
 
   /** Returns the result that `pg` would. A rollback never fails, so it hides no earlier error. */
@@ -258,9 +314,13 @@ export class BranchSession implements OpenBranch {
     }
   }
 
-  /** Asks the server about unknown code, which is impossible after a failed query. */
+  /**
+   * Asks the server about unknown code, and about plain queries, whose views and operators can write.
+   * The server cannot tell a write from a row lock, and cannot answer after a failed query.
+   */
   async #detectWrite(transaction: LocalTransaction): Promise<boolean> {
-    if (!transaction.mayHaveWritten || transaction.hasTriedToWrite || transaction.hasFailedQuery) {
+    const hasOnlyLocked = transaction.isExclusive && !transaction.mayHaveWritten;
+    if (hasOnlyLocked || transaction.hasTriedToWrite || transaction.hasFailedQuery) {
       return transaction.mayHaveWritten;
     }
     return this.#runInternalQuery(SAVEPOINT_WRITE_CHECK_SQL).then(
@@ -273,11 +333,15 @@ export class BranchSession implements OpenBranch {
   async #fireDeferredTriggers(): Promise<void> {
     if (this.#mayHavePendingTriggers) {
       await this.#moveSavepoint(undefined);
-      const [row] = await this.#runInternalQuery(DEFERRED_TRIGGER_CHECK_SQL);
-      if (row !== undefined) {
-        await this.#runInternalQuery(formatTriggerFiringSql(row.names as string | null));
-      }
+      await this.#runDeferredTriggers();
       this.#mayHavePendingTriggers = false;
+    }
+  }
+
+  async #runDeferredTriggers(): Promise<void> {
+    const [row] = await this.#runInternalQuery(DEFERRED_TRIGGER_CHECK_SQL);
+    if (row !== undefined) {
+      await this.#runInternalQuery(formatTriggerFiringSql(row.names as string | null));
     }
   }
 

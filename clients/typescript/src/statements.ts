@@ -33,6 +33,8 @@ export class ScriptEffects {
   isWrite = false;
   /** It may then write, lock or change the session. */
   callsUnknownCode = false;
+  /** Those of the unknown functions that it calls, without their schemas. */
+  readonly routineNames: string[] = [];
   /** Whether it changes a setting or an advisory lock of the session. */
   changesSession = false;
   changesSessionSetting = false;
@@ -49,6 +51,7 @@ export function scanScript(script: string, values?: unknown): ScriptEffects {
       scanStatement(tokens, Array.isArray(values) ? values : [], effects);
     }
   }
+  effects.callsUnknownCode ||= effects.routineNames.length > 0;
   effects.changesSession ||= effects.changesSessionSetting;
   effects.isPlainQuery &&= !effects.isWrite && !effects.callsUnknownCode && !effects.changesSession;
   return effects;
@@ -183,7 +186,7 @@ function scanCall(
     return; // The columns of a table, or the length of a type.
   }
   if (startIndex < index && tokens[startIndex] !== "pg_catalog") {
-    effects.callsUnknownCode = true;
+    effects.routineNames.push(removeQuotes(name));
   } else if (name === "pg_notify") {
     effects.isWrite = true;
   } else if (name === "set_config") {
@@ -202,7 +205,7 @@ function scanCall(
     effects.usesAdvisoryLock ||= name !== "nextval";
     effects.isPlainQuery = false;
   } else if (!HARMLESS_NAMES.has(name)) {
-    effects.callsUnknownCode = true;
+    effects.routineNames.push(removeQuotes(name));
   }
 }
 
@@ -230,6 +233,6 @@ function joinQualifiedName([first = "", separator, ...rest]: string[]): string {
   return removeQuotes(first) + (separator === "." ? `.${joinQualifiedName(rest)}` : "");
 }
 
-function removeQuotes(token: string): string {
+export function removeQuotes(token: string): string {
   return /^["']/.test(token) ? token.slice(1, -1) : token;
 }

@@ -15,7 +15,7 @@ const RECEIPT_SYNTAX = /^([\da-f]{16})-(\d{1,6})(?::([\da-f]{16}))?((?:;[\w.-]+)
 export interface Transaction {
   /** The id that the command line and the console show. */
   readonly id: string;
-  /** After a commit: whether a prepared database has not applied it in time, so that reads there may miss it. */
+  /** Whether its commit has failed with a `CommitNotVisibleError`. */
   readonly hasInvisibleWrites: boolean;
   /** Once it is zero, the transaction can no longer commit. */
   getRemainingMs(): number;

@@ -2,8 +2,9 @@
 // rows and the state of the pool's sessions are equal, or the global transaction rolls back.
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { sql } from "drizzle-orm";
+import { eq, sql } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/node-postgres";
+import { integer, pgTable, text } from "drizzle-orm/pg-core";
 import knex from "knex";
 import { Kysely, PostgresDialect } from "kysely";
 import pg from "pg";
@@ -38,6 +39,10 @@ before(async () => {
       FOR EACH ROW EXECUTE FUNCTION add_audit();
     GRANT ALL ON entry, payment TO merchant;
     CREATE FUNCTION insert_locally() RETURNS void LANGUAGE sql AS $$INSERT INTO entry VALUES ('local', 0)$$;
+    CREATE VIEW new_entry AS SELECT CAST(insert_locally() AS text);
+    CREATE FUNCTION send_signal() RETURNS void LANGUAGE sql AS $$SELECT pg_notify('parcels', '')$$;
+    CREATE FUNCTION announce_parcel() RETURNS void LANGUAGE sql AS 'SELECT send_signal()';
+    CREATE FUNCTION lock_wallet() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(7)';
     CREATE EXTENSION postgres_fdw;
     CREATE SERVER loopback FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '${port}', dbname 'postgres');
     CREATE USER MAPPING FOR postgres SERVER loopback OPTIONS (user 'postgres', password '${password}');
@@ -166,6 +171,8 @@ const STATEMENT_SCENARIOS: [string[], RegExp?][] = [
   [["BEGIN", "SELECT insert_remotely()", "ROLLBACK"], ROLLED_BACK_WRITE],
   [["SELECT insert_remotely()"], /could not be prepared/],
   [["SELECT pg_notify('parcels', '')"], /could not be prepared/],
+  [["SELECT announce_parcel()"], /could not be prepared/],
+  [["BEGIN", "SELECT * FROM new_entry", "ROLLBACK"], ROLLED_BACK_WRITE],
   [["SELECT pg_advisory_lock(7)", OVERDRAFT_SQL, "SELECT pg_advisory_unlock(7)"], /a query failed/],
 ];
 for (const [statements, reason] of STATEMENT_SCENARIOS) {
@@ -187,6 +194,28 @@ addScenario("deferred triggers get the role and settings of their own transactio
     formatPaymentSql(4),
   ),
 );
+
+addScenario("deferred triggers do not get a later setting that follows a lock", (pool) =>
+  runStatements(
+    pool,
+    formatPaymentSql(1),
+    ...["BEGIN", LOCK_SQL, "SET LOCAL shop.author = 'alice'", "ROLLBACK"],
+    ...["BEGIN", LOCK_SQL, "SET LOCAL shop.author = 'bob'", formatPaymentSql(2), "COMMIT"],
+    formatPaymentSql(3),
+    "SET LOCAL shop.author = 'carol'",
+  ),
+);
+
+addScenario("an advisory lock that a stored function takes excludes another client", (pool) => {
+  const debitWallet = () =>
+    useClient(pool, async (client) => {
+      await client.query("SELECT lock_wallet()");
+      const { rows } = await client.query<{ amount: number }>("SELECT amount FROM entry");
+      await client.query("UPDATE entry SET amount = $1", [(rows[0]?.amount ?? 0) - 1]);
+      await client.query("SELECT pg_advisory_unlock(7)");
+    });
+  return Promise.all([debitWallet(), debitWallet(), debitWallet()]);
+});
 
 addScenario(
   "deferred triggers that fail at a local commit roll the transaction back",
@@ -482,4 +511,77 @@ for (const settingSql of [
     });
     assert.deepEqual(actual.rows, ["order 0", "tenant first", "tenant second", ...INITIAL_ROWS]);
   });
+}
+
+/** Marks the point at which another session commits a debit of the wallet. */
+const CONCURRENT_DEBIT = "concurrent debit";
+const QUERY_SQL = "SELECT amount FROM entry WHERE name = $1";
+const REPLACE_SQL = "UPDATE entry SET amount = 5 WHERE name = $1";
+
+async function runBesideDebit(pool: pg.Pool, statements: string[]): Promise<void> {
+  await useClient(pool, async (client) => {
+    for (const text of statements) {
+      await (text === CONCURRENT_DEBIT
+        ? observer.query("UPDATE entry SET amount = amount - 1 WHERE name = 'wallet'")
+        : client.query(text, text.includes("$1") ? ["wallet"] : []));
+    }
+  });
+}
+
+for (const [query = "", ...writes] of [
+  [QUERY_SQL, REPLACE_SQL],
+  [QUERY_SQL, INSERT_SQL, "BEGIN", REPLACE_SQL],
+  ["SELECT * FROM entry", "UPDATE entry SET amount = 5"],
+  ["SELECT e.name AS a, e.amount AS b FROM entry e LEFT JOIN payment ON true", REPLACE_SQL],
+  [QUERY_SQL, "UPDATE public.entry AS e SET amount = '5'::int WHERE e.name IN ($1, 'x') -- text"],
+  [
+    'select "amount" from "entry" where ("entry"."name" = $1 and "amount" >= 0) limit 1',
+    'update "entry" set "amount" = 5 where "entry"."name" = $1 returning "amount";',
+  ],
+  [
+    QUERY_SQL,
+    "INSERT INTO entry (name, amount) VALUES ($1, 5) ON CONFLICT (name) DO UPDATE SET amount = excluded.amount",
+  ],
+]) {
+  test(`a stale value is not replaced: ${query} | ${writes.join(" | ")}`, async () => {
+    const { failure, rows } = await observeRun("global", (pool) =>
+      runBesideDebit(pool, [query, CONCURRENT_DEBIT, ...writes]),
+    );
+    assert.match(failure ?? "a commit", /another transaction has changed/);
+    assert.deepEqual(rows, ["wallet 99"]);
+  });
+}
+
+test("Drizzle does not replace a stale value", async () => {
+  const entry = pgTable("entry", { name: text().primaryKey(), amount: integer() });
+  const { rows } = await observeRun("global", async (pool) => {
+    const orm = drizzle(pool);
+    await orm.select().from(entry).where(eq(entry.name, "wallet"));
+    await runBesideDebit(pool, [CONCURRENT_DEBIT]);
+    await orm.update(entry).set({ amount: 5 }).where(eq(entry.name, "wallet"));
+  });
+  assert.deepEqual(rows, ["wallet 99"]);
+});
+
+const OWN_DEBIT_SQL = "UPDATE entry SET amount = amount - 1 WHERE name = $1";
+
+for (const statements of [
+  [QUERY_SQL, REPLACE_SQL, QUERY_SQL, REPLACE_SQL],
+  [QUERY_SQL, CONCURRENT_DEBIT, OWN_DEBIT_SQL],
+  [QUERY_SQL, CONCURRENT_DEBIT, QUERY_SQL, REPLACE_SQL],
+  [QUERY_SQL, CONCURRENT_DEBIT, "SELECT amount FROM entry FOR UPDATE", REPLACE_SQL],
+  [QUERY_SQL, CONCURRENT_DEBIT, `${REPLACE_SQL} AND amount = 99`],
+  [QUERY_SQL, CONCURRENT_DEBIT, INSERT_SQL, "UPDATE entry SET amount = 5 WHERE name <> $1"],
+  [QUERY_SQL, CONCURRENT_DEBIT, "UPDATE tenant.entry SET amount = 5 WHERE name = $1"],
+  ["SELECT name, amount + 1 AS amount FROM entry", CONCURRENT_DEBIT, REPLACE_SQL],
+  [QUERY_SQL, OWN_DEBIT_SQL, REPLACE_SQL],
+  [QUERY_SQL, "BEGIN", OWN_DEBIT_SQL, "COMMIT", "BEGIN", REPLACE_SQL, "COMMIT"],
+  ["BEGIN", "SAVEPOINT a", OWN_DEBIT_SQL, QUERY_SQL, "ROLLBACK TO a", REPLACE_SQL, "COMMIT"],
+  [INSERT_SQL, "SELECT a.name, b.amount FROM entry a, entry b WHERE a.name <> b.name", REPLACE_SQL],
+  [INSERT_SQL, "SELECT amount FROM entry WHERE name = $1 OR true ORDER BY 1 LIMIT 1", REPLACE_SQL],
+  ["SELECT name, amount FROM entry GROUP BY name, ROLLUP (amount) ORDER BY 2 DESC", REPLACE_SQL],
+]) {
+  addScenario(`an update loses nothing: ${statements.join(" | ")}`, (pool) =>
+    runBesideDebit(pool, statements),
+  );
 }

@@ -2,6 +2,9 @@
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import type { RequestListener, Server } from "node:http";
+import { connect, createServer as createHttp2Server } from "node:http2";
+import type { AddressInfo } from "node:net";
+import { text as readText } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { setImmediate as waitForNextIteration } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
@@ -153,6 +156,60 @@ test("a route without the middleware does not inherit the runLocal of listen", a
     }
     assert.equal(await tryWrite(), "written");
   });
+});
+
+test("an HTTP/2 route does not inherit the runLocal of listen", async () => {
+  const pool = { query: async () => "written", connect: async () => ({}) };
+  const database = quorate.wrapPool(pool as unknown as PostgresPool);
+  const tryWrite = () => database.query("INSERT").catch((failure: Error) => failure.message);
+  const server = createHttp2Server((request, response) => {
+    const results = [tryWrite(), database.runLocal(tryWrite)];
+    request.on("data", () => results.push(tryWrite()));
+    request.on("end", () => {
+      void Promise.all([...results, tryWrite()]).then((all) => response.end(JSON.stringify(all)));
+    });
+  });
+  await once(
+    database.runLocal(() => server.listen(0, "127.0.0.1")),
+    "listening",
+  );
+  const session = connect(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  try {
+    for (let requestIndex = 0; requestIndex < 3; requestIndex++) {
+      const stream = session.request({ ":method": "POST" });
+      stream.end("{}");
+      const results = JSON.parse(await readText(stream)) as string[];
+      assert.deepEqual(
+        results.map((result) => result === "written"),
+        [false, true, false, false],
+      );
+    }
+  } finally {
+    session.close();
+    server.close();
+  }
+});
+
+test("a commit is reported only once it is visible", async () => {
+  let refusalCount = 1;
+  const url = await startService((request, response) => {
+    const isRefused = request.resume().url === "/v1/commit" && refusalCount-- > 0;
+    response.statusCode = isRefused ? 504 : 200;
+    response.end(JSON.stringify({ header: HEADER, commitToken: "1", code: "COMMIT_NOT_VISIBLE" }));
+  });
+  const withRetry = new Quorate({ gatewayUrl: url, commitRetryMs: 120_000 });
+  const withoutRetry = new Quorate({ gatewayUrl: url, commitRetryMs: 0 });
+  try {
+    assert.equal(await withRetry.runTransaction(OPTIONS, async () => "result"), "result");
+    refusalCount = 1;
+    await assert.rejects(
+      withoutRetry.runTransaction(OPTIONS, async () => "result"),
+      { name: "CommitNotVisibleError" },
+    );
+  } finally {
+    withRetry.close();
+    withoutRetry.close();
+  }
 });
 
 test("the clone of a participant's response lives as long as that response", async (context) => {

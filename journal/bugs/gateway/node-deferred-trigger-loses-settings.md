@@ -13,4 +13,4 @@ A lazy restore was rejected, because any later query would bring the bug back.
 
 **Cost.** Up to two catalog queries for a local transaction with a local setting, each with one more round trip if there is such a trigger. Other local transactions pay nothing.
 
-**Open.** If a write, a lock or a control statement precedes the setting in its local transaction, pending triggers of earlier work get that setting. PostgreSQL cannot fire only some of a trigger's events.
+**Open.** If a write precedes the setting in its local transaction, pending triggers of earlier work get that setting. PostgreSQL cannot fire only some of a trigger's events.

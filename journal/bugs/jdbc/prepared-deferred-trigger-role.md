@@ -6,6 +6,6 @@
 
 **Cause.** The prepare's script changed the role before `PREPARE TRANSACTION` fired the triggers.
 
-**Fix.** The script runs `SET CONSTRAINTS ALL IMMEDIATE` first, in the same round trip. The triggers of all local transactions of a branch still run with the role of its last one.
+**Fix.** The script runs `SET CONSTRAINTS ALL IMMEDIATE` first, in the same round trip. [A later fix](prepared-local-setting-spans-branch.md) gives each local transaction its own role.
 
 **Tests.** `PostgresqlPreparedTest#deferredTriggerRunsWithRoleOfItsStatement`.

@@ -16,7 +16,7 @@ The Java client keeps three things for a transaction: the initiator's token, the
 | **The service keeps the header and its calls' receipts. Each try is a call, with its own header and receipt** | Chosen. The existing rule then covers a lost, repeated or omitted request to the gateway: the home group counts the branches |
 | gRPC | Rejected. JSON needs no generated code, and works with `curl` |
 
-The begin returns the client's initiator token, so that a restarted gateway can commit. It is the same for all transactions of one gateway process, and so must stay within the service.
+The begin returns the initiator's token, so that a restarted gateway can commit. It is random for each transaction.
 
 The gateway acknowledges an outcome when it learns it, and its response can still be lost. So a service can query a lost outcome only during the retention period, an hour by default. Without the acknowledgements,
 its transactions would displace other clients' entries from the 65,536 outcomes that a group keeps without a time limit.

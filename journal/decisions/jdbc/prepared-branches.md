@@ -33,6 +33,9 @@ one rule: a branch prepares only after its grant, where the first design let the
 On PostgreSQL, a transaction-level advisory lock survives the prepare and a crash, and shares the round trip of the begin. On MySQL, `XA START` refuses a duplicate identifier.
 So identifiers have no branch id. That is safe because nothing is accepted after the decision, so a delayed commit or rollback cannot meet a later branch.
 
+A second call after a write cannot be served instead. The first call's receipt promises a prepared branch, and neither PostgreSQL nor MySQL can resume one, or show its writes to another session. So the second call would read old rows and wait for its own transaction's locks.
+Leaving the branch open until the commit would need a prepare round in the protocol, and a route to the instance that holds the connection.
+
 **A held cursor guards against `COMMIT`.** Without a parser, a script could commit an undecided branch. `DECLARE ... WITH HOLD` is evaluated at the commit, so a cursor with a failing
 cast aborts it. A deferred constraint would need a write, and so a transaction id for read-only branches. A check of the first keyword gives the common case a clear message.
 

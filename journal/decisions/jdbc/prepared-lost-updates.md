@@ -34,9 +34,27 @@ It costs one round trip per such update, also without a conflict, and one per en
 
 ## A query after a reported commit
 
-This is still open, and `PreparedBranchTest#queryAfterReportedCommitSeesIt` is expected to fail. An instance that cannot reach the coordinator sees the same prepared transaction whether it is undecided or reported as committed. So one of two things must give way:
+An instance that cannot reach the coordinator sees the same prepared transaction whether it is undecided or reported as committed. So either the commit or the query must give way:
 
 | Option | Verdict |
 |---|---|
 | Report no commit until it is visible | Built and removed. The stale query no longer occurred. But every commit with a stopped participant then failed as an unknown outcome, although the outcome was known, and two scenarios that restore a stopped service's database could not run. A caller that repeats such a request pays twice |
 | Fail queries while a branch has been prepared for almost the request timeout, unless the coordinator confirms that it is undecided | Not built. The database does not show which rows a branch has written, and MySQL not even the tables. So an outage of the coordinator would stop the queries of whole tables or databases |
+| Wait in the commit without a limit | Not built. A parked branch or a stopped service would hold the caller's thread until an operator acts |
+| **Fail the commit with a result of its own, which says that it has committed** | Chosen. It affects only the transactions that were between their prepare and their phase two, where a wait in the reader would affect all queries |
+
+`CommitNotVisibleException` differs from the first option in two ways. It states the outcome, and a repeated `commit()` waits again. It extends `OutcomeUnknownException` on purpose: every handler of that, in Spring and in applications of 0.4, already avoids a second execution and a report of failure.
+A sibling class would have reached their handlers for `QuorateException`, which may retry.
+
+`queryOutcome`, a repeated business key and a participant's callback still report the decision. The home group keeps only a status for a finished transaction, so they do not know which resources to wait for.
+
+## The check in Node.js
+
+`pg` reports the table and the column number of each result column, so the SDK needs no parser for a query's columns. It locks the rows with the update's own `WHERE` clause, and matches them with earlier reads by a unique key from the catalog. So it also covers any condition, aliases and upserts.
+
+| Difference from Java | Reason |
+|---|---|
+| The row's `xmin` tells whether the change is the branch's own | A second connection could exhaust a pool whose size the SDK does not know. A row that the branch wrote after the other commit is therefore not checked |
+| Only the latest read counts | The supported libraries keep no entities |
+| Every returned column counts as read | A row is a plain object |
+| The catalog is queried for each such update | A cache would have to follow `search_path`. It costs a second round trip |

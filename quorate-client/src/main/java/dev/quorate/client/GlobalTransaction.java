@@ -18,6 +18,8 @@ public interface GlobalTransaction extends AutoCloseable {
    *
    * @throws TransactionRolledBackException if the transaction rolled back
    * @throws OutcomeUnknownException if no outcome arrived; the transaction may have committed
+   * @throws CommitNotVisibleException if it has committed, but a database in prepared mode has not
+   *     applied it within the request timeout
    */
   void commit();
 
@@ -27,10 +29,7 @@ public interface GlobalTransaction extends AutoCloseable {
    */
   CompletableFuture<Void> commitAsync();
 
-  /**
-   * A commit waits up to the request timeout until each database in prepared mode has applied it.
-   * Returns true after a commit whose wait has expired: reads there can still return the old rows.
-   */
+  /** Returns whether the latest commit has failed with a {@link CommitNotVisibleException}. */
   default boolean hasInvisibleWrites() {
     return false;
   }

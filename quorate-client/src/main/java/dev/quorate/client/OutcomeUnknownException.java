@@ -6,7 +6,8 @@ import dev.quorate.protocol.TransactionIds;
  * No outcome arrived, so the transaction may have committed or rolled back. Do not repeat the
  * business action before {@link QuorateClient#queryOutcome} has told which.
  */
-public final class OutcomeUnknownException extends QuorateException {
+public sealed class OutcomeUnknownException extends QuorateException
+    permits CommitNotVisibleException {
   private static final long serialVersionUID = 1;
 
   /** The id if the transaction itself is unknown. Its outcome is {@link Outcome#EXPIRED}. */
@@ -28,6 +29,11 @@ public final class OutcomeUnknownException extends QuorateException {
             + " is unknown: "
             + cause.getMessage(),
         cause);
+    this.transactionId = transactionId;
+  }
+
+  OutcomeUnknownException(long transactionId, String message) {
+    super(ErrorCode.OUTCOME_UNKNOWN, message);
     this.transactionId = transactionId;
   }
 

@@ -56,6 +56,7 @@ final class Gateway implements AutoCloseable {
           new HttpListener(
               config.listenAddress(),
               config.tls() == null ? null : config.tls().createServerContext(),
+              new CallerCheck(config.callerNames()),
               router);
       closeActions.push(server::close);
       String scheme = config.tls() == null ? "http://" : "https://";

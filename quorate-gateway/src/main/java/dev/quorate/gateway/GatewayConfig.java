@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  * The gateway's file.
  *
  * @param tls null if the gateway and its callbacks use plain text, which only loopback permits
+ * @param callerNames the common names of the certificates that may call; empty without {@code tls}
  */
 record GatewayConfig(
     InetSocketAddress listenAddress,
     ClientConfig client,
     @Nullable MutualTls tls,
+    List<String> callerNames,
     @Nullable Database database,
     @Nullable Actions actions,
     @Nullable ResourceName preparedResourceName) {
@@ -56,6 +58,7 @@ record GatewayConfig(
         parseListenAddress(table, tls != null),
         ClientConfig.load(file.resolveSibling(table.getString("client_file"))),
         tls,
+        tls == null ? List.of() : parseCallerNames(table.getTable("tls")),
         table.hasField("database") ? parseDatabase(table.getTable("database")) : null,
         table.hasField("actions") ? parseActions(table.getTable("actions"), tls != null) : null,
         table.hasField("prepared") ? parsePrepared(table) : null);
@@ -79,11 +82,22 @@ record GatewayConfig(
   }
 
   private static MutualTls parseTls(TomlTable table, Path file) {
-    table.checkFields("ca_certificate_file", "certificate_file", "private_key_file");
+    table.checkFields(
+        "ca_certificate_file", "certificate_file", "private_key_file", "caller_names");
     return new MutualTls(
         file.resolveSibling(table.getString("ca_certificate_file")),
         file.resolveSibling(table.getString("certificate_file")),
         file.resolveSibling(table.getString("private_key_file")));
+  }
+
+  private static List<String> parseCallerNames(TomlTable table) {
+    List<String> names =
+        table.hasField("caller_names") ? table.getStrings("caller_names") : List.of();
+    if (names.isEmpty()) {
+      throw table.createError(
+          "caller_names", "must list the common name (CN) of the service's certificate");
+    }
+    return names;
   }
 
   private static Database parseDatabase(TomlTable table) {

@@ -2,7 +2,10 @@ package dev.quorate.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.quorate.client.CommitNotVisibleException;
 import dev.quorate.client.DuplicateTransactionException;
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.tcc.TccStoreException;
 import dev.quorate.client.tcc.TryRejectedException;
@@ -31,6 +34,11 @@ final class GatewayException extends RuntimeException {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case GatewayException converted -> converted;
+      case CommitNotVisibleException _ -> new GatewayException(504, "COMMIT_NOT_VISIBLE", message);
+      case OutcomeUnknownException unknown
+          when unknown.getCause() instanceof QuorateException refusal
+              && refusal.getCode() == ErrorCode.PERMISSION_DENIED ->
+          convertFailure(refusal);
       case QuorateException refusal ->
           new GatewayException(findStatus(refusal), refusal.getCode().name(), message, refusal);
       case CancellationException _ ->

@@ -39,6 +39,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       boolean keepsConnection) {}
 
   private final Router router;
+  private final CallerCheck callerCheck;
 
   /** The first is running, and the others are pipelined. */
   private final Queue<Request> requests = new ArrayDeque<>();
@@ -50,20 +51,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** That of the running request, until its response is written. */
   private @Nullable CompletableFuture<Void> abandonment;
 
-  HttpConnection(Router router) {
+  HttpConnection(Router router, CallerCheck callerCheck) {
+    this.callerCheck = callerCheck;
     this.router = router;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message.decoderResult().isFailure()) {
-      var error =
-          new GatewayException(400, "INVALID_REQUEST", "The request is not well-formed HTTP/1.1");
-      addRequest(
+      refuseConnection(
           context,
-          new Request(
-              _ -> CompletableFuture.completedFuture(Router.Response.forError(error)),
-              /* keepsConnection= */ false));
+          new GatewayException(400, "INVALID_REQUEST", "The request is not well-formed HTTP/1.1"));
       return;
     }
     if (message instanceof HttpRequest request) {
@@ -75,6 +73,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       body.writeBytes(ByteBufUtil.getBytes(chunk.content()));
     }
     if (message instanceof LastHttpContent && head instanceof HttpRequest request) {
+      if (!callerCheck.acceptsCaller(context.channel())) {
+        refuseConnection(
+            context,
+            new GatewayException(
+                403,
+                "PERMISSION_DENIED",
+                "The common name of the caller's certificate is not in the gateway's tls.caller_names"));
+        return;
+      }
       byte[] bytes = body.toByteArray();
       addRequest(
           context,
@@ -104,6 +111,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     LOGGER.debug("The connection from {} failed", context.channel().remoteAddress(), failure);
     var _ = context.close();
+  }
+
+  private void refuseConnection(ChannelHandlerContext context, GatewayException error) {
+    addRequest(
+        context,
+        new Request(
+            _ -> CompletableFuture.completedFuture(Router.Response.forError(error)),
+            /* keepsConnection= */ false));
   }
 
   private void addRequest(ChannelHandlerContext context, Request request) {

@@ -38,14 +38,15 @@ final class HttpListener implements AutoCloseable {
   private final ChannelGroup connections = new DefaultChannelGroup(loops.next());
   private final Channel serverChannel;
 
-  HttpListener(InetSocketAddress address, @Nullable SslContext tls, Router router)
+  HttpListener(
+      InetSocketAddress address, @Nullable SslContext tls, CallerCheck callerCheck, Router router)
       throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loops)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE_LENGTH)
-            .childHandler(createInitializer(connections, tls, router))
+            .childHandler(createInitializer(connections, tls, callerCheck, router))
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -70,7 +71,7 @@ final class HttpListener implements AutoCloseable {
   }
 
   private static ChannelInitializer<Channel> createInitializer(
-      ChannelGroup connections, @Nullable SslContext tls, Router router) {
+      ChannelGroup connections, @Nullable SslContext tls, CallerCheck callerCheck, Router router) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -84,7 +85,7 @@ final class HttpListener implements AutoCloseable {
                 new IdleStateHandler(0, IDLE_TIMEOUT_S, 0),
                 new HttpServerCodec(),
                 new HttpServerExpectContinueHandler(),
-                new HttpConnection(router));
+                new HttpConnection(router, callerCheck));
       }
     };
   }

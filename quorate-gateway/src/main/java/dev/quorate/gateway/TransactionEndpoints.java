@@ -52,7 +52,7 @@ final class TransactionEndpoints {
     }
     Duration timeout = Duration.ofMillis(timeoutMs.intValue());
     if (!body.has("key")) {
-      return client.beginAsync(timeout).thenApply(this::formatBegin);
+      return client.beginTransferableAsync(timeout).thenApply(this::formatBegin);
     }
     CompletableFuture<GlobalTransaction> begin =
         client.beginWithKeyAsync(Json.getText(body, "key"), timeout);
@@ -91,15 +91,7 @@ final class TransactionEndpoints {
     GlobalTransaction transaction =
         client.resumeTransaction(getHeader(body), HexFormat.fromHexDigitsToLong(token));
     addReceipts(transaction.getContext(), body);
-    return transaction
-        .commitAsync()
-        .thenApply(
-            _ -> {
-              ObjectNode result = formatOutcome(Outcome.COMMITTED);
-              return transaction.hasInvisibleWrites()
-                  ? result.put("hasInvisibleWrites", true)
-                  : result;
-            });
+    return transaction.commitAsync().thenApply(_ -> formatOutcome(Outcome.COMMITTED));
   }
 
   private CompletableFuture<JsonNode> rollBackTransaction(JsonNode body) {

@@ -202,10 +202,27 @@ final class GatewayTest {
                     "{'header':'%s','commitToken':'0123456789abcdef','calls':[]}",
                     begin.getText("header"))
                 .status())
-        .isNotEqualTo(200);
+        .isEqualTo(403);
 
     assertThat(CALLBACKS).noneMatch(callback -> callback.contains("forged"));
     assertThat(commitTransaction(begin, "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void commitTokenOfAnotherTransactionIsRefused() throws Exception {
+    Reply begin = beginTransaction();
+    Reply other = beginTransaction();
+
+    Reply commit =
+        postJson(
+            "commit",
+            "{'header':'%s','commitToken':'%s','calls':[]}",
+            begin.getText("header"),
+            other.getText("commitToken"));
+
+    assertThat(commit.getText("code")).isEqualTo("PERMISSION_DENIED");
+    assertThat(commitTransaction(begin, "").status()).isEqualTo(200);
+    assertThat(commitTransaction(other, "").status()).isEqualTo(200);
   }
 
   @ParameterizedTest
@@ -343,9 +360,9 @@ final class GatewayTest {
 
   @Test
   void tlsRequiresACertificateOfTheAuthority() throws Exception {
-    TlsConfig own =
-        CertificateAuthority.create(directory.resolve("own"))
-            .issueNodeCertificate(1, List.of("127.0.0.1"));
+    CertificateAuthority authority = CertificateAuthority.create(directory.resolve("own"));
+    TlsConfig own = authority.issueNodeCertificate(1, List.of("127.0.0.1"));
+    TlsConfig unlisted = authority.issueServiceCertificate("billing", List.of("billing"));
     TlsConfig other =
         CertificateAuthority.create(directory.resolve("other"))
             .issueNodeCertificate(1, List.of("127.0.0.1"));
@@ -354,20 +371,26 @@ final class GatewayTest {
             """
         listen = "127.0.0.1:0"
         client_file = "client.toml"
-        tls = { ca_certificate_file = "%s", certificate_file = "%s", private_key_file = "%s" }
+        tls = { ca_certificate_file = "%s", certificate_file = "%s", private_key_file = "%s", caller_names = ["node-1"] }
         """
                 .formatted(own.caCertificateFile(), own.certificateFile(), own.privateKeyFile()));
     SSLContext foreign =
         new MutualTls(own.caCertificateFile(), other.certificateFile(), other.privateKeyFile())
             .createContext();
+    SSLContext unlistedContext =
+        new MutualTls(
+                own.caCertificateFile(), unlisted.certificateFile(), unlisted.privateKeyFile())
+            .createContext();
     try (Gateway secured = Gateway.start(config);
         HttpClient accepted =
             HttpClient.newBuilder().sslContext(config.tls().createContext()).build();
+        HttpClient unlistedCaller = HttpClient.newBuilder().sslContext(unlistedContext).build();
         HttpClient refused = HttpClient.newBuilder().sslContext(foreign).build()) {
       HttpRequest.Builder request =
           createRequest(secured.getUrl(), "begin", "{\"timeoutMs\":30000}");
 
       assertThat(sendRequest(accepted, request).status()).isEqualTo(200);
+      assertThat(sendRequest(unlistedCaller, request).status()).isEqualTo(403);
       assertThatThrownBy(() -> sendRequest(refused, request)).isInstanceOf(IOException.class);
     }
   }

@@ -44,6 +44,12 @@ final class AwaitPhaseTwoCall extends FutureCall<Boolean> {
     return resource;
   }
 
+  /** It follows a commit, which would otherwise fail for its caller in an overload. */
+  @Override
+  boolean isAlwaysAdmitted() {
+    return true;
+  }
+
   @Override
   long getTransactionId() {
     return context.getTransactionId();

@@ -104,7 +104,7 @@ class BeginCall extends FutureCall<GlobalTransaction> {
         RequestBatch.BEGINS_FIELD_NUMBER,
         BeginRequest.newBuilder()
             .setRequestId(requestId)
-            .setInitiatorToken(dispatcher.getInitiatorToken())
+            .setInitiatorToken(getInitiatorToken())
             .setTransactionToken(getTransactionToken())
             .setTimeoutMs(sentTimeoutMs)
             .setBacklogCount(throttle.getBacklogCount())
@@ -125,6 +125,10 @@ class BeginCall extends FutureCall<GlobalTransaction> {
         new TransactionHeader(
             id, reply.getTransactionSignature(), Duration.ofMillis(sentTimeoutMs)),
         nowNanos + TimeUnit.MILLISECONDS.toNanos(computeRemainingMs(nowNanos)));
+  }
+
+  long getInitiatorToken() {
+    return dispatcher.getInitiatorToken();
   }
 
   /** See {@link DeferredBegin}. */

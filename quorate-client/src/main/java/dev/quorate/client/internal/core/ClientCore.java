@@ -156,16 +156,17 @@ public final class ClientCore implements QuorateClient {
         dispatcher, context.getTransactionId(), () -> abortTransactionAsync(context));
   }
 
-  /** Returns the secret with which another client can commit the results of {@link #beginAsync}. */
-  public long getInitiatorToken() {
-    return dispatcher.getInitiatorToken();
+  /** Like {@link #beginAsync}, for a transaction with a {@link #getCommitToken} of its own. */
+  public CompletableFuture<GlobalTransaction> beginTransferableAsync(Duration timeout) {
+    return new TransferableBeginCall(dispatcher, convertTimeout(timeout)).submitUnlessThrottled();
   }
 
-  /** Like {@link #getInitiatorToken}, also for a result of {@link #beginWithKeyAsync}. */
+  /**
+   * Returns the secret with which another client can commit a result of {@link
+   * #beginTransferableAsync} or {@link #beginWithKeyAsync}.
+   */
   public long getCommitToken(GlobalTransaction transaction) {
-    return transaction instanceof TransactionHandle handle && handle.getCommitToken() != 0
-        ? handle.getCommitToken()
-        : getInitiatorToken();
+    return ((TransactionHandle) transaction).getCommitToken();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.quorate.client.internal.core;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.quorate.client.CommitNotVisibleException;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.OutcomeUnknownException;
@@ -21,13 +22,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The implementation of {@link GlobalTransaction}. */
 final class TransactionHandle implements GlobalTransaction {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionHandle.class);
-
   private final Dispatcher dispatcher;
   private final TransactionContext context;
   private final CoveredBranches coveredBranches;
@@ -206,21 +203,16 @@ final class TransactionHandle implements GlobalTransaction {
                   AwaitPhaseTwoCall.awaitResources(dispatcher, context, resources)
                       .thenAccept(
                           isApplied -> {
-                            recordVisibility(isApplied, resources);
-                            result.complete(null);
+                            hasInvisibleWrites = !isApplied;
+                            if (isApplied) {
+                              result.complete(null);
+                            } else {
+                              result.completeExceptionally(
+                                  new CommitNotVisibleException(getId(), resources));
+                            }
                           });
             });
     return result;
-  }
-
-  private void recordVisibility(boolean isApplied, List<ResourceName> resources) {
-    hasInvisibleWrites = !isApplied;
-    if (!isApplied) {
-      LOGGER.warn(
-          "Transaction {} has committed, but not all of the resources {} have applied it within the request timeout. Its writes there become visible later",
-          context,
-          resources);
-    }
   }
 
   @Override

@@ -14,6 +14,9 @@ final class BranchSession {
   final Connection connection;
   final SessionSettings settings;
 
+  /** Those of all its statements. */
+  final Set<String> routineNames = new HashSet<>(0);
+
   private final PreparedDatabase database;
 
   /** They have changed the session or hold a driver's object, and may go on until they close. */
@@ -91,6 +94,7 @@ final class BranchSession {
     if (effects.changesSession()) {
       dependents.add(user);
     }
+    routineNames.addAll(effects.routineNames());
     hasRunUnknownCode |= effects.callsUnknownCode();
     return true;
   }

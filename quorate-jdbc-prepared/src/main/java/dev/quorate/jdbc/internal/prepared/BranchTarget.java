@@ -64,6 +64,9 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   /** Whether it counts towards the {@link BranchLimit}. */
   private boolean isCounted;
 
+  /** Whether a local transaction has committed a write since deferred triggers last fired. */
+  private boolean mayHavePendingTriggers;
+
   private boolean hasWrite;
   private boolean isPrepared;
   private volatile boolean isEnded;
@@ -138,6 +141,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
           rollBackTransaction(transaction);
           throw aborted;
         }
+        endLocalSettings(transaction);
       }
       recordCommit(transaction);
     } finally {
@@ -216,6 +220,19 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     lostUpdates.checkExecution(getConnection(), sql, effects, executions);
   }
 
+  /** Runs within {@link #executeStatement}. In autocommit mode, a setting spans the branch. */
+  void recordSettingChange(String name, boolean isLocal) throws SQLException {
+    if (owner != null && !owner.isAutoCommit) {
+      owner.localSettings.recordChange(getConnection(), name, isLocal);
+    }
+  }
+
+  /** The end of a failed branch has closed the driver's statements and results. */
+  @Override
+  public SQLException explainFailure(SQLException failure) {
+    return isEnded && context.isRollbackOnly() ? createRollbackOnlyError(failure) : failure;
+  }
+
   /** Fails the branch, because its caller may ignore the refusal. */
   SQLException refuse(String construct) {
     abortWithReason("a statement was refused in prepared mode");
@@ -260,7 +277,9 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     }
     Connection branchConnection = getConnection();
     database.guard.verifySession(() -> branchConnection);
-    boolean isReadOnly = !hasWrite && database.dialect.tryEndReadOnlyBranch(branchConnection);
+    boolean isReadOnly =
+        !hasWrite
+            && database.dialect.tryEndReadOnlyBranch(branchConnection, getSession().routineNames);
     if (!isReadOnly) {
       prepareTransaction(current, branchConnection);
     }
@@ -313,9 +332,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   private void checkOpen() throws SQLException {
     if (context.isRollbackOnly()) {
       failBranch("");
-      throw BranchErrors.createRollback(
-          "transaction %s is rollback-only (%s)".formatted(context, context.getRollbackReason()),
-          null);
+      throw createRollbackOnlyError(null);
     } else if (isEnded || (session == null && CallReceipts.forContext(context).isClosed())) {
       // The caller may have a receipt already, which no flag of this context can take back.
       context.markRollbackOnly("a statement after the end of a prepared branch");
@@ -324,6 +341,12 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
           "a statement of transaction %s after its response or its commit has started, because its branch is %s. Load all data first"
               .formatted(context, isPrepared ? "prepared" : "closed"));
     }
+  }
+
+  private SQLException createRollbackOnlyError(@Nullable SQLException cause) {
+    return BranchErrors.createRollback(
+        "transaction %s is rollback-only (%s)".formatted(context, context.getRollbackReason()),
+        cause);
   }
 
   private void verifyBinding() throws SQLException {
@@ -403,7 +426,8 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         throw SqlStates.createRefusal(
             "reading the generated key or the diagnostics of a statement after another connection has used the prepared branch. Use getGeneratedKeys, or run both statements in one local transaction");
       }
-      if (!transaction.equals(owner)) {
+      boolean hasFiredTriggers = tryFireEarlierTriggers(transaction, effects);
+      if (hasFiredTriggers || !transaction.equals(owner)) {
         startTransaction(transaction, effects);
         openTransactions.add(transaction);
         owner = transaction;
@@ -415,8 +439,46 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       if (effects.access() != Access.READ) {
         database.recoveredBranches.awaitBranches(getConnection());
       }
+      if (!effects.readsDiagnostics()) {
+        database.engineCheck.checkTables(getConnection(), effects.writtenTables());
+      }
     } catch (SQLException | RuntimeException failure) {
       failBranch("a prepared branch could not run a statement");
+      throw failure;
+    }
+  }
+
+  /**
+   * Those of earlier local transactions must not get the settings of {@code transaction}. Returns
+   * whether they have fired, and its savepoint must move behind their writes.
+   */
+  private boolean tryFireEarlierTriggers(LocalTransaction transaction, StatementEffects effects)
+      throws SQLException {
+    if (!mayHavePendingTriggers
+        || transaction.isAutoCommit
+        || transaction.access.mayWrite()
+        || transaction.hasFailedStatement
+        || effects.settingChanges().stream().noneMatch(StatementEffects.SettingChange::isLocal)) {
+      return false;
+    }
+    LocalSettings.fireDeferredTriggers(getConnection());
+    // After a lock, its savepoints must stay, and a rollback makes the triggers pending again.
+    mayHavePendingTriggers = transaction.access == Access.LOCK;
+    return !mayHavePendingTriggers;
+  }
+
+  private void endLocalSettings(LocalTransaction transaction) throws SQLException {
+    if (transaction.localSettings.isEmpty()) {
+      return;
+    }
+    try {
+      if (transaction.access.mayWrite()) {
+        LocalSettings.fireDeferredTriggers(getConnection());
+      }
+      transaction.localSettings.restoreSettings(getConnection());
+      getSession().settings.recordRollback();
+    } catch (SQLException failure) {
+      failBranch("a local commit failed with SQLSTATE " + failure.getSQLState());
       throw failure;
     }
   }
@@ -529,15 +591,21 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       return transaction.access.mayWrite();
     }
     boolean isUnknown = transaction.access == Access.UNKNOWN;
-    return database.dialect.detectsWrites()
-        ? (isUnknown || getSession().isExposed())
-            && database.dialect.mayHaveWritten(getConnection(), hasSavepoint)
-        : isUnknown && !transaction.isImplicit;
+    if (!database.dialect.detectsWrites()) {
+      return isUnknown && !transaction.isImplicit;
+    } else if (isUnknown || getSession().isExposed()) {
+      return database.dialect.mayHaveWritten(getConnection(), hasSavepoint);
+    }
+    // A view or an operator can write. The server cannot tell that from a row lock.
+    return transaction.access == Access.READ
+        && !transaction.hasFailedStatement
+        && database.dialect.findWrite(getConnection(), hasSavepoint).orElse(false);
   }
 
   private void recordCommit(LocalTransaction transaction) {
     if (transaction.access.mayWrite()) {
       OpenBranches.recordLocalCommit(context);
+      mayHavePendingTriggers |= transaction.localSettings.isEmpty();
     }
     releaseSession(transaction);
   }

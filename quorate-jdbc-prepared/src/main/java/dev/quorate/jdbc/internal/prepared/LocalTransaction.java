@@ -18,6 +18,8 @@ final class LocalTransaction {
 
   final Map<Object, SavepointState> savepoints = new HashMap<>(0);
 
+  final LocalSettings localSettings = new LocalSettings();
+
   /** The highest of its statements. */
   Access access = Access.READ;
 

@@ -140,7 +140,7 @@ final class MysqlPreparedDialect implements PreparedDialect {
 
   /** No unprivileged query tells whether a transaction holds row locks. */
   @Override
-  public boolean tryEndReadOnlyBranch(Connection connection) {
+  public boolean tryEndReadOnlyBranch(Connection connection, Set<String> routineNames) {
     return false;
   }
 

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -56,6 +57,25 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
 
   static final String HAS_WRITTEN_SQL = "SELECT " + WRITE_CONDITION + " AS has_written";
 
+  /**
+   * No function lists pending notifications, which a commit would send. So it searches the sources
+   * of the routines that the parameter names, and of those that they name.
+   */
+  private static final String HAS_EFFECT_SQL =
+      "SELECT "
+          + WRITE_CONDITION
+          + " OR "
+          + """
+          EXISTS (
+            WITH RECURSIVE reached (source) AS (
+              SELECT CAST(? AS text) COLLATE "C"
+              UNION SELECT pg_catalog.concat(prosrc, pg_catalog.pg_get_function_sqlbody(oid))
+              FROM reached JOIN pg_catalog.pg_proc ON oid >= 16384 AND proname = ANY (CAST(
+                pg_catalog.regexp_split_to_array(
+                  source || ' ' || pg_catalog.lower(source), '[^[:alnum:]_]+') AS name[])))
+            SELECT FROM reached WHERE source ~* '[[:<:]](pg_)?notify[[:>:]]')
+          """;
+
   private static final String READ_ONLY_END_SQL = "CLOSE quorate_guard; COMMIT";
 
   /** Fails, and commits nothing, if the other process runs it after a write. */
@@ -69,13 +89,14 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   /** The transaction and each open subtransaction lock their ids, once they have any. */
   private static final String ID_COUNT_SQL =
       "SELECT pg_catalog.count(*) FROM pg_catalog.pg_lock_status()"
-          + " WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'transactionid'";
+          + " WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'transactionid'"
+          + " AND pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL";
 
   private static final String PHASE_TWO_SETTINGS_SQL =
       """
       SELECT set_config('lock_timeout', ?, false), set_config('idle_session_timeout', ?, false),
         set_config('default_transaction_isolation', ?, false),
-        set_config('synchronous_commit', ?, false)
+        set_config('synchronous_commit', ?, false), set_config('client_min_messages', ?, false)
       """;
 
   private final CoreDialect core;
@@ -165,8 +186,12 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
 
   /** A row lock assigns a transaction id too. */
   @Override
-  public boolean tryEndReadOnlyBranch(Connection connection) throws SQLException {
-    if (Queries.queryRows(connection, HAS_WRITTEN_SQL, row -> row.getBoolean(1)).get(0)) {
+  public boolean tryEndReadOnlyBranch(Connection connection, Set<String> routineNames)
+      throws SQLException {
+    String sql = routineNames.isEmpty() ? HAS_WRITTEN_SQL : HAS_EFFECT_SQL;
+    String[] parameters =
+        routineNames.isEmpty() ? new String[0] : new String[] {String.join(" ", routineNames)};
+    if (Queries.queryRows(connection, sql, row -> row.getBoolean(1), parameters).get(0)) {
       return false;
     }
     Queries.executeSql(connection, READ_ONLY_END_SQL);
@@ -296,12 +321,12 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   }
 
   @Override
-  public boolean mayHaveWritten(Connection connection, boolean hasSavepoint) {
+  public Optional<Boolean> findWrite(Connection connection, boolean hasSavepoint) {
     try {
-      return Integer.parseInt(Queries.queryString(connection, ID_COUNT_SQL))
-          > (hasSavepoint ? 1 : 0);
+      int idCount = Integer.parseInt(Queries.queryString(connection, ID_COUNT_SQL));
+      return Optional.of(idCount > (hasSavepoint ? 1 : 0));
     } catch (SQLException aborted) {
-      return true;
+      return Optional.empty();
     }
   }
 
@@ -391,11 +416,15 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
                 """
                 SELECT current_setting('lock_timeout'), current_setting('idle_session_timeout'),
                   current_setting('default_transaction_isolation'),
-                  current_setting('synchronous_commit')
+                  current_setting('synchronous_commit'), current_setting('client_min_messages')
                 """,
                 row ->
                     new String[] {
-                      row.getString(1), row.getString(2), row.getString(3), row.getString(4)
+                      row.getString(1),
+                      row.getString(2),
+                      row.getString(3),
+                      row.getString(4),
+                      row.getString(5)
                     })
             .get(0);
     Queries.queryStrings(
@@ -404,7 +433,8 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
         Long.toString(PhaseTwoConnection.LOCK_TIMEOUT.toMillis()),
         Long.toString(idleTimeout.toMillis()),
         "read committed",
-        previous[3].equals("off") || previous[3].equals("local") ? "on" : previous[3]);
+        previous[3].equals("off") || previous[3].equals("local") ? "on" : previous[3],
+        "warning"); // A cancelled wait for the standby is reported as a warning.
     return () -> Queries.queryStrings(connection, PHASE_TWO_SETTINGS_SQL, previous);
   }
 

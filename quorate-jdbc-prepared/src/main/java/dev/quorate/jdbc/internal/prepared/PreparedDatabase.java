@@ -40,6 +40,7 @@ public final class PreparedDatabase {
   final HiddenEvents hiddenEvents;
   final ResourceTable resourceTable;
   final RecoveredBranches recoveredBranches;
+  final EngineCheck engineCheck = new EngineCheck();
   final BranchLimit branchLimit;
   final DatabaseGuard guard;
   final boolean isAutoCommitDefault;

@@ -11,6 +11,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The two-phase commit of one database product, for one resource. Thread-safe. */
@@ -51,8 +53,11 @@ interface PreparedDialect {
    */
   boolean beginBranch(Connection connection, BranchStart start) throws SQLException;
 
-  /** Ends the open branch and returns true if it has certainly neither written nor locked a row. */
-  boolean tryEndReadOnlyBranch(Connection connection) throws SQLException;
+  /**
+   * Ends the open branch and returns true if it has certainly neither written nor locked a row, and
+   * no routine of {@code routineNames} notifies.
+   */
+  boolean tryEndReadOnlyBranch(Connection connection, Set<String> routineNames) throws SQLException;
 
   /**
    * Inserts the witness and prepares. It fails, and prepares nothing, if the transaction that
@@ -137,7 +142,12 @@ interface PreparedDialect {
    * {@link #moveSavepoint}, or without {@code hasSavepoint} since its begin.
    */
   default boolean mayHaveWritten(Connection connection, boolean hasSavepoint) {
-    return true;
+    return findWrite(connection, hasSavepoint).orElse(true);
+  }
+
+  /** Like {@link #mayHaveWritten}, but empty if the server cannot answer. */
+  default Optional<Boolean> findWrite(Connection connection, boolean hasSavepoint) {
+    return Optional.empty();
   }
 
   /**

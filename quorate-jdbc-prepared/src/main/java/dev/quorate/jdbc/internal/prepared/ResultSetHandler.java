@@ -62,7 +62,8 @@ final class ResultSetHandler implements InvocationHandler {
       case "insertRow", "updateRow", "deleteRow" ->
           connection.executeStatement(
               target, StatementEffects.WRITE, null, () -> call.invokeOn(rows));
-      default -> wrapResult(connection, target, statementProxy, call.invokeOn(rows), null);
+      default ->
+          wrapResult(connection, target, statementProxy, target.callDriver(call, rows), null);
     };
   }
 

@@ -8,7 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the parameters and executions of one statement of a branch to its {@link LostUpdateCheck}.
+ * Passes the parameters and executions of one statement of a branch to its {@link LostUpdateCheck}
+ * and its {@link LocalSettings}.
  */
 final class StatementCheck {
   private final BranchTarget branch;
@@ -32,8 +33,7 @@ final class StatementCheck {
       batch.addAll(bindStatement(call));
     } else if (name.equals("clearBatch")) {
       batch.clear();
-    } else if (preparedShape != null
-        && name.startsWith("set")
+    } else if (name.startsWith("set")
         && call.arguments().length > 1
         && call.arguments()[0] instanceof Integer index) {
       parameters.put(index, call);
@@ -56,6 +56,14 @@ final class StatementCheck {
     lastQuery = isQuery ? executions.get(0) : null;
     lastPosition = branch.lostUpdates.getPosition();
     branch.checkLostUpdates(sql, effects, executions);
+    for (StatementEffects.SettingChange change : effects.settingChanges()) {
+      DriverCall setter = parameters.get(change.parameterIndex());
+      if (!change.name().isEmpty()) {
+        branch.recordSettingChange(change.name(), change.isLocal());
+      } else if (setter != null && setter.arguments()[1] instanceof String name) {
+        branch.recordSettingChange(name, change.isLocal());
+      }
+    }
   }
 
   /** Returns null unless the latest execution was a recognized query. */

@@ -1,5 +1,10 @@
 package dev.quorate.jdbc.internal.prepared;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /**
  * What a statement may do, as far as its text shows.
  *
@@ -8,13 +13,27 @@ package dev.quorate.jdbc.internal.prepared;
  * @param readsDiagnostics whether it reads a result of the session's earlier statements, as {@code
  *     ROW_COUNT()} and {@code lastval()} do
  * @param isCompound whether a failure can leave a part of its writes, as in a batch
+ * @param routineNames those of the unknown routines that it calls, without their schemas
+ * @param writtenTables on MySQL, the quoted name of each statement's only target
+ * @param settingChanges on PostgreSQL, in the order of the text
  */
 record StatementEffects(
     Access access,
     boolean changesSession,
     boolean callsUnknownCode,
     boolean readsDiagnostics,
-    boolean isCompound) {
+    boolean isCompound,
+    Set<String> routineNames,
+    Set<String> writtenTables,
+    List<SettingChange> settingChanges) {
+
+  /**
+   * A {@code SET}, {@code RESET} or {@code set_config}.
+   *
+   * @param name empty if it is the parameter at {@code parameterIndex}
+   * @param isLocal whether it ends with its transaction
+   */
+  record SettingChange(String name, int parameterIndex, boolean isLocal) {}
 
   /** In ascending order. */
   enum Access {
@@ -42,7 +61,7 @@ record StatementEffects(
   static final StatementEffects DRIVER_CALL = forAccess(Access.UNKNOWN);
 
   static StatementEffects forAccess(Access access) {
-    return new StatementEffects(access, false, false, false, false);
+    return new StatementEffects(access, false, false, false, false, Set.of(), Set.of(), List.of());
   }
 
   /** Returns the effects of a batch or a script that has both statements. */
@@ -52,6 +71,18 @@ record StatementEffects(
         changesSession || other.changesSession,
         callsUnknownCode || other.callsUnknownCode,
         readsDiagnostics || other.readsDiagnostics,
-        /* isCompound= */ true);
+        /* isCompound= */ true,
+        combineSets(routineNames, other.routineNames),
+        combineSets(writtenTables, other.writtenTables),
+        Stream.concat(settingChanges.stream(), other.settingChanges.stream()).toList());
+  }
+
+  private static Set<String> combineSets(Set<String> first, Set<String> second) {
+    if (first.containsAll(second)) {
+      return first;
+    }
+    Set<String> union = new HashSet<>(first);
+    union.addAll(second);
+    return union;
   }
 }

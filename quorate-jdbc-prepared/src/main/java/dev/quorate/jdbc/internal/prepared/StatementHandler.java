@@ -73,7 +73,7 @@ final class StatementHandler implements InvocationHandler {
       if (!isExecution) {
         connection.checkExecution(target, sql);
         batchEffects = batchEffects.combineWith(effects);
-        return call.invokeOn(statement);
+        return target.callDriver(call, statement);
       } else if (name.endsWith("Batch")) {
         effects = batchEffects;
         batchEffects = StatementEffects.NONE;
@@ -93,13 +93,13 @@ final class StatementHandler implements InvocationHandler {
               : connection.exposeDriver(target, () -> call.invokeOn(statement));
       case "clearBatch" -> {
         batchEffects = StatementEffects.NONE;
-        yield call.invokeOn(statement);
+        yield target.callDriver(call, statement);
       }
       case "close" -> {
         closeStatement();
         yield null;
       }
-      default -> call.invokeOn(statement);
+      default -> target.callDriver(call, statement);
     };
   }
 

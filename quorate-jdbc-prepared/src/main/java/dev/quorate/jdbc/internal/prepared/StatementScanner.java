@@ -1,9 +1,12 @@
 package dev.quorate.jdbc.internal.prepared;
 
 import dev.quorate.jdbc.internal.prepared.StatementEffects.Access;
+import dev.quorate.jdbc.internal.prepared.StatementEffects.SettingChange;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -77,9 +80,29 @@ final class StatementScanner {
           pg_sleep\
           """);
 
+  private static final Set<String> TARGET_PREFIXES =
+      splitWords("low_priority high_priority delayed quick ignore into from");
+
+  private static final Map<String, String> SETTING_NAMES_BY_KEYWORD =
+      Map.of(
+          "time", "timezone",
+          "schema", "search_path",
+          "names", "client_encoding",
+          "session", "session_authorization",
+          "authorization", "session_authorization",
+          "xml", "xmloption");
+
   private final String sql;
   private final boolean isPostgresql;
   private final List<String> tokens = new ArrayList<>();
+
+  /** For each token, its text in the original case and without quotes. */
+  private final List<String> texts = new ArrayList<>();
+
+  private final Set<String> routineNames = new HashSet<>();
+  private final Set<String> writtenTables = new HashSet<>();
+  private final List<SettingChange> settingChanges = new ArrayList<>();
+  private int parameterCount;
   private Access access = Access.READ;
   private boolean changesSession;
   private boolean callsUnknownCode;
@@ -102,7 +125,10 @@ final class StatementScanner {
         scanner.changesSession,
         scanner.callsUnknownCode,
         scanner.readsDiagnostics,
-        scanner.statementCount > 1 || scanner.callsUnknownCode);
+        scanner.statementCount > 1 || scanner.callsUnknownCode,
+        scanner.routineNames,
+        scanner.writtenTables,
+        scanner.settingChanges);
   }
 
   /** Returns the index after the token, comment or space at {@code index}. */
@@ -123,6 +149,7 @@ final class StatementScanner {
       endStatement();
     } else if (!Character.isWhitespace(character) && !(tokens.isEmpty() && character == '(')) {
       tokens.add(String.valueOf(character));
+      texts.add("");
     }
     return index + 1;
   }
@@ -131,6 +158,7 @@ final class StatementScanner {
   private int readQuotedToken(int startIndex, char quote) {
     tokens.add(QUOTED_TOKEN);
     int endIndex = sql.indexOf(quote, startIndex + 1);
+    texts.add(sql.substring(startIndex + 1, Math.max(startIndex + 1, endIndex)));
     if (endIndex < 0 || sql.charAt(endIndex - 1) == '\\') {
       raiseAccess(Access.UNKNOWN);
     }
@@ -145,7 +173,9 @@ final class StatementScanner {
     while (endIndex < sql.length() && isWordPart(sql.charAt(endIndex))) {
       endIndex++;
     }
-    tokens.add(sql.substring(startIndex, endIndex).toLowerCase(Locale.ROOT));
+    String text = sql.substring(startIndex, endIndex);
+    texts.add(text);
+    tokens.add(text.toLowerCase(Locale.ROOT));
     return endIndex;
   }
 
@@ -191,14 +221,21 @@ final class StatementScanner {
     boolean isQuery = QUERY_KEYWORDS.contains(keyword) || (keyword.equals("do") && !isPostgresql);
     if (WRITE_KEYWORDS.contains(keyword)) {
       raiseAccess(Access.WRITE);
+      if (!isPostgresql) {
+        recordWrittenTable(keyword);
+      }
     } else if (CONTROL_KEYWORDS.contains(keyword)) {
       raiseAccess(Access.LOCK);
       changesSession |= isSessionCommand(keyword, getToken(1));
+      if (isPostgresql && (keyword.equals("set") || keyword.equals("reset"))) {
+        recordSetCommand();
+      }
     } else if (!isQuery) {
       recordUnknownCode();
     }
     for (int index = 1; index < tokens.size(); index++) {
       String token = tokens.get(index);
+      parameterCount += token.equals("?") ? 1 : 0;
       if (getToken(index + 1).equals("(")
           && (token.equals(QUOTED_TOKEN) || isWordPart(token.charAt(0)))) {
         inspectCall(index);
@@ -215,6 +252,58 @@ final class StatementScanner {
       raiseAccess(Access.LOCK);
     }
     tokens.clear();
+    texts.clear();
+  }
+
+  /** Ignores a write of several tables, which may only read the first one. */
+  private void recordWrittenTable(String keyword) {
+    int index = 1;
+    while (TARGET_PREFIXES.contains(getToken(index))) {
+      index++;
+    }
+    int nameIndex = getToken(index + 1).equals(".") ? index + 2 : index;
+    boolean isOnlyTarget =
+        switch (keyword) {
+          case "insert", "replace" -> true;
+          case "delete" -> getToken(index - 1).equals("from");
+          case "update" ->
+              tokens.indexOf("set") == nameIndex + 1
+                  || tokens.indexOf("set")
+                      == nameIndex + (getToken(nameIndex + 1).equals("as") ? 3 : 2);
+          default -> false;
+        };
+    if (isOnlyTarget && nameIndex < texts.size()) {
+      String schemaPrefix = nameIndex == index ? "" : quoteText(index) + ".";
+      writtenTables.add(schemaPrefix + quoteText(nameIndex));
+    }
+  }
+
+  private String quoteText(int index) {
+    return "`" + texts.get(index).replace("`", "``") + "`";
+  }
+
+  private void recordSetCommand() {
+    boolean isLocal = getToken(1).equals("local");
+    int index = isLocal || getToken(1).equals("session") ? 2 : 1;
+    if (index < texts.size()) {
+      StringBuilder name = new StringBuilder(texts.get(index));
+      for (; getToken(index + 1).equals(".") && index + 2 < texts.size(); index += 2) {
+        name.append('.').append(texts.get(index + 2));
+      }
+      String text = name.toString().toLowerCase(Locale.ROOT);
+      settingChanges.add(
+          new SettingChange(SETTING_NAMES_BY_KEYWORD.getOrDefault(text, text), 0, isLocal));
+    }
+  }
+
+  /** Ignores a name that is computed in SQL. */
+  private void recordSetConfig(int nameIndex, boolean isLocal) {
+    boolean isWholeArgument = getToken(nameIndex + 1).equals(",");
+    if (isWholeArgument && getToken(nameIndex).equals(QUOTED_TOKEN)) {
+      settingChanges.add(new SettingChange(texts.get(nameIndex), 0, isLocal));
+    } else if (isWholeArgument && getToken(nameIndex).equals("?")) {
+      settingChanges.add(new SettingChange("", parameterCount + 1, isLocal));
+    }
   }
 
   private boolean isSessionCommand(String keyword, String secondToken) {
@@ -262,12 +351,16 @@ final class StatementScanner {
     if (previous.equals("into") || previous.equals("as")) {
       return; // The columns of a table, or the length of a type.
     } else if (startIndex < index && !getToken(startIndex).equals("pg_catalog")) {
-      recordUnknownCode();
+      recordRoutine(index);
     } else if (name.equals("pg_notify")) {
       raiseAccess(Access.WRITE);
     } else if (name.equals("set_config")) {
       raiseAccess(Access.LOCK);
-      changesSession |= !getToken(findClosingIndex(index + 1) - 1).equals("true");
+      boolean isLocal = getToken(findClosingIndex(index + 1) - 1).equals("true");
+      changesSession |= !isLocal;
+      if (isPostgresql) {
+        recordSetConfig(index + 2, isLocal);
+      }
     } else if (name.equals("last_insert_id") && !getToken(index + 2).equals(")")) {
       raiseAccess(Access.LOCK);
     } else if (name.equals("last_insert_id") || DIAGNOSTIC_FUNCTIONS.contains(name)) {
@@ -277,8 +370,13 @@ final class StatementScanner {
     } else if (LOCKING_FUNCTIONS.contains(name)) {
       raiseAccess(Access.LOCK);
     } else if (!HARMLESS_NAMES.contains(name)) {
-      recordUnknownCode();
+      recordRoutine(index);
     }
+  }
+
+  private void recordRoutine(int nameIndex) {
+    routineNames.add(texts.get(nameIndex));
+    recordUnknownCode();
   }
 
   private int findClosingIndex(int openingIndex) {

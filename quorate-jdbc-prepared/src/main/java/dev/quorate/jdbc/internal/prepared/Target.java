@@ -67,6 +67,20 @@ interface Target {
   /** Notes that the user of {@code connection} has received one of the driver's own objects. */
   default void recordExposure(LogicalConnection connection) {}
 
+  /** Returns what to report for {@code failure} of a call that executes no statement. */
+  default SQLException explainFailure(SQLException failure) {
+    return failure;
+  }
+
+  /** Runs a call of one of its statements or results that executes no statement. */
+  default @Nullable Object callDriver(DriverCall call, Object driverObject) throws SQLException {
+    try {
+      return call.invokeOn(driverObject);
+    } catch (SQLException failure) {
+      throw explainFailure(failure);
+    }
+  }
+
   /** Returns false once it takes no more statements. */
   boolean isOpen();
 }

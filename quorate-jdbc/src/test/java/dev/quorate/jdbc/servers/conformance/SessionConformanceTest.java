@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.quorate.client.ConcurrentCalls;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.concurrent.CountDownLatch;
@@ -98,6 +99,35 @@ final class SessionConformanceTest extends ConformanceTest {
           });
       assertQuantities("9", "20");
     }
+  }
+
+  @Test
+  void localSettingEndsWithItsTransaction() throws Exception {
+    assumeTrue(!engine.isMysql());
+    String settingsSql =
+        "SELECT concat_ws('/', current_setting('shop.tenant', true), current_setting('shop.author', true), current_setting('work_mem') = '77MB')";
+    runInScope(
+        /* isGlobal= */ true,
+        connection -> {
+          connection.setAutoCommit(false);
+          executeAll(connection, "SET LOCAL shop.tenant = 'a'", "SET LOCAL work_mem TO '77MB'");
+          try (PreparedStatement statement =
+              connection.prepareStatement("SELECT set_config(?, ?, true)")) {
+            statement.setString(1, "shop.author");
+            statement.setString(2, "b");
+            statement.execute();
+          }
+          assertThat(queryString(connection, settingsSql)).isEqualTo("a/b/t");
+          executeSql(connection, DEBIT_SQL);
+          connection.commit();
+          assertThat(queryString(connection, settingsSql)).isEqualTo("//f");
+          executeAll(connection, "SET LOCAL shop.tenant = 'a'", "SET shop.tenant = 'c'");
+          connection.commit();
+          assertThat(queryString(connection, settingsSql)).isEqualTo("c//f");
+          executeSql(connection, "RESET shop.tenant");
+          connection.commit();
+        });
+    assertQuantities("9", "20");
   }
 
   private void selectSchema(Connection connection, String name) throws SQLException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.client.CommitNotVisibleException;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.OutcomeUnknownException;
@@ -35,7 +36,6 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an application sees of prepared branches. */
 class PreparedBranchTest extends PreparedEngineTest {
@@ -60,23 +60,6 @@ class PreparedBranchTest extends PreparedEngineTest {
   }
 
   @Test
-  void commitReportsInvisibleWritesAfterRequestTimeout() throws Exception {
-    CompletableFuture<Void> deliveries;
-    try (QuorateClient initiator = TestCluster.connectClient(Duration.ofSeconds(2))) {
-      GlobalTransaction transaction = initiator.beginAsync(TestCluster.TIMEOUT).join();
-      instance.serveCall(transaction, DEBIT_SQL);
-      deliveries = instance.holdDeliveries();
-      createWait()
-          .ignoreException(OutcomeUnknownException.class)
-          .untilAsserted(transaction::commit);
-      assertThat(transaction.hasInvisibleWrites()).isTrue();
-    }
-    deliveries.complete(null);
-    createWait().until(this::readQuantities, List.of("9", "20")::equals);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void queryAfterReportedCommitSeesIt() throws Exception {
     CompletableFuture<Void> deliveries = instance.holdDeliveries();
     try (QuorateClient initiator = TestCluster.connectClient(Duration.ofSeconds(1));
@@ -84,9 +67,18 @@ class PreparedBranchTest extends PreparedEngineTest {
       GlobalTransaction transaction = initiator.beginAsync(TestCluster.TIMEOUT).join();
       instance.serveCall(transaction, DEBIT_SQL);
       createWait()
-          .ignoreException(OutcomeUnknownException.class)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(transaction::commit)
+                      .isInstanceOf(CommitNotVisibleException.class));
+      assertThat(transaction.hasInvisibleWrites()).isTrue();
+
+      deliveries.complete(null);
+      createWait()
+          .ignoreExceptionsInstanceOf(OutcomeUnknownException.class)
           .untilAsserted(transaction::commit);
       assertThat(Queries.queryString(connection, "SELECT min(quantity) FROM stock")).isEqualTo("9");
+      assertThat(transaction.hasInvisibleWrites()).isFalse();
     } finally {
       deliveries.complete(null);
     }

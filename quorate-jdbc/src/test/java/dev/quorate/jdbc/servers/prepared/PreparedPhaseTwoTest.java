@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.quorate.client.CommitNotVisibleException;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.PhaseTwoBatch;
@@ -170,7 +171,11 @@ class PreparedPhaseTwoTest extends PreparedEngineTest {
 
     createWait().until(() -> !instance.conflicts.isEmpty());
     assertThat(instance.conflicts.get(0)).contains("by hand");
-    decision.join();
+    if (commits) {
+      assertThatThrownBy(decision::join).hasCauseInstanceOf(CommitNotVisibleException.class);
+    } else {
+      decision.join();
+    }
     assertThat(transaction.hasInvisibleWrites()).isEqualTo(commits);
     createWait()
         .until(

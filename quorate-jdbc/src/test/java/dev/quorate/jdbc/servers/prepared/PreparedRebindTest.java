@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.quorate.client.CommitNotVisibleException;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
@@ -60,7 +61,7 @@ class PreparedRebindTest extends PreparedEngineTest {
     try (PreparedInstance bound = rebindToNewDatabase()) {
       CompletableFuture<Void> commit = transaction.commitAsync();
       createWait().until(() -> !bound.conflicts.isEmpty());
-      commit.join();
+      assertThatThrownBy(commit::join).hasCauseInstanceOf(CommitNotVisibleException.class);
       createWait()
           .until(
               () ->

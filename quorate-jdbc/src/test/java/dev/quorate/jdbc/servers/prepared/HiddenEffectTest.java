@@ -1,0 +1,138 @@
+package dev.quorate.jdbc.servers.prepared;
+
+import static dev.quorate.jdbc.internal.product.Queries.executeSql;
+import static dev.quorate.jdbc.internal.product.Queries.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.jdbc.servers.ScratchDatabase;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Effects that a statement's text does not show, and failures that the driver would misreport. */
+class HiddenEffectTest extends PreparedEngineTest {
+  @Test
+  void localRollbackOfWriteBehindViewPreventsCommit() throws Exception {
+    assumeTrue(!engine.isMysql());
+    database.execute(
+        "CREATE FUNCTION debit_stock() RETURNS int LANGUAGE sql AS '" + DEBIT_SQL + " RETURNING 1'",
+        "CREATE VIEW next_item AS SELECT debit_stock()");
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.execute(transaction.getContext(), OTHER_DEBIT_SQL);
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            connection.setAutoCommit(false);
+            executeSql(connection, "SELECT * FROM next_item");
+            connection.rollback();
+          });
+      assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    }
+  }
+
+  @Test
+  void deferredTriggerGetsSettingsOfItsLocalTransaction() throws Exception {
+    assumeTrue(!engine.isMysql());
+    database.execute(
+        "CREATE TABLE audit (entry text)",
+        "CREATE TABLE payment (id int)",
+        "CREATE FUNCTION add_audit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO audit VALUES (concat(NEW.id, current_setting('shop.author', true))); RETURN NULL; END$$",
+        "CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON payment INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION add_audit()");
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            executeSql(connection, "INSERT INTO payment VALUES (1)");
+            connection.setAutoCommit(false);
+            for (String sql :
+                List.of("SELECT 1 FROM stock FOR UPDATE", "SET LOCAL shop.author = 'x'")) {
+              executeSql(connection, sql);
+            }
+            connection.rollback();
+            executeSql(connection, "SET LOCAL shop.author = 'a'");
+            executeSql(connection, "INSERT INTO payment VALUES (2)");
+            connection.commit();
+            executeSql(connection, "SET LOCAL shop.author = 'x'");
+            connection.rollback();
+            executeSql(connection, "INSERT INTO payment VALUES (3)");
+            executeSql(connection, "SELECT set_config('shop.author', 'b', true)");
+            connection.commit();
+            executeSql(connection, "INSERT INTO payment VALUES (4)");
+            connection.commit();
+          });
+      transaction.commit();
+    }
+    assertThat(database.queryRows("SELECT entry FROM audit ORDER BY 1"))
+        .containsExactly("1", "2a", "3b", "4");
+  }
+
+  @Test
+  void branchWhoseFunctionNotifiesIsNotCommittedEarly() throws Exception {
+    assumeTrue(!engine.isMysql());
+    database.execute(
+        "CREATE FUNCTION send_signal() RETURNS void LANGUAGE sql AS $$SELECT pg_notify('a', '')$$",
+        "CREATE FUNCTION announce_sale() RETURNS void LANGUAGE sql AS 'SELECT send_signal()'",
+        "CREATE FUNCTION compute_price() RETURNS int LANGUAGE sql AS 'SELECT 1'");
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.serveCall(transaction, "SELECT compute_price()");
+      assertThat(listPrepared()).isEmpty();
+      instance.execute(transaction.getContext(), "SELECT announce_sale()");
+      assertThatThrownBy(transaction::commit).hasStackTraceContaining("NOTIFY");
+    }
+  }
+
+  @Test
+  void writeOfNonTransactionalTableIsRefused() throws Exception {
+    assumeTrue(engine.isMysql());
+    try (ScratchDatabase archive = new ScratchDatabase(engine)) {
+      database.execute("CREATE TABLE visit (id INT) ENGINE = MyISAM");
+      archive.execute("CREATE TABLE stock (id INT) ENGINE = MEMORY");
+      for (String sql :
+          List.of(
+              "INSERT IGNORE INTO `visit` VALUES (1)",
+              "/* log */ REPLACE visit SET id = 1",
+              "DELETE FROM visit",
+              "UPDATE visit AS v SET v.id = 2",
+              "INSERT INTO " + archive.getName() + ".stock VALUES (1)")) {
+        try (GlobalTransaction transaction = instance.beginTransaction()) {
+          instance.execute(transaction.getContext(), DEBIT_SQL);
+          assertThatThrownBy(() -> instance.execute(transaction.getContext(), sql), "%s", sql)
+              .hasMessageContaining("Convert it to InnoDB");
+        }
+      }
+      try (GlobalTransaction transaction = instance.beginTransaction()) {
+        instance.execute(
+            transaction.getContext(),
+            "INSERT INTO stock SELECT id, 0 FROM visit",
+            "UPDATE stock LEFT JOIN visit ON visit.id = stock.id SET quantity = quantity + 1");
+        transaction.commit();
+      }
+      assertThat(readQuantities()).containsExactly("11", "21");
+      assertThat(database.queryRows("SELECT id FROM visit")).isEmpty();
+      assertThat(archive.queryRows("SELECT id FROM stock")).isEmpty();
+    }
+  }
+
+  @Test
+  void statementOfFailedBranchReportsRollback() throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            try (PreparedStatement statement = connection.prepareStatement("SELECT ?")) {
+              assertThatThrownBy(() -> queryString(connection, "INSERT INTO stock VALUES (1, 0)"))
+                  .isInstanceOf(SQLException.class);
+              assertThatThrownBy(() -> statement.setInt(1, 1))
+                  .isInstanceOfSatisfying(
+                      SQLException.class,
+                      failure -> assertThat(failure.getSQLState()).isEqualTo("40000"));
+            }
+          });
+    }
+  }
+}
