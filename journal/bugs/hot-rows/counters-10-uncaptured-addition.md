@@ -4,7 +4,7 @@
 
 **Cause.** Only the capture checks bounds and increments versions.
 
-**Fix.** `UncapturedCounterCheck` refuses such a statement before it runs, if its text or a routine's assigns a reservable column. It may run if a `CHECK` or a literal proves the bound, and it needs no increment. A check afterwards would have to scan the table, and could not increment versions. Still unchecked: dynamic SQL, and code that is declared safe. An instance that refuses the table [was unchecked too](refusing-instance-ignores-bound.md).
+**Fix.** `UncapturedCounterCheck` refuses such a statement before it runs, if its text or a routine's assigns a reservable column. It may run if a `CHECK` or a literal proves the bound, and it needs no increment. A check afterwards would have to scan the table, and could not increment versions. Dynamic SQL and code that is declared safe [came later](hidden-assignment-ignores-bound.md). An instance that refuses the table [was unchecked too](refusing-instance-ignores-bound.md).
 
 **Test.** `AdditionFormTest.uncapturedAdditionIsRefusedUnlessTheDatabaseChecksTheBound`
 

@@ -6,7 +6,10 @@
 
 **Cause.** Only writes identified their server. A query was validated as if it came from the bound one.
 
-**Fix.** `BoundSessions` checks every connection that the application borrows. It evicts one to a former server, and refuses a server that is not the bound one, unless that is a primary with every known checkpoint. That exception keeps queries working if the database restarts during an outage of the coordinator. A connection that the application keeps pinned, and a proxy that changes its server later, are not checked again for queries.
+**Fix.** `BoundSessions` checks every connection that the application borrows. It evicts one to a former server, and refuses a server that is not the bound one, unless that is a primary with every known checkpoint. That exception keeps queries working if the database restarts during an outage of the coordinator. A connection that the application keeps pinned is not checked again for queries.
+
+**A proxy that changes the server.** Once a write or phase two finds another server behind an open connection, the guard forgets every connection that a proxy can move, and identifies it at its next borrow (`DatabaseMoveTest#queriesFailOnceAnotherConnectionHasSeenAPoolerChangeTheServer`).
+Phase two looks once a second. Closing that second, or covering a proxy that routes only queries elsewhere, needs the server's identity in each query's own result. A query before or after it can reach another server, and would cost every pooler a round trip.
 
 **Test.** `StandbyTest.queryIsRefusedOnANewConnectionToTheStandby` and `connectionsToTheFormerPrimaryAreEvictedAfterASwitchover`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The fingerprint has the number of checks and the oids of triggers, which a replacement keeps.
 
-**Fix.** Each check of a definition also tests that the checks' oids still exist, the triggers' row versions, and forced row security. The fingerprint's function is unchanged, because instances of 0.4 share it. `SET UNLOGGED` is still noticed only by the periodic refresh.
+**Fix.** Each check of a definition also tests that the checks' oids still exist, the triggers' row versions, and forced row security. The fingerprint's function is unchanged, because instances of 0.4 share it. `SET UNLOGGED` [came later](unlogged-table-takes-writes.md).
 
 **Test.** `RecordedDefinitionTest#replacedCheckIsNoticedByTheNextWrite`.
 

@@ -18,5 +18,6 @@
 
 **Cost.** One to three catalog queries per second for each second schema in use that the instance has not written globally. The first global write of a second schema waits 1.1 s with its connection, also once for a claim of 0.4.
 
-**Open.** An owner of release 0.4 does not wait. A replica's queries have no lease, because it would make them depend on the primary.
+**Open.** An owner of release 0.4 does not wait. A replica's queries use the primary's lease too (`OtherResourceTest#replicaNoticesTheFirstClaimOfASchema`). They must survive the primary's outage, so they wait at most a second for a renewal, and then go on without one.
+A lease on the replica itself proves nothing, because it can apply the claim and the write at once. A query of the replica after each statement would be exact, but breaks a streamed result on MariaDB and MySQL.
 MariaDB and MySQL give an account without a privilege on `quorate_owner` the same error whether or not that table exists. Refusing then would refuse every account that has grants on single tables.

@@ -37,6 +37,17 @@ The first design had the wrapper supply a setting. Branches could send it in an 
 connections would each need it, in every database, for an optional guard. The account identifies the service at no cost, also behind a pooler. It does not
 catch a script that borrows the service's password.
 
+## No default can protect an outside backfill
+
+A later model tried to refute this, on paper, and failed. Let an undecided write change a value from 10 to 7. One outside program reads it and inserts it into another table, and a second inserts the constant 7.
+Both leave the same rows and the same undo record, yet only the first is wrong after the undo. So no undo or check afterwards can be exact. That leaves three ways to prevent it:
+
+| Option | Verdict |
+|---|---|
+| The program cannot see the value, or waits for it | That is prepared mode. With undo records the value is committed, and no lock outlives the commit |
+| The program cannot write | That is the write guard. As a default it needs the tables' owner, and rejects every other writer of the database |
+| The undo is a conflict if any other column of its row has changed | It covers only a copy within that row, parks the undo of every harmless outside write, and needs whole rows in each record |
+
 ## A new column of a table without a key
 
 After a write of its own transaction, a migration did not wait for that table's writers, because its locks can block them. That could park an undo. It now always

@@ -505,6 +505,10 @@ public final class DatabaseGuard {
     if (route == null
         || !route.server.equals(server)
         || !Objects.equals(route.driverSession, driverSession)) {
+      if (route != null && Objects.equals(route.driverSession, driverSession)) {
+        // A proxy has changed the server, and probably not only behind this connection.
+        serversByDriverConnection.asMap().values().removeIf(other -> !other.keepsServer);
+      }
       String url = String.valueOf(connection.getMetaData().getURL()).replaceFirst("\\?.*", "");
       route =
           new Route(

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL 14 or later. */
 public class PostgresqlCoreDialect implements CoreDialect {
+  /** Is always true, and makes the transaction's commit send the warning for {@link StandbyWaits}. */
+  public static final String ENABLE_WARNINGS_SQL =
+      "(current_setting('client_min_messages') <> 'error' OR set_config('client_min_messages', 'warning', true) <> '')";
+
   private static final int MIN_MAJOR_VERSION = 14;
 
   private final String homeSchema;
@@ -83,10 +87,10 @@ public class PostgresqlCoreDialect implements CoreDialect {
 
   @Override
   public String formatDurableValue(String valueSql) {
-    return formatDurableSql(valueSql);
+    return formatDurableSql("CASE WHEN " + ENABLE_WARNINGS_SQL + " THEN " + valueSql + " END");
   }
 
-  /** Like {@link #formatDurableValue}, for the body of a stored function. */
+  /** Like {@link #formatDurableValue}, for a stored function whose caller enables warnings. */
   public static String formatDurableSql(String valueSql) {
     return "CASE WHEN current_setting('synchronous_commit') NOT IN ('off', 'local')"
         + " OR set_config('synchronous_commit', NULL, true) <> '' THEN "

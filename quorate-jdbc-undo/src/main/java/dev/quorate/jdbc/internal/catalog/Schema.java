@@ -177,6 +177,11 @@ public final class Schema {
     return declarations.phaseTwoDataSource();
   }
 
+  /** Returns the declared names of the tables that have reservable columns. */
+  public List<String> listCounterTables() {
+    return declarations.counters().stream().map(Declarations.Counter::table).distinct().toList();
+  }
+
   public boolean isSafeFunction(String name) {
     return declarations.isSafeFunction(name);
   }

@@ -396,11 +396,11 @@ record DirectRunner(
     return execution;
   }
 
-  private void checkCounterWrites(ReadPlan plan) throws SQLException {
-    String refusal = plan.findCounterRefusal();
-    if (refusal != null) {
-      getConnection().getParticipant().catalog().invalidateSchema(); // A CHECK may be new.
-      throw getConnection().recordRefusal(SqlErrors.createRefusal(refusal));
+  void checkCounterWrites(ReadPlan plan) throws SQLException {
+    try {
+      StatementAdmission.checkCounterWrites(getConnection().getParticipant(), plan);
+    } catch (SQLException refusal) {
+      throw getConnection().recordRefusal(refusal);
     }
   }
 

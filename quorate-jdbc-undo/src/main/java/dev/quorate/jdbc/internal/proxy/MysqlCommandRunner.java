@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -78,8 +79,8 @@ final class MysqlCommandRunner {
       case TRUNCATE -> truncateTable(runner, sql, command);
       case CREATE_COPY, REPLACE_COPY -> copyTable(runner, command);
       case NESTED -> runCommand(runner, command.operand().text());
-      case EXECUTE -> runCommand(runner, getPreparedText(command.name()));
-      case EXECUTE_IMMEDIATE -> runCommand(runner, evaluateText(runner, command));
+      case EXECUTE -> runDynamicSql(runner, getPreparedText(command.name()));
+      case EXECUTE_IMMEDIATE -> runDynamicSql(runner, evaluateText(runner, command));
       case PREPARE -> {
         String text = evaluateText(runner, command);
         Execution execution = runner.runCommand(Direct.Kind.SESSION);
@@ -98,6 +99,16 @@ final class MysqlCommandRunner {
       }
       case OTHER -> runner.runOtherCommand();
     };
+  }
+
+  private Execution runDynamicSql(DirectRunner runner, String sql) throws SQLException {
+    Participant participant = connection.getParticipant();
+    if (participant.catalog().hasReservableColumns()
+        && !StatementParser.isAdministration(sql, dialect.getSyntax())) {
+      runner.checkCounterWrites(
+          participant.readAnalyzer().planUncapturedWrite(holder, holder.getNamespace(), sql));
+    }
+    return runCommand(runner, sql);
   }
 
   /** A branch holds its marks before it commits, so the table's lock makes a validation final. */

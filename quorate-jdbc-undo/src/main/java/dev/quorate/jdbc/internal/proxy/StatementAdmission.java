@@ -159,6 +159,10 @@ final class StatementAdmission {
       WriteScopes.checkLocalWrite(
           participant.isStrict(), () -> "a call of a routine that may write");
     }
+    // A global transaction refuses a writing routine anyway, with a better remedy.
+    if (context == null || !reads.callsWritingRoutine()) {
+      checkCounterWrites(participant, reads);
+    }
     SessionEffects effects = reads.getSessionEffects();
     return effects.equals(SessionEffects.NONE)
         ? planned
@@ -169,6 +173,14 @@ final class StatementAdmission {
             planned.schema(),
             planned.plan(),
             planned.writeRefusal());
+  }
+
+  static void checkCounterWrites(Participant participant, ReadPlan plan) throws SQLException {
+    String refusal = plan.findCounterRefusal();
+    if (refusal != null) {
+      participant.catalog().invalidateSchema(); // A CHECK may be new.
+      throw SqlErrors.createRefusal(refusal);
+    }
   }
 
   private static FunctionCalls findCalls(String sql, SqlSyntax syntax) throws SQLException {

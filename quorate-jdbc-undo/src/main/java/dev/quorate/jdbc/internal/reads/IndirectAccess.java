@@ -1,5 +1,9 @@
 package dev.quorate.jdbc.internal.reads;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.sql.DynamicSql;
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.Table;
@@ -28,9 +32,11 @@ final class IndirectAccess {
   private final NameResolver resolver;
   private final Dependencies reads;
   private final Dependencies writes;
-  private final Set<Visit> visits = new HashSet<>();
+  private final Set<Visit> visits = new LinkedHashSet<>();
   private final Set<TableName> writtenTables = new HashSet<>();
   private int writeBodyDepth;
+  private boolean hasDynamicBody;
+  private boolean callsDynamicRoutine;
 
   /**
    * Creates a traversal.
@@ -156,9 +162,12 @@ final class IndirectAccess {
       reads.recordIndirectRead();
       addRead(name, body.schemas());
     }
-    if (collectsWrites) {
-      for (RelationName name : effects.writtenRelations()) {
+    for (RelationName name : effects.writtenRelations()) {
+      if (collectsWrites) {
         addWrite(name, body.schemas());
+      }
+      // A declaration as safe does not exempt code from the bounds.
+      if (collectsWrites || UncapturedCounterCheck.isCounterTable(resolver, name)) {
         for (Table table : resolver.resolveTables(name, body.schemas())) {
           writes.recordCounterRefusal(
               UncapturedCounterCheck.findRefusal(resolver, requireNonNull(body.text()), table));
@@ -168,12 +177,40 @@ final class IndirectAccess {
     addCalls(requireNonNull(body.text()), effects, body.schemas(), collectsWrites);
   }
 
+  /**
+   * Follows the traversal for the statement {@code sql}, whose literals can be the arguments of a
+   * routine. Those of a write do not reach the table's triggers as code.
+   */
+  void checkDynamicSql(String sql, SqlEffects effects) throws SQLException {
+    if (resolver.schema().listCounterTables().isEmpty()) {
+      return;
+    }
+    SqlSyntax syntax = resolver.dialect().getSyntax();
+    boolean usesStatement = callsDynamicRoutine || DynamicSql.runsLiterals(sql, effects, syntax);
+    if (!usesStatement && !hasDynamicBody) {
+      return;
+    }
+    DynamicSql dynamicSql = new DynamicSql();
+    Set<String> schemas = new LinkedHashSet<>();
+    if (usesStatement) {
+      dynamicSql.addLiterals(sql, syntax);
+    }
+    for (Visit visit : visits) {
+      dynamicSql.addLiterals(requireNonNullElse(visit.body.text(), ""), syntax);
+      schemas.addAll(visit.body.schemas());
+    }
+    writes.recordCounterRefusal(
+        UncapturedCounterCheck.findDynamicRefusal(resolver, dynamicSql, List.copyOf(schemas)));
+  }
+
   /** Returns null, and adds an access to any table, unless the text of {@code body} tells. */
   private @Nullable SqlEffects findEffects(SqlBody body, String owner, boolean collectsWrites) {
     reads.addDefinition(body);
     SqlEffects effects = SqlEffects.findStaticEffects(body, resolver.dialect().getSyntax());
     if (effects == null) {
       addUnknownAccess(owner, collectsWrites);
+      hasDynamicBody |= body.text() != null;
+      callsDynamicRoutine |= body.text() != null && writeBodyDepth == 0;
       if (writeBodyDepth == 0) {
         reads.addSessionEffects(
             SessionEffects.createEffects(SessionEffects.Kind.CALLS_UNKNOWN_CODE));

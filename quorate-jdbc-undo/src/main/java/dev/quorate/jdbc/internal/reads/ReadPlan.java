@@ -90,7 +90,7 @@ public final class ReadPlan {
                     .filter(table -> table.getPolicy().mayHaveGlobalWriters())
                     .map(Table::getName))
             .flatMap(names -> names.map(TableName::schema))
-            .filter(schema -> !schema.equals(homeSchema) && !agreement.isReplica())
+            .filter(schema -> !schema.equals(homeSchema))
             .distinct()
             .toList();
     readsUncapturedTable = !reads.capturedTables.containsAll(readTables);

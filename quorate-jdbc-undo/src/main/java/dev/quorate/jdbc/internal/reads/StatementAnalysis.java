@@ -197,6 +197,7 @@ final class StatementAnalysis {
         }
       }
     }
+    indirectAccess.checkDynamicSql(sql, effects);
     addSourceReads(binder.getReads(), lockedSources, statement);
     findCounterReads(binder.getReads(), lockedSources, statement);
     if (statement instanceof Direct || statement instanceof LockingRead) {

@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.reads;
 
+import dev.quorate.jdbc.internal.product.Identifier;
+import dev.quorate.jdbc.internal.sql.DynamicSql;
+import java.util.LinkedHashSet;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
@@ -39,6 +42,70 @@ final class UncapturedCounterCheck {
   static @Nullable String findRefusal(NameResolver resolver, String sql, Table table)
       throws SQLException {
     return new UncapturedCounterCheck(resolver, sql).inspectTable(table, List.of());
+  }
+
+  /** Returns why code that composes its statements from {@code sql} must not run; or null. */
+  static @Nullable String findDynamicRefusal(
+      NameResolver resolver, DynamicSql sql, List<String> schemas) throws SQLException {
+    for (String declaredName : resolver.schema().listCounterTables()) {
+      if (!sql.mayUpdateTable(removeSchema(declaredName))) {
+        continue;
+      }
+      for (Table table : resolveDeclaredTables(resolver, declaredName, schemas)) {
+        String refusal = table.isLocalOnly() ? null : inspectDynamicSql(sql, table);
+        if (refusal != null) {
+          return refusal;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a table of that name has a reservable column, without loading it. */
+  static boolean isCounterTable(NameResolver resolver, RelationName name) {
+    return resolver.schema().listCounterTables().stream()
+        .anyMatch(declaredName -> removeSchema(declaredName).equalsIgnoreCase(name.name().text()));
+  }
+
+  private static String removeSchema(String declaredName) {
+    return declaredName.substring(declaredName.lastIndexOf('.') + 1);
+  }
+
+  /** A declaration ignores the case, so the name may be quoted or not. */
+  private static Set<Table> resolveDeclaredTables(
+      NameResolver resolver, String declaredName, List<String> schemas) throws SQLException {
+    int dotIndex = declaredName.lastIndexOf('.');
+    Set<Table> tables = new LinkedHashSet<>();
+    for (boolean isQuoted : List.of(false, true)) {
+      Identifier schema =
+          dotIndex < 0 ? null : new Identifier(declaredName.substring(0, dotIndex), isQuoted);
+      Identifier name = new Identifier(removeSchema(declaredName), isQuoted);
+      tables.addAll(resolver.resolveTables(new RelationName(schema, name), schemas));
+    }
+    return tables;
+  }
+
+  private static @Nullable String inspectDynamicSql(DynamicSql sql, Table table) {
+    int versionIndex = Versions.findOwnColumn(table);
+    boolean omitsVersion =
+        table.getPolicy().version() != null
+            && (versionIndex < 0 || !sql.assignsColumn(table.getColumn(versionIndex).name()));
+    for (Map.Entry<Integer, BigDecimal> bound : table.getPolicy().checkedBounds().entrySet()) {
+      int columnIndex = bound.getKey();
+      for (String value :
+          sql.listAssignedValues(table.getName().name(), table.getColumn(columnIndex).name())) {
+        boolean keepsBounds =
+            !hasUpperBound(table, columnIndex)
+                && (hasCheck(table, columnIndex, bound.getValue())
+                    || (!value.isEmpty() && new BigDecimal(value).compareTo(bound.getValue()) >= 0));
+        String refusal =
+            describeRefusal(table, columnIndex, keepsBounds, omitsVersion && value.isEmpty());
+        if (refusal != null) {
+          return refusal;
+        }
+      }
+    }
+    return null;
   }
 
   /** {@code sql} writes {@code table} through the views whose definitions are {@code viewTexts}. */
@@ -81,19 +148,32 @@ final class UncapturedCounterCheck {
                 || !mayBeRenamed(table.getColumn(columnIndex).name(), assignment, viewTexts))) {
           continue;
         }
-        String problem =
-            !keepsBounds(table, columnIndex, lowerBound, assignment)
-                ? "check its bounds. Use an UPDATE of the table itself, or, without an upper bound, add a CHECK constraint with the lower bound"
-                : omitsVersion(table, list, assignment)
-                    ? "increment the row's version. Use an UPDATE of the table itself, or assign the version too"
-                    : null;
-        if (problem != null) {
-          return "a statement that it cannot capture and that may assign the reservable column %s.%s, because it could not %s"
-              .formatted(table, table.getColumn(columnIndex).name(), problem);
+        String refusal =
+            describeRefusal(
+                table,
+                columnIndex,
+                keepsBounds(table, columnIndex, lowerBound, assignment),
+                omitsVersion(table, list, assignment));
+        if (refusal != null) {
+          return refusal;
         }
       }
     }
     return null;
+  }
+
+  private static @Nullable String describeRefusal(
+      Table table, int columnIndex, boolean keepsBounds, boolean omitsVersion) {
+    if (keepsBounds && !omitsVersion) {
+      return null;
+    }
+    return "a statement that it cannot capture and that may assign the reservable column %s.%s, because it could not %s"
+        .formatted(
+            table,
+            table.getColumn(columnIndex).name(),
+            keepsBounds
+                ? "increment the row's version. Use an UPDATE of the table itself, or assign the version too"
+                : "check its bounds. Use an UPDATE of the table itself, or, without an upper bound, add a CHECK constraint with the lower bound");
   }
 
   /**
@@ -123,13 +203,9 @@ final class UncapturedCounterCheck {
 
   private static boolean keepsBounds(
       Table table, int columnIndex, BigDecimal lowerBound, Assignment assignment) {
-    if (table.getPolicy().upperBounds().stream()
-        .anyMatch(bound -> bound.counterIndex() == columnIndex)) {
+    if (hasUpperBound(table, columnIndex)) {
       return false;
-    }
-    BigDecimal checkMinimum =
-        TablePolicy.findCheckMinimum(table.getMetadata(), table.getColumn(columnIndex));
-    if (checkMinimum != null && checkMinimum.compareTo(lowerBound) >= 0) {
+    } else if (hasCheck(table, columnIndex, lowerBound)) {
       return true;
     } else if (assignment.value() instanceof Operand.Delta delta) {
       return !delta.isSubtraction()
@@ -137,6 +213,17 @@ final class UncapturedCounterCheck {
           && isAtLeast(delta.amount(), BigDecimal.ZERO);
     }
     return isAtLeast(assignment.value(), lowerBound);
+  }
+
+  private static boolean hasUpperBound(Table table, int columnIndex) {
+    return table.getPolicy().upperBounds().stream()
+        .anyMatch(bound -> bound.counterIndex() == columnIndex);
+  }
+
+  private static boolean hasCheck(Table table, int columnIndex, BigDecimal lowerBound) {
+    BigDecimal checkMinimum =
+        TablePolicy.findCheckMinimum(table.getMetadata(), table.getColumn(columnIndex));
+    return checkMinimum != null && checkMinimum.compareTo(lowerBound) >= 0;
   }
 
   private static boolean isAtLeast(Operand operand, BigDecimal minimum) {

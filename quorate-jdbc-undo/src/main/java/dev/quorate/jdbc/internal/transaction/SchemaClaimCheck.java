@@ -23,7 +23,9 @@ public final class SchemaClaimCheck {
       String claim =
           owners.hasLease(schema)
               ? null
-              : owners.renewLease(
+              : participant.catalog().getSchema().getAgreement().isReplica()
+                  ? owners.tryRenewLease(schema, participant.outsideReader())
+                  : owners.renewLease(
                   schema, ExclusionLease.selectServerReader(participant, holder, mayBeAborted));
       if (claim != null) {
         participant.catalog().invalidateSchema();

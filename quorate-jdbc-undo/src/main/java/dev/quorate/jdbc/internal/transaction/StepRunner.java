@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.ReadKey;
@@ -75,6 +77,7 @@ final class StepRunner {
   private @Nullable FailedDebitCheck debitCheck;
   private boolean hasRepeatedSkippingRead;
   private boolean hasAwaitedOutage;
+  private boolean hasRolledBackForProbe;
 
   /** The step's previous attempt, if that failed. */
   private @Nullable FailedStep failedAttempt;
@@ -400,6 +403,9 @@ final class StepRunner {
   private boolean attemptStep() throws SQLException {
     OverlappedRead overlapped = overlappedRead;
     overlappedRead = null;
+    if (rollBackForProbe()) {
+      return false;
+    }
     if (isReplayPending) {
       reads.checkComparable(step.getRead());
       reads.repeatEndedReads();
@@ -528,6 +534,40 @@ final class StepRunner {
     }
     branch.recordInsertedRows(capture);
     return keepsRowLocks() && step.hasRepeatableResult() && branch.areExclusive(missing);
+  }
+
+  /**
+   * Under MySQL's REPEATABLE READ, the first write of a table on a physical connection loads its
+   * definition on another one. Phase two may be waiting for this transaction's rows, and their
+   * other waiters may have the pool. So the load follows a rollback instead, unless a replay would
+   * have to repeat a query, whose result may have changed.
+   */
+  private boolean rollBackForProbe() throws SQLException {
+    Session session = holder.findSession();
+    WriteStep write = step.findWrite();
+    if (branch == null
+        || write == null
+        || hasRolledBackForProbe
+        || session == null
+        || !session.isWriting()
+        || dialect.getDefinitionProbes() == null) {
+      return false;
+    }
+    CatalogReader reader = holder.findOutsideReader();
+    if (reader == null || !reader.retainsConnection() || holder.isPinned()) {
+      return false;
+    }
+    TableMetadata table = write.getFirstTable(capture);
+    if (table.version() == null
+        || session.getWrittenTables().hasProbe(table)
+        || !log.hasOnlySteps(earlier -> earlier.findWrite() != null)
+        || reader.tryReadCatalog(connection -> true).isPresent()) {
+      return false;
+    }
+    hasRolledBackForProbe = true;
+    rollBackForReplay(null);
+    holder.getSession().getWrittenTables().ensureProbe(table);
+    return true;
   }
 
   /** Returns the definitions to use, or null if the open transaction cannot write. */

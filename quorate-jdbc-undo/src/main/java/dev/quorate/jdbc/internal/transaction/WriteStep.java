@@ -257,14 +257,17 @@ public final class WriteStep implements Step {
     tracker.recordWrittenRows(capture.getLocks().getWriteKeys(), isOverwrite);
   }
 
+  TableMetadata getFirstTable(Capture capture) throws SQLException {
+    return getPlan(capture, planGroup(capture, groups.get(0))).getTable().getMetadata();
+  }
+
   @Override
   public void prepareSession(Capture capture) throws SQLException {
     Session session = capture.getSession();
     if (session.getDialect().getDefinitionProbes() == null) {
       return;
     }
-    TableMetadata table =
-        getPlan(capture, planGroup(capture, groups.get(0))).getTable().getMetadata();
+    TableMetadata table = getFirstTable(capture);
     session.getWrittenTables().ensureProbe(table);
     session.setQueryTimeout(queryTimeoutSeconds);
     try {

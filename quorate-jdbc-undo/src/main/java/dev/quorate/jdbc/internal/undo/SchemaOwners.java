@@ -1,5 +1,11 @@
 package dev.quorate.jdbc.internal.undo;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import dev.quorate.jdbc.internal.core.BatchRunner;
+import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.jdbc.internal.catalog.SchemaClaims;
 import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
@@ -49,6 +55,14 @@ public final class SchemaOwners implements SchemaClaims {
 
   private record Owner(String resourceName, String clusterId) {}
 
+  /** A query of the primary for {@link #tryRenewLease}. */
+  private record Renewal(
+      long startNanos, boolean followsFailure, CompletableFuture<Optional<String>> claim) {
+    long getRemainingNanos() {
+      return startNanos + LEASE_DURATION.toNanos() - System.nanoTime();
+    }
+  }
+
   private final Dialect dialect;
   private final Owner owner;
   private final boolean createsTables;
@@ -59,6 +73,8 @@ public final class SchemaOwners implements SchemaClaims {
 
   /** By schema, an instant after this instance first found its resource's claim. */
   private final Map<String, Long> claimNanos = new ConcurrentHashMap<>();
+
+  private final Map<String, Renewal> renewals = new ConcurrentHashMap<>();
 
   public SchemaOwners(
       Dialect dialect, String resourceName, String clusterId, boolean createsTables) {
@@ -119,6 +135,45 @@ public final class SchemaOwners implements SchemaClaims {
       leaseStartNanos.put(schema, startNanos);
     }
     return claim.orElse(null);
+  }
+
+  /**
+   * Like {@link #renewLease}, for a query on a replica, which must work while the primary is down.
+   * It returns null unless the primary answers within {@link #LEASE_DURATION}.
+   */
+  public @Nullable String tryRenewLease(String schema, CatalogReader primary) throws SQLException {
+    Renewal renewal =
+        renewals.compute(
+            schema,
+            (present, previous) ->
+                previous == null || (previous.claim.isDone() && previous.getRemainingNanos() <= 0)
+                    ? startRenewal(schema, primary, previous)
+                    : previous);
+    try {
+      long timeoutNanos = renewal.followsFailure ? 0 : renewal.getRemainingNanos();
+      return FutureWaits.getResult(renewal.claim, timeoutNanos, TimeUnit.NANOSECONDS).orElse(null);
+    } catch (ExecutionException | TimeoutException unavailable) {
+      return null;
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw SqlErrors.createSerializationFailure(
+          "its thread was interrupted while it looked for a claim of schema " + schema, null);
+    }
+  }
+
+  private Renewal startRenewal(String schema, CatalogReader primary, @Nullable Renewal previous) {
+    return new Renewal(
+        System.nanoTime(),
+        previous != null && previous.claim.isCompletedExceptionally(),
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                return Optional.ofNullable(renewLease(schema, primary));
+              } catch (SQLException failure) {
+                throw new CompletionException(failure);
+              }
+            },
+            BatchRunner.THREADS));
   }
 
   private void awaitLeases(String schema, CatalogReader outside) throws SQLException {

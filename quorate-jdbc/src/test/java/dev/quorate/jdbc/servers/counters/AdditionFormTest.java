@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An addition takes a reservation only in an exactly recognized form. Every other form takes the
@@ -241,7 +240,6 @@ final class AdditionFormTest extends UndecidedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void dynamicSqlKeepsTheBound() throws SQLException {
     assumeTrue(engine == Engine.POSTGRESQL, "One server suffices");
     try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers.failures;
 
+import javax.sql.DataSource;
 import static dev.quorate.jdbc.servers.AccountService.createAccount;
 import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.readBalance;
@@ -566,9 +567,7 @@ final class DatabaseMoveTest {
       wrapped.getInstance().stopClusterDeliveries();
       Queries.executeSql(connection, debit);
 
-      database.execute(
-          "CREATE FUNCTION pg_postmaster_start_time() RETURNS timestamptz LANGUAGE sql AS 'SELECT to_timestamp(0)'",
-          "CREATE FUNCTION pg_is_in_recovery() RETURNS boolean LANGUAGE sql AS 'SELECT true'");
+      simulateStandby(database);
 
       assertThatThrownBy(() -> Queries.executeSql(connection, debit))
           .hasMessageContaining("WRONG_DATABASE");
@@ -577,6 +576,43 @@ final class DatabaseMoveTest {
           .hasMessageContaining("WRONG_DATABASE");
       assertThat(readBalance(database.getUrl())).isEqualTo(90);
     }
+  }
+
+  @Test
+  void queriesFailOnceAnotherConnectionHasSeenAPoolerChangeTheServer() throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
+    createAccount(database.getUrl());
+    try (DatabaseServer pgbouncer =
+            Engine.POSTGRESQL.getServer().startPgbouncer(database.getName() + ", pg_catalog");
+        WrappedDatabase wrapped =
+            new WrappedDatabase(
+                database,
+                pool -> pool.setJdbcUrl(pgbouncer.getJdbcUrl("postgres")),
+                DataSourceOptions.builder())) {
+      DataSource dataSource = wrapped.getInstance().getDataSource();
+      String query = "SELECT balance FROM account WHERE id = 1";
+      try (Connection writer = dataSource.getConnection()) {
+        Queries.executeSql(writer, query);
+        try (Connection reader = dataSource.getConnection()) {
+          Queries.executeSql(reader, query);
+        }
+        wrapped.getInstance().stopClusterDeliveries();
+        simulateStandby(database);
+        assertThatThrownBy(() -> Queries.executeSql(writer, "UPDATE account SET balance = 0"))
+            .hasMessageContaining("WRONG_DATABASE");
+
+        try (Connection reader = dataSource.getConnection()) {
+          assertThatThrownBy(() -> Queries.executeSql(reader, query))
+              .hasMessageContaining("WRONG_DATABASE");
+        }
+      }
+    }
+  }
+
+  private static void simulateStandby(ScratchDatabase database) throws SQLException {
+    database.execute(
+        "CREATE FUNCTION pg_postmaster_start_time() RETURNS timestamptz LANGUAGE sql AS 'SELECT to_timestamp(0)'",
+        "CREATE FUNCTION pg_is_in_recovery() RETURNS boolean LANGUAGE sql AS 'SELECT true'");
   }
 
   private static void dropUndoFunction(Engine engine, ScratchDatabase database)

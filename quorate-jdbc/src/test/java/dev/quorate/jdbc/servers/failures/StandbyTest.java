@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.servers.failures;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.queryRows;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
@@ -28,11 +30,17 @@ final class StandbyTest {
 
   private final String name = "shop-" + UUID.randomUUID();
 
-  @Test
-  void branchFailsIfItsWaitForTheStandbyIsCancelled() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "&options=-c%20client_min_messages=error",
+        "&options=-c%20client_min_messages=error&prepareThreshold=0"
+      })
+  void branchFailsIfItsWaitForTheStandbyIsCancelled(String urlOptions) throws Exception {
     try (ServerPair servers = new ServerPair(Engine.POSTGRESQL)) {
       servers.enableSynchronousReplication();
-      try (AccountService service = new AccountService(name, servers.primaryUrl)) {
+      try (AccountService service = new AccountService(name, servers.primaryUrl + urlOptions)) {
         service.debitAccount().commit();
         servers.standby.sendSignal("STOP");
         FutureTask<?> debit = new FutureTask<>(service::debitAccount);
@@ -51,6 +59,37 @@ final class StandbyTest {
         assertThatThrownBy(debit::get).hasStackTraceContaining("synchronous standby was cancelled");
         createWait().until(() -> AccountService.readBalance(servers.primaryUrl) == 90);
       }
+    }
+  }
+
+  @Test
+  void promotedStandbyThatWasDisconnectedIsRefused() throws Exception {
+    try (ServerPair servers = new ServerPair(Engine.POSTGRESQL);
+        DatabaseProxy proxy = new DatabaseProxy(servers.primary.getPort())) {
+      String url = proxy.convertUrl(servers.primaryUrl);
+      servers.enableSynchronousReplication();
+      try (AccountService service = new AccountService(name, url)) {
+        service.debitAccount().commit();
+        TestCluster.waitUntilIdle(name);
+        servers.standby.kill();
+        AccountService.executeSql(
+            servers.primaryUrl,
+            "ALTER SYSTEM RESET synchronous_standby_names",
+            "SELECT pg_reload_conf()");
+        createWait().ignoreExceptions().untilAsserted(() -> service.debitAccount().commit());
+        TestCluster.waitUntilIdle(name);
+
+        servers.primary.kill();
+        servers.standby.restart();
+        servers.promoteStandby();
+        proxy.setTargetPort(servers.standby.getPort());
+
+        createWait()
+            .untilAsserted(
+                () -> assertThatThrownBy(service::debitAccount).hasMessageContaining("WRONG_DATABASE"));
+      }
+      assertThatThrownBy(() -> new AccountService(name, url)).hasMessageContaining("lacks commits");
+      assertThat(AccountService.readBalance(servers.standbyUrl)).isEqualTo(90);
     }
   }
 

@@ -158,6 +158,22 @@ final class RecordedDefinitionTest extends EngineTest {
     wrapped.assertRefused("stock", updateSql, "stock");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "partitioned"})
+  void unloggedTableIsNoticedByTheNextWrite(String table) throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has unlogged tables");
+    database.execute(
+        "CREATE TABLE plain (id INT PRIMARY KEY)",
+        "CREATE TABLE partitioned (id INT PRIMARY KEY) PARTITION BY RANGE (id)",
+        "CREATE TABLE part PARTITION OF partitioned DEFAULT");
+    String insertSql = "INSERT INTO " + table + " VALUES (1)";
+    wrapped.assertUndone(table, insertSql);
+
+    database.execute("ALTER TABLE plain SET UNLOGGED", "ALTER TABLE part SET UNLOGGED");
+
+    wrapped.assertRefused(table, insertSql, "unlogged");
+  }
+
   private void rollBackAfterDdl(String writeSql, String... ddlStatements) throws SQLException {
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.execute(transaction, writeSql);

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers.sessions;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,6 +81,31 @@ class OtherResourceTest extends EngineTest {
       }
       assertThat(second.queryRows("SELECT id FROM quorate_owner"))
           .containsExactlyInAnyOrder("1", "2");
+    }
+  }
+
+  @Test
+  void replicaNoticesTheFirstClaimOfASchema() throws Exception {
+    try (ScratchDatabase second = new ScratchDatabase(engine);
+        WrappedDatabase other = new WrappedDatabase(engine);
+        Connection replica =
+            other
+                .getInstance()
+                .getDataSource()
+                .wrapReplica(other.getDatabase().createDataSource(""))
+                .getConnection()) {
+      second.execute(
+          "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
+          "INSERT INTO stock VALUES (1, 7)");
+      String query = "SELECT quantity FROM " + second.getName() + ".stock";
+      assertThat(Queries.queryStrings(replica, query)).containsExactly("7");
+      GlobalTransaction claim = wrapped.beginTransaction();
+      wrapped.execute(claim, "UPDATE " + second.getName() + ".stock SET quantity = 100");
+
+      Throwable failure = catchThrowable(() -> Queries.queryStrings(replica, query));
+      wrapped.rollBack(claim);
+
+      assertThat(failure).hasMessageContaining("writes that schema");
     }
   }
 

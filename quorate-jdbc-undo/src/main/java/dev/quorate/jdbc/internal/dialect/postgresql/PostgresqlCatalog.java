@@ -40,6 +40,9 @@ final class PostgresqlCatalog {
         WHEN c.relkind = 'f' THEN 'it is a foreign table'
         WHEN c.relpersistence = 't' THEN 'it is a temporary table'
         WHEN c.relpersistence = 'u' THEN 'it is an unlogged table'
+        WHEN c.relkind = 'p' AND EXISTS (SELECT FROM pg_partition_tree(c.oid)
+            JOIN pg_class part ON part.oid = relid WHERE part.relpersistence = 'u')
+          THEN 'one of its partitions is unlogged'
         WHEN c.relispartition THEN 'it is a partition; write to its partitioned table'
         WHEN c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
           THEN 'other tables inherit from it'

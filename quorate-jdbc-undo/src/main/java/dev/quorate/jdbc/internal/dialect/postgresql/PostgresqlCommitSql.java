@@ -237,7 +237,7 @@ final class PostgresqlCommitSql implements CommitSql {
   }
 
   private String formatCall(Shape shape) {
-    return "SELECT %s(?, ?, ?, ?, ?, ?, ?, %s, %s, %s, %s, %s, %s)%s"
+    return "SELECT %s(?, ?, ?, ?, ?, ?, ?, %s, %s, %s, %s, %s, %s) WHERE %s%s"
         .formatted(
             quoteHomeObject(FUNCTION_NAME),
             shape.keyCount == 0 ? "'{}'" : "ARRAY[?" + ", ?".repeat(shape.keyCount - 1) + "]",
@@ -246,6 +246,7 @@ final class PostgresqlCommitSql implements CommitSql {
             shape.expectsNoPublication,
             PostgresqlNamespaceChecks.quoteString(quoteHomeObject("quorate_undo")),
             PostgresqlNamespaceChecks.quoteString(quoteHomeObject("quorate_checkpoint")),
+            PostgresqlCoreDialect.ENABLE_WARNINGS_SQL,
             shape.commits ? "; COMMIT" : "");
   }
 

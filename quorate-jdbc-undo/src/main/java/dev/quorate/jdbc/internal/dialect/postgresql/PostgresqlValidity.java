@@ -64,7 +64,7 @@ record PostgresqlValidity(
 
   /**
    * The fingerprint counts the checks, and a replaced one has a new oid. It also omits FORCE ROW
-   * LEVEL SECURITY. Instances of earlier releases share its function, so it cannot change.
+   * LEVEL SECURITY, and SET UNLOGGED, after which a table is not publishable. Instances of earlier releases share its function, so it cannot change.
    */
   private static final String DETAIL_CONJUNCTS_SQL =
       """
@@ -73,6 +73,9 @@ record PostgresqlValidity(
       UNION ALL
       SELECT format(' AND NOT pg_catalog.row_security_active(CAST(%L AS oid))', oid)
       FROM pg_class WHERE oid = CAST(? AS oid) AND relrowsecurity AND NOT row_security_active(oid)
+      UNION ALL
+      SELECT format(' AND pg_catalog.pg_relation_is_publishable(CAST(CAST(%L AS oid) AS regclass))', id)
+      FROM unnest(CAST(? AS oid[])) AS id WHERE pg_relation_is_publishable(id)
       ORDER BY 1
       """;
 
@@ -152,7 +155,7 @@ record PostgresqlValidity(
         dependencies.stream().map(Dependency::condition).collect(Collectors.joining())
             + readIndexCondition(connection, tableOids)
             + PostgresqlUndoLimits.readValidityConjunct(connection, tableOids),
-        String.join("", Queries.queryStrings(connection, DETAIL_CONJUNCTS_SQL, oid, oid))
+        String.join("", Queries.queryStrings(connection, DETAIL_CONJUNCTS_SQL, oid, oid, "{" + String.join(",", tableOids) + "}"))
             + readEnumCondition(connection, oid),
         partitionOids.isEmpty(),
         dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList(),

@@ -1,0 +1,92 @@
+package dev.quorate.jdbc.internal.sql;
+
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The string literals from which code can compose SQL. They are fragments that no parser accepts,
+ * so patterns find their assignments.
+ */
+public final class DynamicSql {
+  /** A placeholder of {@code format}, or the end of a literal. */
+  private static final String COMPUTED_NAME = "\\s*[\"`]?(?:%|'|\\$\\w*\\$)";
+
+  private static final String ASSIGNMENT =
+      "(?:\\bSET|\\bUPDATE|,)\\s*(?:[\"`]?\\w+[\"`]?\\.)?[\"`]?\\b%1$s[\"`]?\\s*="
+          + "(?:\\s*(\\d+(?:\\.\\d+)?)\\s*(?:[,;]|WHERE\\b))?"
+          + "|\\bSET\\s*\\([^)]*\\b%1$s\\b";
+
+  private final StringBuilder literals = new StringBuilder();
+
+  /** Returns whether the statement {@code sql} runs the text of its own literals. */
+  public static boolean runsLiterals(String sql, SqlEffects effects, SqlSyntax syntax)
+      throws SQLException {
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    return !tokens.isKeyword(0, "CREATE", "ALTER")
+        && (effects.isDynamic()
+            || tokens.containsMatch(
+                index ->
+                    (index == 0 || tokens.isSymbol(index - 1, ";"))
+                        && tokens.isKeyword(index, "DO")));
+  }
+
+  /** Adds the literals of {@code code}, or all of it if it is in another language than SQL. */
+  public void addLiterals(String code, SqlSyntax syntax) {
+    String text = SqlEffects.removeProse(code, syntax);
+    try {
+      Tokens tokens = Lexer.tokenize(text, syntax);
+      for (int index = 0; index < tokens.size(); index++) {
+        Token token = tokens.getToken(index);
+        if (token.type() == Token.Type.STRING || token.type() == Token.Type.OPAQUE_LITERAL) {
+          literals.append(text, token.startOffset(), token.endOffset()).append(' ');
+        }
+      }
+    } catch (SQLException malformed) {
+      literals.append(text).append(' ');
+    }
+  }
+
+  public boolean mayUpdateTable(String tableName) {
+    return hasMatch("\\bUPDATE\\b")
+        && (hasWord(tableName) || hasMatch("\\bUPDATE\\s(?:\\s*ONLY\\b)?" + COMPUTED_NAME));
+  }
+
+  /**
+   * Returns the number that each possible assignment of the column stores, or an empty string for
+   * any other value.
+   */
+  public List<String> listAssignedValues(String tableName, String columnName) {
+    List<String> values = new ArrayList<>();
+    Matcher matcher =
+        compilePattern(ASSIGNMENT.formatted(Pattern.quote(columnName))).matcher(literals);
+    while (matcher.find()) {
+      values.add(matcher.group(1) == null ? "" : matcher.group(1));
+    }
+    if (hasMatch("\\bUPDATE\\b[^;]*?\\bSET\\s" + COMPUTED_NAME)
+        && (hasWord(tableName) || hasWord(columnName))) {
+      values.add("");
+    }
+    return values;
+  }
+
+  /** Unlike {@link #listAssignedValues}, it ignores a computed name. */
+  public boolean assignsColumn(String columnName) {
+    return hasMatch(ASSIGNMENT.formatted(Pattern.quote(columnName)));
+  }
+
+  private boolean hasWord(String word) {
+    return hasMatch("\\b" + Pattern.quote(word) + "\\b");
+  }
+
+  private boolean hasMatch(String regex) {
+    return compilePattern(regex).matcher(literals).find();
+  }
+
+  private static Pattern compilePattern(String regex) {
+    return Pattern.compile(regex, Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS);
+  }
+}
