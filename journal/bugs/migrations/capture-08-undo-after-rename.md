@@ -6,6 +6,8 @@
 
 **Fix.** It also stores each column's `ColumnIdentity`; see [column-identities](../../decisions/migrations/column-identities.md).
 
-**Test.** `RecordedDefinitionTest`.
+A reservation had no identity at first, so its undo added to the new column. It now has one too. That alone fixed only SQLite: on a server, phase two used its cached definition, which it verified only for tables with row images. It now verifies those of reservations once for each batch. A table has none: an online migration or the restore of a dump replaces a table by a copy that must get the undo, and its catalog looks the same as after a wrong replacement.
 
-**Cost.** About 10 bytes and 2 more per column, for each table with an update or a delete in a record.
+**Test.** `RecordedDefinitionTest` and `ReplacedCounterTest`.
+
+**Cost.** About 10 bytes and 2 more per column, for each table with an update or a delete in a record. A reservation's record grows by the names of its column and its type, and about 20 bytes, by the format; that was not measured. A batch that undoes reservations takes one more round trip.

@@ -20,4 +20,4 @@ often moves there, and a column that is dropped and added again leaves none.
 
 A writer must have the current labels, or its record would be a false conflict. So the check of a table with an enum column also reads `pg_enum`, inside the existing statement.
 
-The identities are the type of a last column `~ids` in the `ColumnTypes` change, which earlier releases ignore. The records of reservations have none. SQLite has a [shorter form](../undo/sqlite-statements.md).
+The identities are the type of a last column `~ids` in the `ColumnTypes` change, which earlier releases ignore. A reservation records only that of its reservable column. SQLite has a [shorter form](../undo/sqlite-statements.md).

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL 14 or later. */
 public class PostgresqlCoreDialect implements CoreDialect {
-  /** Is always true, and makes the transaction's commit send the warning for {@link StandbyWaits}. */
+  /**
+   * Is always true, and makes the transaction's commit send the warning for {@link StandbyWaits}.
+   */
   public static final String ENABLE_WARNINGS_SQL =
       "(current_setting('client_min_messages') <> 'error' OR set_config('client_min_messages', 'warning', true) <> '')";
 

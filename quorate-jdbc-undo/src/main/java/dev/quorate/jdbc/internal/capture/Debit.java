@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.Counters;
+import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.Versions;
 import java.math.BigDecimal;
@@ -145,6 +146,9 @@ public final class Debit {
     Change version = Versions.createChange(plan.getTable(), key);
     if (version != null) {
       changes.add(version);
+    }
+    for (Amount amount : amounts) {
+      changes.add(RecordedTypes.createCounterTypes(plan.getTable(), amount.counter().layout()));
     }
     return new UndoRecord(List.of(changes));
   }

@@ -137,7 +137,9 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
             throw new SQLTransientException(
                 "A branch committed while its transaction's records were claimed", "40001");
           }
-          session.getWrittenTables().verifyDefinitions(null, null);
+          if (applier != null) {
+            applier.verifyDefinitions();
+          }
           guard.verifyTransaction(session);
           checkpoints.commitTransaction(session);
         });

@@ -2,6 +2,8 @@ package dev.quorate.jdbc.internal.phasetwo;
 
 import dev.quorate.client.PhaseTwoTracing;
 import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
@@ -14,7 +16,9 @@ import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.Digests;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,7 @@ final class OrderApplier {
   private final Schema schema;
   private final UndoTable undoTable;
   private final boolean reordersRows;
+  private final Map<TableName, TableMetadata> counterTables = new HashMap<>();
 
   /**
    * With {@code reordersRows}, a row that violates a constraint is retried after the other rows of
@@ -78,8 +83,24 @@ final class OrderApplier {
       checkReport(transactionId, record, plan.report(), restoresReportedRows, fingerprint);
     }
     executePlan(plan, /* verifiesRows= */ !restoresReportedRows);
+    for (CounterChange counter : record.listChanges(CounterChange.class)) {
+      if (!counter.isDeferred()) {
+        writerSchema
+            .findTable(() -> session, counter.layout().table())
+            .ifPresent(table -> counterTables.put(table.getName(), table.getMetadata()));
+      }
+    }
     LargeObjects.deleteCreatedObjects(session, record);
     EventRows.deleteRecordedEvents(session, transactionId, record);
+  }
+
+  /**
+   * Precedes the commit. The tables of undone reservations are verified only here, because a query
+   * for each undo would hold a hot row longer.
+   */
+  void verifyDefinitions() throws SQLException {
+    counterTables.values().forEach(session.getWrittenTables()::recordWrite);
+    session.getWrittenTables().verifyDefinitions(null, null);
   }
 
   LayoutBindings createBindings() {

@@ -18,7 +18,6 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SessionUse;
-import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -15,6 +14,7 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
+import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;

@@ -1,16 +1,15 @@
 package dev.quorate.jdbc.internal.reads;
 
-import static java.util.Objects.requireNonNullElse;
-import dev.quorate.jdbc.internal.dialect.SqlSyntax;
-import dev.quorate.jdbc.internal.sql.DynamicSql;
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.sql.DynamicSql;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
@@ -18,6 +17,7 @@ import dev.quorate.jdbc.internal.sql.SqlEffects;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,11 @@
 package dev.quorate.jdbc.internal.reads;
 
-import dev.quorate.jdbc.internal.product.Identifier;
-import dev.quorate.jdbc.internal.sql.DynamicSql;
-import java.util.LinkedHashSet;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
+import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.sql.DynamicSql;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
@@ -17,6 +16,7 @@ import dev.quorate.jdbc.internal.undo.Versions;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -97,7 +97,8 @@ final class UncapturedCounterCheck {
         boolean keepsBounds =
             !hasUpperBound(table, columnIndex)
                 && (hasCheck(table, columnIndex, bound.getValue())
-                    || (!value.isEmpty() && new BigDecimal(value).compareTo(bound.getValue()) >= 0));
+                    || (!value.isEmpty()
+                        && new BigDecimal(value).compareTo(bound.getValue()) >= 0));
         String refusal =
             describeRefusal(table, columnIndex, keepsBounds, omitsVersion && value.isEmpty());
         if (refusal != null) {

@@ -26,7 +26,7 @@ public final class SchemaClaimCheck {
               : participant.catalog().getSchema().getAgreement().isReplica()
                   ? owners.tryRenewLease(schema, participant.outsideReader())
                   : owners.renewLease(
-                  schema, ExclusionLease.selectServerReader(participant, holder, mayBeAborted));
+                      schema, ExclusionLease.selectServerReader(participant, holder, mayBeAborted));
       if (claim != null) {
         participant.catalog().invalidateSchema();
         throw SqlErrors.createSerializationFailure(

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import dev.quorate.jdbc.internal.dialect.TableMetadata;
-import dev.quorate.jdbc.internal.core.CatalogReader;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.ReadKey;
@@ -11,8 +9,10 @@ import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
 import dev.quorate.jdbc.internal.capture.MarginConflictException;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.core.OldSnapshotException;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Session;

@@ -198,6 +198,13 @@ public final class RecordedTypes {
     columnsByTable.forEach((table, columns) -> changes.add(createTypes(table, columns)));
   }
 
+  /** Returns the type and the identity of the reservable column that ends {@code layout}. */
+  public static Change createCounterTypes(Table table, Layout layout) {
+    return table.getMetadata().typeNames().isEmpty()
+        ? createUntypedIdentities(table, layout)
+        : createTypes(table, Set.of(layout.columns().get(layout.columns().size() - 1)));
+  }
+
   private static Change createTypes(Table table, Set<String> columns) {
     List<String> names = new ArrayList<>(columns);
     @Nullable Object[] types = new Object[names.size() + 1];

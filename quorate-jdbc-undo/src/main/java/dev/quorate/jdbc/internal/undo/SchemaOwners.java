@@ -1,12 +1,8 @@
 package dev.quorate.jdbc.internal.undo;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import dev.quorate.jdbc.internal.core.BatchRunner;
 import dev.quorate.client.internal.participant.FutureWaits;
 import dev.quorate.jdbc.internal.catalog.SchemaClaims;
+import dev.quorate.jdbc.internal.core.BatchRunner;
 import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -22,8 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -175,6 +175,15 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     }
     additions.addAll(versions);
     RecordedTypes.addTypes(rows, additions);
+    Set<Layout> counterLayouts = new CompactSet<>();
+    for (CounterChange counter : listChanges(CounterChange.class)) {
+      Layout layout = counter.layout();
+      if (!counter.isDeferred() && counterLayouts.add(layout)) {
+        schema
+            .findTable(() -> session, layout.table())
+            .ifPresent(table -> additions.add(RecordedTypes.createCounterTypes(table, layout)));
+      }
+    }
     additions.addAll(RecordedTypes.listSafeTriggerMarks(tables));
     additions.addAll(RecordedTypes.listTimeZoneMarks(session.getDialect(), tables));
     additions.addAll(RecordedTypes.listCheckTimeZoneMarks(session, schema, this));

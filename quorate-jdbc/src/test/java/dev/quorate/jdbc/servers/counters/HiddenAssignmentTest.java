@@ -120,7 +120,9 @@ final class HiddenAssignmentTest extends EngineTest {
         .extracting("SQLState")
         .isEqualTo("0A000");
     assertThatThrownBy(
-            () -> executeLocally("SET @text = '" + DEBIT_SQL + "'", "PREPARE s FROM @text", "EXECUTE s"))
+            () ->
+                executeLocally(
+                    "SET @text = '" + DEBIT_SQL + "'", "PREPARE s FROM @text", "EXECUTE s"))
         .hasMessageContaining("reservable column");
     executeLocally(
         "PREPARE s FROM 'UPDATE account SET note = 1'",

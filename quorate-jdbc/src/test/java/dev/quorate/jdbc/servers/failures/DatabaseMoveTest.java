@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.servers.failures;
 
-import javax.sql.DataSource;
 import static dev.quorate.jdbc.servers.AccountService.createAccount;
 import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.readBalance;
@@ -38,6 +37,7 @@ import java.util.Properties;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;

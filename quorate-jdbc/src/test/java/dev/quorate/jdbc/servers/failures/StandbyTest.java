@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.servers.failures;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.queryRows;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
@@ -23,6 +21,8 @@ import java.sql.SQLException;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A branch counts only once the standby has it, and a query counts only on the primary. */
 final class StandbyTest {
@@ -86,7 +86,9 @@ final class StandbyTest {
 
         createWait()
             .untilAsserted(
-                () -> assertThatThrownBy(service::debitAccount).hasMessageContaining("WRONG_DATABASE"));
+                () ->
+                    assertThatThrownBy(service::debitAccount)
+                        .hasMessageContaining("WRONG_DATABASE"));
       }
       assertThatThrownBy(() -> new AccountService(name, url)).hasMessageContaining("lacks commits");
       assertThat(AccountService.readBalance(servers.standbyUrl)).isEqualTo(90);

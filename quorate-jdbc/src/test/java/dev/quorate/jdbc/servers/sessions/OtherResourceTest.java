@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.servers.sessions;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.product.Queries;

@@ -64,7 +64,8 @@ record PostgresqlValidity(
 
   /**
    * The fingerprint counts the checks, and a replaced one has a new oid. It also omits FORCE ROW
-   * LEVEL SECURITY, and SET UNLOGGED, after which a table is not publishable. Instances of earlier releases share its function, so it cannot change.
+   * LEVEL SECURITY, and SET UNLOGGED, after which a table is not publishable. Instances of earlier
+   * releases share its function, so it cannot change.
    */
   private static final String DETAIL_CONJUNCTS_SQL =
       """
@@ -155,7 +156,14 @@ record PostgresqlValidity(
         dependencies.stream().map(Dependency::condition).collect(Collectors.joining())
             + readIndexCondition(connection, tableOids)
             + PostgresqlUndoLimits.readValidityConjunct(connection, tableOids),
-        String.join("", Queries.queryStrings(connection, DETAIL_CONJUNCTS_SQL, oid, oid, "{" + String.join(",", tableOids) + "}"))
+        String.join(
+                "",
+                Queries.queryStrings(
+                    connection,
+                    DETAIL_CONJUNCTS_SQL,
+                    oid,
+                    oid,
+                    "{" + String.join(",", tableOids) + "}"))
             + readEnumCondition(connection, oid),
         partitionOids.isEmpty(),
         dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList(),
