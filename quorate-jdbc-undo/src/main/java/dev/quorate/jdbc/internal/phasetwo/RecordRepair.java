@@ -27,11 +27,14 @@ import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +124,7 @@ public final class RecordRepair implements BranchRepair {
                     .report();
             List<String> lines = new ArrayList<>(report.formatDetails());
             lines.addAll(report.formatSkippedCounters());
-            lines.addAll(listBoundViolations(session, records));
+            lines.addAll(listBoundViolations(session, transactionId, records));
             return lines;
           } catch (UndoConflictException conflict) {
             return List.of(ConflictReport.describeFailure(conflict));
@@ -159,7 +162,7 @@ public final class RecordRepair implements BranchRepair {
           } else if (resolution == Resolution.DISCARD) {
             EventRows.discardEvents(session, transactionId, payloads);
           } else {
-            List<String> violations = listBoundViolations(session, records);
+            List<String> violations = listBoundViolations(session, transactionId, records);
             if (!violations.isEmpty()) {
               throw new UndoConflictException(
                   String.join(". ", violations)
@@ -197,13 +200,38 @@ public final class RecordRepair implements BranchRepair {
     return payloads;
   }
 
-  private List<String> listBoundViolations(Session session, List<UndoRecord> records)
-      throws SQLException {
+  private List<String> listBoundViolations(
+      Session session, long transactionId, List<UndoRecord> records) throws SQLException {
     return OrphanBounds.listViolations(
         session,
         loadSchema(session, records),
         UndoRecord.combineRecords(records),
-        logged.counters());
+        logged.counters(),
+        consumer -> readOtherRecords(session, transactionId, consumer));
+  }
+
+  private void readOtherRecords(Session session, long transactionId, Consumer<UndoRecord> consumer)
+      throws SQLException {
+    EndedBranch last = new EndedBranch(0, 0);
+    Map<EndedBranch, byte[]> page;
+    do {
+      page = undoTable.readPayloadsAfter(session, last);
+      for (Map.Entry<EndedBranch, byte[]> entry : page.entrySet()) {
+        last = entry.getKey();
+        if (last.transactionId() != transactionId) {
+          decodeIfReadable(session, entry.getValue()).forEach(consumer);
+        }
+      }
+    } while (!page.isEmpty());
+  }
+
+  /** Phase two cannot undo an unreadable record either. */
+  private List<UndoRecord> decodeIfReadable(Session session, byte[] payload) throws SQLException {
+    try {
+      return formerSchemas.decodeRecords(session, List.of(payload));
+    } catch (SQLDataException unreadable) {
+      return List.of();
+    }
   }
 
   /** The logged declarations may be missing, but only a reservable column has counter changes. */

@@ -27,6 +27,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -470,6 +471,27 @@ public final class UndoTable {
   public List<byte[]> samplePayloads(Session session) throws SQLException {
     String sql = "SELECT payload FROM " + sqlName + " WHERE payload IS NOT NULL LIMIT 8";
     return Queries.queryRows(session.getConnection(), sql, row -> row.getBytes(1));
+  }
+
+  /** Returns the payloads of the next few records in the order of their keys, without locks. */
+  public Map<EndedBranch, byte[]> readPayloadsAfter(Session session, EndedBranch previous)
+      throws SQLException {
+    return session.executeQuery(
+        new SqlBuilder(
+                "SELECT transaction_id, branch_id, payload FROM "
+                    + sqlName
+                    + " WHERE payload IS NOT NULL AND transaction_id >= ? AND (transaction_id > ? OR branch_id > ?)"
+                    + " ORDER BY transaction_id, branch_id LIMIT 256")
+            .addLong(previous.transactionId())
+            .addLong(previous.transactionId())
+            .addLong(previous.branchId()),
+        rows -> {
+          Map<EndedBranch, byte[]> payloads = new LinkedHashMap<>();
+          while (rows.next()) {
+            payloads.put(new EndedBranch(rows.getLong(1), rows.getLong(2)), rows.getBytes(3));
+          }
+          return payloads;
+        });
   }
 
   /** Returns the transaction id of each record of {@code transactionIds}. */

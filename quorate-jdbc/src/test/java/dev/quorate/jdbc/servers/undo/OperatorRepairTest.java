@@ -91,6 +91,69 @@ final class OperatorRepairTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"SQLITE", "POSTGRESQL", "MARIADB"})
+  void rollbackOfAnOrphanedCreditCountsOtherCreditsAsUndone(Engine engine) throws Exception {
+    ScratchDatabase database = new ScratchDatabase(engine);
+    database.execute(
+        "CREATE TABLE item (id INTEGER PRIMARY KEY, quantity INT)",
+        "INSERT INTO item VALUES (1, 0), (2, 0)");
+    try (WrappedDatabase wrapped =
+            new WrappedDatabase(
+                database,
+                pool -> {},
+                DataSourceOptions.builder().addReservableColumn("item", "quantity", 0));
+        RecordRepair repair = new RecordRepair(database.createDataSource(""), database.getName())) {
+      GlobalTransaction orphan = wrapped.beginTransaction();
+      wrapped.execute(orphan, "UPDATE item SET quantity = quantity + 100 WHERE id = 1");
+      database.execute("UPDATE item SET quantity = 20 WHERE id = 1");
+      GlobalTransaction other = wrapped.beginTransaction();
+      wrapped.execute(other, "UPDATE item SET quantity = quantity + 90 WHERE id = 1");
+      wrapped.execute(
+          wrapped.beginTransaction(), "UPDATE item SET quantity = quantity + 90 WHERE id = 2");
+      repair.setDeclarations("reservable item quantity 0");
+
+      assertThatThrownBy(() -> repair.resolveRecords(orphan.getId(), Resolution.ROLLBACK))
+          .hasMessageContaining("if other transactions undo their additions of 90");
+
+      repair.resolveRecords(other.getId(), Resolution.COMMIT);
+      repair.resolveRecords(orphan.getId(), Resolution.ROLLBACK);
+      assertThat(database.queryRows("SELECT quantity FROM item WHERE id = 1"))
+          .containsExactly("10");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void boundHoldsIfTheOrphanAlsoUpdatedAnotherColumn(boolean isCreditFirst) throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.SQLITE);
+    database.execute(
+        "CREATE TABLE item (id INTEGER PRIMARY KEY, quantity INT, note TEXT)",
+        "INSERT INTO item VALUES (1, 0, 'old')");
+    try (WrappedDatabase wrapped =
+            new WrappedDatabase(
+                database,
+                pool -> {},
+                DataSourceOptions.builder().addReservableColumn("item", "quantity", 0));
+        RecordRepair repair = new RecordRepair(database.createDataSource(""), database.getName())) {
+      GlobalTransaction orphan = wrapped.beginTransaction();
+      List<String> assignments = List.of("quantity = quantity + 100", "note = 'new'");
+      for (int index = 0; index < 2; index++) {
+        wrapped.execute(
+            orphan,
+            "UPDATE item SET "
+                + assignments.get(isCreditFirst ? index : 1 - index)
+                + " WHERE id = 1");
+      }
+      database.execute("UPDATE item SET quantity = 20");
+      repair.setDeclarations("reservable item quantity 0");
+
+      assertThatThrownBy(() -> repair.resolveRecords(orphan.getId(), Resolution.ROLLBACK))
+          .hasMessageContaining("beyond its declared bound");
+      assertThat(database.queryRows("SELECT quantity FROM item")).containsExactly("20");
+    }
+  }
+
   @Test
   void conflictsNameTheDeletedRowOfADebit() throws Exception {
     ScratchDatabase database = new ScratchDatabase(Engine.SQLITE);
