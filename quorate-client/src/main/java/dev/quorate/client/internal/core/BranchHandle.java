@@ -349,7 +349,7 @@ final class BranchHandle implements Branch {
         .setIsPreferredVictim(request.waitKind() == LockRequest.WaitKind.PREFERRED_VICTIM)
         .setIsReplayable(request.isReplayable())
         .setAdditionColumn(request.additionColumn());
-    request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
+    message.addAllReads(LockConversions.convertReads(request.reads()));
     return message;
   }
 

@@ -44,7 +44,7 @@ final class CheckLocksCall<T> extends FutureCall<T> {
     this.waitMs = waitMs;
     this.resultConverter = resultConverter;
     keys.forEach(key -> request.addKeys(key.encoded()));
-    reads.forEach(read -> request.addReads(LockConversions.convertRead(read)));
+    request.addAllReads(LockConversions.convertReads(reads));
   }
 
   /** Makes any lock of {@code transactionId} a conflict. */

@@ -22,7 +22,7 @@ final class CheckRequestCall extends FutureCall<AcquireResult> {
     request.writeKeys().forEach(key -> message.addKeys(key.encoded()));
     request.reservationKeys().forEach(key -> message.addReservationKeys(key.encoded()));
     request.amounts().forEach(amount -> message.addAmounts(LockConversions.convertAmount(amount)));
-    request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
+    message.addAllReads(LockConversions.convertReads(request.reads()));
   }
 
   /** Throws if the request exceeds a limit. */

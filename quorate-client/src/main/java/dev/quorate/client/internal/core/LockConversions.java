@@ -8,10 +8,12 @@ import dev.quorate.client.EscrowRange;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.Read;
 import dev.quorate.protocol.wire.ReadResult;
 import dev.quorate.protocol.wire.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,14 +35,30 @@ final class LockConversions {
         : (int) Math.max(1, waitMs - NANOSECONDS.toMillis(elapsedNanos));
   }
 
-  static Read convertRead(ReadSet read) {
+  /**
+   * Converts the reads of one request. Their related keys count toward a node's limit on a frame,
+   * so the reads beyond {@link Limits#MAX_KEY_COUNT} of those become continuations (V11).
+   */
+  static List<Read> convertReads(List<ReadSet> reads) {
+    List<Read> messages = new ArrayList<>(reads.size());
+    long relatedKeyCount = 0;
+    for (ReadSet read : reads) {
+      relatedKeyCount += read.relatedKeys().size();
+      messages.add(
+          convertRead(
+              read, relatedKeyCount <= Limits.MAX_KEY_COUNT || read.relatedKeys().isEmpty()));
+    }
+    return messages;
+  }
+
+  private static Read convertRead(ReadSet read, boolean listsRelatedKeys) {
     Read.Builder message =
         Read.newBuilder()
             .setPosition(read.position())
             .setCheckpoint(read.replicaCheckpoint())
             .setRejectsIntermediateState(true)
             .setMaxGrantIndex(read.maxGrantIndex())
-            .setIsContinuation(read.isContinuation());
+            .setIsContinuation(read.isContinuation() || !listsRelatedKeys);
     for (ReadKey key : read.keys()) {
       if (key instanceof ReadKey.WriteLock lock) {
         message.addLockKeys(lock.key().encoded());
@@ -48,7 +66,7 @@ final class LockConversions {
         message.addMarkPatterns(((ReadKey.MarkPattern) key).pattern());
       }
     }
-    for (ReadKey key : read.relatedKeys()) {
+    for (ReadKey key : listsRelatedKeys ? read.relatedKeys() : List.<ReadKey>of()) {
       if (key instanceof ReadKey.WriteLock lock) {
         message.addRelatedLockKeys(lock.key().encoded());
       } else {

@@ -22,7 +22,7 @@ final class MarkHoldersCall extends FutureCall<Optional<List<Long>>> {
         CheckLocksRequest.newBuilder()
             .setResourceId(resource.id())
             .setListsMarkHolders(true)
-            .addReads(LockConversions.convertRead(new ReadSet(0, keys)));
+            .addAllReads(LockConversions.convertReads(List.of(new ReadSet(0, keys))));
   }
 
   @Override
