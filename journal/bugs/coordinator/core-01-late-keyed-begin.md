@@ -8,8 +8,9 @@
 
 **Fix.** A keyed begin and its release carry the client's connection epoch. The leader remembers the latest epoch of 4,096 clients, and refuses an older keyed begin. The release is repeated for two minutes beyond the transaction's timeout.
 Remembering decided tokens instead would cost memory for each transaction, and a client of release 0.4 repeats a begin with the same token.
-The epochs are not logged. So a copy that reaches a new leader before any keyed begin of its client still holds the key until its timeout.
+The epochs are not logged, and this entry first claimed that a copy which reaches a new leader still holds the key. That was inferred from the coordinator alone, and is wrong.
+A client sends requests only on a connection whose ping a leader has answered, and `GroupClients` serves a connection in one term only. So no later leader sees the copy, even on the same node.
 
-**Test.** `BusinessKeyTest.lateCopyFromAnEarlierConnectionTakesNoKey`.
+**Test.** `BusinessKeyTest.lateCopyFromAnEarlierConnectionTakesNoKey`. `KeyedBeginTest.lateCopyAtANewLeaderTakesNoKey` delivers the copy to a node that leads again, and passed without any change.
 
 **Cost.** One optional field in the request, and no change of the log.

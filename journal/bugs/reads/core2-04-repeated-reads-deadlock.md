@@ -20,3 +20,9 @@ A repeated read that the history finds stale is checked again against the keys t
 **Tests.** `RepeatedRequestTest.waitingReadIgnoresHoldersAfterItsFirstArrival`, `waitingCheckIgnoresOnlyHoldersThatAreKnownToBeLater` and `BranchTest.repeatedAcquireNamesItsFirstArrival`.
 Three tests of `RepeatedRequestTest` are expected to fail, one for each limit. Each needs a history that no process has: an order that was never reported, or undos beyond any fixed bound of memory.
 Snapshots could carry the bounded part. That was not tried: it would make advisory state part of the format, to spare a retry.
+
+A later review left the three as they are, by argument and without an implementation:
+
+- **No report of the first arrival.** Take two runs in which the second holder's grant precedes the read's snapshot, or follows its first arrival. The client's request and the new leader's log are the same in both, and the read depends on that holder in the first. So it must wait in both.
+- **Hundreds of undos.** For the evicted undos, a leader could keep only the earliest grant index of each, without keys. That would pass the test, whose undos are all of later holders. Under load one of hundreds is of an earlier holder, which would make the read stale as now.
+- **A new snapshot.** Every position before a snapshot is stale, repeated or not. Avoiding that needs the undo history, the history of V11 and the grant indexes in the snapshot's format.

@@ -25,5 +25,4 @@ The resource now moves to another group and back.
 
 ## Not done
 
-The simulator does not combine moves with forced recoveries, so only `LostMoveTest` and `ResourceMoveTest` cover this rule.
 A volume that is restored without a forced recovery leaves no trace in its log, so its leader grants locks until an instance presents the later epoch.

@@ -202,8 +202,10 @@ public interface GroupInspector {
    *
    * @param presentedEpoch the highest epoch that an instance knows and the group lacks, or 0
    * @param isUnconfirmed whether the group may have lost a move, and has accepted no claim since
+   * @param checkpoint the latest that the group's copy has stored in the database, or 0
    */
-  record OwnershipView(LocationView location, int presentedEpoch, boolean isUnconfirmed) {}
+  record OwnershipView(
+      LocationView location, int presentedEpoch, boolean isUnconfirmed, long checkpoint) {}
 
   /** The load of one resource. */
   record RequestCountView(String resourceName, long requestCount) {}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.coordinator.GroupInspector.LocationView;
 import dev.quorate.coordinator.GroupInspector.ResourceChange;
 import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.coordinator.resource.Checkpoints;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceEpochs;
 import dev.quorate.protocol.ResourceName;
@@ -316,6 +317,42 @@ class ResourceMoveTest {
     cluster.runUntilIdle();
 
     assertThat(claimDatabase(connectInstance(2, 1), 1, 7)).isEqualTo(Status.WRONG_DATABASE);
+  }
+
+  @Test
+  void resourceMovesAfterForcedRecoveriesOfThreeGroups() {
+    cluster.formatVersion = FormatVersions.V5;
+    long checkpoint = 0;
+    for (int epoch = 0; epoch < 3; epoch++) {
+      int groupId = (1 + epoch) % 3;
+      assertThat(claimDatabase(connectInstance(groupId, epoch), epoch, checkpoint))
+          .isEqualTo(Status.OK);
+      cluster.runFor(1_000);
+      cluster.getGroup(groupId).forceRecovery(cluster.getGroup(groupId).getWallTimeMs());
+      TestInstance instance = connectInstance(groupId, epoch);
+      assertThat(claimDatabase(instance, epoch, checkpoint)).isEqualTo(Status.OK);
+      long newCheckpoint = instance.applyOrders().getNewCheckpoint();
+      assertThat(newCheckpoint).isGreaterThan(checkpoint);
+      checkpoint = newCheckpoint;
+      cluster.runFor(1_000);
+
+      assertThat(startMove(groupId, (groupId + 1) % 3).refusal()).isNull();
+    }
+  }
+
+  @Test
+  void repairContinuesAboveTheCheckpointsOfALostOwner() {
+    cluster.formatVersion = FormatVersions.V5;
+    assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
+    long lostCheckpoint =
+        Checkpoints.computeFirstCheckpoint(
+            Checkpoints.computeClockIndex(source.group.getWallTimeMs()), 0);
+    cluster.runFor(1_000);
+
+    var _ = source.group.coordinator.getInspector().assignOwner(name, 5, 2);
+    cluster.runUntilIdle();
+
+    assertThat(claimDatabase(connectInstance(2, 5), 5, lostCheckpoint)).isEqualTo(Status.OK);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.quorate.coordinator.GroupInspector.OwnershipView;
 import dev.quorate.coordinator.GroupInspector.ResourceChange;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.ResourceLocation;
+import dev.quorate.coordinator.leader.binding.DatabaseBinder;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.lock.AttachedResource;
 import dev.quorate.coordinator.leader.lock.AttachedResources;
@@ -85,7 +86,8 @@ final class ResourceMover {
     if (resource != null && resource.binder.getServerId() != 0) {
       isUnconfirmed = resource.binder.isOwnershipUnconfirmed();
     }
-    return new OwnershipView(locateResource(name), presentedEpoch, isUnconfirmed);
+    long checkpoint = resource == null ? 0 : resource.state.getBinding().getCheckpoint();
+    return new OwnershipView(locateResource(name), presentedEpoch, isUnconfirmed, checkpoint);
   }
 
   /**
@@ -110,7 +112,7 @@ final class ResourceMover {
       if (findSizeObjection(resource) instanceof String reason) {
         return new ResourceChange(/* isDone= */ false, name + " cannot move: " + reason);
       }
-      resource.binder.clearUnverifiedIndex();
+      resource.binder.prepareRepair();
     }
     startMove(name, epoch, ownerGroupId);
     return IN_PROGRESS;
@@ -241,8 +243,11 @@ final class ResourceMover {
     if (transfer.getEpoch() <= locations.getEpoch(id)) {
       acknowledgement.run();
     } else if (!resources.isInTransition(id)) {
+      // Only the repair of a lost move has no pages.
+      long offset =
+          transfer.getPages().isEmpty() ? DatabaseBinder.computeRepairOffset(context, 0) : 0;
       startTransition(
-          transfer,
+          transfer.toBuilder().setCheckpointOffset(offset).build(),
           () -> {
             if (context.state.findResource(id) instanceof Resource installed) {
               orphanSweep.addResource(installed);

@@ -22,11 +22,13 @@ import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.HomeTerm;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.format.RaisePriority;
+import dev.quorate.coordinator.format.ResourceLocation;
 import dev.quorate.coordinator.home.EnlistmentResult;
 import dev.quorate.coordinator.home.HomeObserver;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.resource.AcquireOutcome;
+import dev.quorate.coordinator.resource.Checkpoints;
 import dev.quorate.coordinator.resource.EntryClock;
 import dev.quorate.coordinator.resource.MultiBranchHistory;
 import dev.quorate.coordinator.resource.Resource;
@@ -48,6 +50,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +115,9 @@ public final class GroupState {
     raiseFormatVersion("log entry", commands.getFormatVersion());
     long minIndex = computeMinIndex(term);
     if (index + indexOffset < minIndex) {
+      if (formatVersion >= FormatVersions.V5) {
+        resetCheckpointOffsets(index + indexOffset, minIndex);
+      }
       setIndexJump(minIndex, minIndex - index);
     }
     if (clock.getIndex() == 0) {
@@ -287,7 +293,29 @@ public final class GroupState {
     boolean isRecovery =
         term >= TransactionTable.MIN_RECOVERY_TERM
             && term - transactions.getTerm() >= MIN_RECOVERY_TERM_STEP;
-    return isRecovery ? term * 32 : 0;
+    return isRecovery ? Checkpoints.computeClockIndex(term) : 0;
+  }
+
+  /**
+   * The checkpoints of a recovery's {@code newIndex} follow those of all groups, so an offset from
+   * an earlier move would only bring them closer to an overflow, or below those of a lost owner.
+   */
+  private void resetCheckpointOffsets(long oldIndex, long newIndex) {
+    LongPredicate isObsolete =
+        offset ->
+            Checkpoints.computeFirstCheckpoint(oldIndex, offset)
+                < Checkpoints.computeFirstCheckpoint(newIndex, 0);
+    for (Resource resource : resources.values()) {
+      long offset = resource.getBinding().getCheckpointOffset();
+      if (offset != 0 && isObsolete.test(offset)) {
+        resource.setBinding(resource.getBinding().toBuilder().clearCheckpointOffset().build());
+      }
+    }
+    for (ResourceLocation location : locations.copyLocations()) {
+      if (isObsolete.test(location.getCheckpointOffset())) {
+        locations.putLocation(location.toBuilder().clearCheckpointOffset().build());
+      }
+    }
   }
 
   EntryClock getClock() {

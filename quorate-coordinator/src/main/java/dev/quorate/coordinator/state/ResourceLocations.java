@@ -109,7 +109,7 @@ public final class ResourceLocations {
             .setEpoch(command.getEpoch())
             .setOwnerGroupId(groupId);
     if (command.getPages().isEmpty()) {
-      return location.build();
+      return location.setCheckpointOffset(command.getCheckpointOffset()).build();
     }
     long index = state.getAppliedIndex();
     Resource resource = SnapshotReader.decodeResource(command.getPages(), state.getClock());

@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one operation's requests to the groups' leaders, and follows leadership when it moves. */
-final class LeaderCaller {
+final class LeaderCaller implements GroupLeaders {
   private final AdminClient client;
   private final Duration timeout;
   private @Nullable ClusterStatus status;
@@ -19,12 +19,13 @@ final class LeaderCaller {
     this.timeout = timeout;
   }
 
-  int getGroupCount() throws IOException {
+  @Override
+  public int getGroupCount() throws IOException {
     return getCachedStatus().groups().size();
   }
 
-  /** Returns the number of groups by which names and business keys are assigned. */
-  int getFoundingGroupCount() throws IOException {
+  @Override
+  public int getFoundingGroupCount() throws IOException {
     if (foundingGroupCount == 0) {
       foundingGroupCount =
           Retries.retryUntilTimeout(
@@ -43,12 +44,19 @@ final class LeaderCaller {
     return foundingGroupCount;
   }
 
-  <R> R callLeader(AdminRequest.ToLeader request, Class<R> resultType) throws IOException {
-    return callLeader(request.groupId(), request, resultType, result -> true);
+  @Override
+  public boolean hasLeader(int groupId) throws IOException {
+    return getCachedStatus().findGroup(groupId).hasLeader();
   }
 
-  /** Repeats the idempotent {@code request} until its result satisfies {@code isFinal}. */
-  <R> R callLeader(int groupId, AdminRequest request, Class<R> resultType, Predicate<R> isFinal)
+  @Override
+  public ClusterFormat getFormat() throws IOException {
+    return getCachedStatus().getFormat();
+  }
+
+  @Override
+  public <R> R callLeader(
+      int groupId, AdminRequest request, Class<R> resultType, Predicate<R> isFinal)
       throws IOException {
     return Retries.retryUntilTimeout(
         timeout,

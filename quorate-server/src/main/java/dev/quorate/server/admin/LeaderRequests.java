@@ -21,11 +21,11 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Answers the requests that are addressed to a group's leader, on that group's loop. */
-final class LeaderRequests {
+public final class LeaderRequests {
   private LeaderRequests() {}
 
   /** The result stays incomplete if leadership ends before the answer is known. */
-  static CompletableFuture<Object> answerRequest(
+  public static CompletableFuture<Object> answerRequest(
       LoopCore core, AdminRequest.ToLeader request, String operatorName, int replicaCount) {
     HostedGroup group = core.findGroup(request.groupId());
     if (group == null || !group.getReplica().isLeading()) {

@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Finds the owner of a resource, by following its moves from the group that its name gives. */
-record ResourceLocator(LeaderCaller leaders) {
+record ResourceLocator(GroupLeaders leaders) {
   /**
    * The end of the search.
    *
@@ -46,7 +46,7 @@ record ResourceLocator(LeaderCaller leaders) {
 
   /** A node of an earlier release would refuse the requests. */
   boolean canInspectOwnership() throws IOException {
-    ClusterFormat format = leaders.getCachedStatus().getFormat();
+    ClusterFormat format = leaders.getFormat();
     return format.version() >= FormatVersions.V4 && format.outdatedNodeIds().isEmpty();
   }
 
@@ -63,7 +63,7 @@ record ResourceLocator(LeaderCaller leaders) {
   Owner findOwner(ResourceName name) throws IOException {
     Owner owner = new Owner(name.computeGroupId(leaders.getFoundingGroupCount()), 0, -1, false);
     // Nothing moves before the switch, and a node of release 0.3 would refuse the request.
-    if (leaders.getCachedStatus().getFormat().version() < FormatVersions.V4) {
+    if (leaders.getFormat().version() < FormatVersions.V4) {
       return owner;
     }
     while (true) {

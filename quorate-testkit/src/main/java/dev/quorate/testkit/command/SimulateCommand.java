@@ -5,6 +5,8 @@ import dev.quorate.testkit.simulation.SeedRunner;
 import dev.quorate.testkit.simulation.Simulation;
 import dev.quorate.testkit.simulation.SimulationResult;
 import dev.quorate.testkit.simulation.invariant.InvariantViolation;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -30,6 +32,12 @@ public final class SimulateCommand extends Subcommand {
   @Option(names = "--trace", description = "Print every fault, message and local transaction.")
   private boolean printsTrace;
 
+  @Option(
+      names = "--combined",
+      description =
+          "Give every seed only the run that combines moves, new groups, repair, restores and forced recovery.")
+  private boolean runsOnlyCombined;
+
   private long failureCount;
   private long eventCount;
   private long faultCount;
@@ -51,9 +59,10 @@ public final class SimulateCommand extends Subcommand {
     }
     long startNanos = System.nanoTime();
     if (printsTrace) {
-      addResult(Simulation.runSeed(firstSeed, getOutput()::println));
+      addResult(runSeed(firstSeed, getOutput()::println));
     } else {
-      SeedRunner.runSeeds(firstSeed, seedCount, threadCount, this::addResult);
+      SeedRunner.runSeeds(
+          firstSeed, seedCount, threadCount, seed -> runSeed(seed, null), this::addResult);
     }
     getOutput()
         .printf(
@@ -68,6 +77,12 @@ public final class SimulateCommand extends Subcommand {
             commitCount,
             digest);
     return failureCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private SimulationResult runSeed(long seed, @Nullable Consumer<String> trace) {
+    return runsOnlyCombined
+        ? Simulation.runCombinedSeed(seed, trace)
+        : Simulation.runSeed(seed, trace);
   }
 
   private void addResult(SimulationResult result) {

@@ -41,13 +41,14 @@ final class ClusterGrowth {
       Scheduler scheduler,
       SimulatedCluster cluster,
       History history,
-      List<ResourceName> resourceNames) {
+      List<ResourceName> resourceNames,
+      int addedGroupCount) {
     this.scheduler = scheduler;
     this.cluster = cluster;
     this.history = history;
     this.resourceNames = resourceNames;
     usableGroupCount = cluster.getGroupCount();
-    finalGroupCount = usableGroupCount + scheduler.drawElement(List.of(1, 2));
+    finalGroupCount = usableGroupCount + addedGroupCount;
     maxMoveGapMs = scheduler.drawElement(List.of(30, 300, 1_500));
   }
 
@@ -62,11 +63,12 @@ final class ClusterGrowth {
     audit.waitUntilEmpty(
         "EveryGroupIsAdded",
         () -> IntStream.range(usableGroupCount, finalGroupCount).boxed().toList());
-    audit.waitUntilEmpty("EveryMoveEnds", this::listUnfinishedMoves);
+    audit.waitUntilEmpty("EveryMoveEnds", () -> listUnfinishedMoves(cluster, resourceNames));
   }
 
   /** Describes each resource that is frozen, or that does not have exactly one owner. */
-  private List<String> listUnfinishedMoves() {
+  static List<String> listUnfinishedMoves(
+      SimulatedCluster cluster, List<ResourceName> resourceNames) {
     List<String> descriptions = new ArrayList<>();
     for (ResourceName name : resourceNames) {
       List<Integer> ownerIds = new ArrayList<>();
@@ -132,7 +134,8 @@ final class ClusterGrowth {
             });
   }
 
-  private void continueAddition() {
+  /** Adds the groups, and moves no resource. */
+  void continueAddition() {
     if (usableGroupCount == finalGroupCount) {
       return;
     } else if (usableGroupCount < cluster.getGroupCount()) {

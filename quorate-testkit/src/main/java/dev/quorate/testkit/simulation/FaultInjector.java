@@ -36,7 +36,7 @@ final class FaultInjector {
   private final Operator operator;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
   private BooleanSupplier isDataLossForbidden = () -> false;
-  private boolean isStopped;
+  private int stopCount;
   private boolean isDataLossPending;
 
   private int faultCount;
@@ -66,10 +66,11 @@ final class FaultInjector {
   }
 
   void start(List<FaultKind> kinds, int meanGapMs) {
+    int initialStopCount = stopCount;
     scheduler.schedule(
         (long) (1e6 * meanGapMs * scheduler.getRandom().nextExponential()),
         () -> {
-          if (!isStopped) {
+          if (stopCount == initialStopCount) {
             injectFault(scheduler.drawElement(kinds));
             start(kinds, meanGapMs);
           }
@@ -99,7 +100,7 @@ final class FaultInjector {
 
   /** Ends all faults. A replica move that has started runs to its end. */
   void stop() {
-    isStopped = true;
+    stopCount++;
     while (!pendingRepairs.isEmpty()) {
       pendingRepairs.removeFirst().run();
     }

@@ -54,6 +54,7 @@ final class Operator {
         inspector.listConflicts(0, MAX_CONFLICT_COUNT)) {
       String description = String.valueOf(conflict.conflict());
       if (!description.equals(ModelDatabase.INJECTED_FAILURE)
+          && !history.getLostTransactions().mayLackEntry(conflict.transactionId())
           && !history.hasLostCommit(
               conflict.transactionId(), new ResourceName(conflict.resourceName()))) {
         throw new InvariantViolation("OnlyInjectedConflictsPark", conflict.toString());

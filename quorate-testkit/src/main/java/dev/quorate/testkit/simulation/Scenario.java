@@ -77,6 +77,37 @@ record Scenario(
         /* isTrial= */ false);
   }
 
+  /** Draws a cluster for a {@link CombinedRun}, whose disks lose data only in its own steps. */
+  static Scenario drawCombinedScenario(Scheduler scheduler) {
+    Scenario base = drawScenario(scheduler);
+    Set<FaultKind> faultKinds = EnumSet.of(FaultKind.PAUSE_INSTANCE, FaultKind.CRASH_INSTANCE);
+    faultKinds.addAll(base.faultKinds);
+    faultKinds.removeAll(
+        EnumSet.of(
+            FaultKind.MOVE_REPLICA,
+            FaultKind.EMPTY_DISK,
+            FaultKind.OLD_DISK,
+            FaultKind.FLIPPED_BIT,
+            FaultKind.LOST_DATABASE_SUFFIX));
+    return new Scenario(
+        new SimulatedCluster.Size(
+            scheduler.drawElement(List.of(3, 3, 4, 5)),
+            /* replicaCount= */ 3,
+            scheduler.drawElement(List.of(1, 2, 2, 3)),
+            base.clusterSize.eventLoopCount()),
+        scheduler.drawElement(List.of(1, 2, 2)),
+        /* instancesPerDatabase= */ 2,
+        base.rowCount,
+        base.reservationShare,
+        base.readerShare,
+        scheduler.drawElement(List.of(10, 25)),
+        /* durationMs= */ 2_500,
+        base.networkLatencyNanos,
+        scheduler.drawElement(List.of(400, 1_000, 4_000)),
+        faultKinds,
+        /* isTrial= */ false);
+  }
+
   static Scenario drawScenario(Scheduler scheduler) {
     int nodeCount = scheduler.drawElement(List.of(3, 3, 3, 3, 4, 5));
     Set<FaultKind> faultKinds = EnumSet.of(scheduler.drawElement(List.of(FaultKind.values())));

@@ -39,13 +39,15 @@ public final class Simulation {
   private static final int SEEDS_PER_KEYED_RUN = 10;
   private static final int SEEDS_PER_REPAIR_RUN = 10;
   private static final int SEEDS_PER_GROWTH_RUN = 10;
+  private static final int SEEDS_PER_COMBINED_RUN = 10;
 
   /** What a run does besides its load and faults. */
   private enum Operation {
     NONE,
     FORMAT_SWITCH,
     NODE_LOSS,
-    GROWTH
+    GROWTH,
+    COMBINED
   }
 
   private final Scheduler scheduler;
@@ -63,16 +65,18 @@ public final class Simulation {
     scheduler = new Scheduler(seed);
     history = new History(scheduler, trace);
     bottleneck =
-        seed % SEEDS_PER_OVERLOAD_TRIAL == 0
+        seed % SEEDS_PER_OVERLOAD_TRIAL == 0 && operation != Operation.COMBINED
             ? List.of(Bottleneck.values())
                 .get(Math.floorMod(seed / SEEDS_PER_OVERLOAD_TRIAL, Bottleneck.values().length))
             : null;
     scenario =
         bottleneck != null
             ? Scenario.drawOverloadScenario(scheduler)
-            : operation == Operation.NODE_LOSS
-                ? Scenario.drawRepairScenario(scheduler)
-                : Scenario.drawScenario(scheduler);
+            : switch (operation) {
+              case NODE_LOSS -> Scenario.drawRepairScenario(scheduler);
+              case COMBINED -> Scenario.drawCombinedScenario(scheduler);
+              default -> Scenario.drawScenario(scheduler);
+            };
     int hostCount =
         FIRST_INSTANCE_HOST_ID + scenario.databaseCount() * (scenario.instancesPerDatabase() + 1);
     Network network = new Network(scheduler, hostCount, scenario.networkLatencyNanos());
@@ -100,50 +104,76 @@ public final class Simulation {
                 scheduler,
                 cluster,
                 history,
-                services.listDatabases().stream().map(ModelDatabase::getName).toList())
+                services.listDatabases().stream().map(ModelDatabase::getName).toList(),
+                scheduler.drawElement(List.of(1, 2)))
             : null;
   }
 
   /** Runs one seed on the calling thread. {@code trace} receives a line for each observation. */
   public static SimulationResult runSeed(long seed, @Nullable Consumer<String> trace) {
     Simulation simulation = new Simulation(seed, trace, Operation.NONE);
+    return simulation.collectResult(
+        seed,
+        () -> {
+          simulation.runLoad();
+          simulation.runFaultFreePhase();
+          runAdditionalRuns(seed, trace);
+        });
+  }
+
+  /** Like {@link #runSeed}, with only a {@link CombinedRun}, for any seed. */
+  public static SimulationResult runCombinedSeed(long seed, @Nullable Consumer<String> trace) {
+    Simulation simulation = new Simulation(seed, trace, Operation.COMBINED);
+    return simulation.collectResult(seed, simulation::runCombinedOperations);
+  }
+
+  private static void runAdditionalRuns(long seed, @Nullable Consumer<String> trace) {
+    if (seed % SEEDS_PER_COMBINED_RUN == 4) {
+      new Simulation(seed, trace, Operation.COMBINED).runCombinedOperations();
+    }
+    if (seed % SEEDS_PER_RECOVERY_TRIAL == 1) {
+      new RecoveryTrial(seed, trace).runTrial();
+    }
+    if (seed % SEEDS_PER_UPGRADE_RUN == 3) {
+      runOperation(seed, trace, Operation.FORMAT_SWITCH);
+    }
+    if (seed % SEEDS_PER_REPAIR_RUN == 9) {
+      runOperation(seed, trace, Operation.NODE_LOSS);
+    }
+    if (seed % SEEDS_PER_GROWTH_RUN == 2) {
+      runOperation(seed, trace, Operation.GROWTH);
+    }
+    if (seed % SEEDS_PER_KEYED_RUN == 7) {
+      Simulation keyedRun =
+          new Simulation(
+              seed,
+              trace,
+              seed % (4 * SEEDS_PER_KEYED_RUN) == 7 ? Operation.FORMAT_SWITCH : Operation.NONE);
+      keyedRun.services.enableBusinessKeys();
+      keyedRun.runLoad();
+      keyedRun.runFaultFreePhase();
+    }
+  }
+
+  private void runCombinedOperations() {
+    new CombinedRun(scheduler, history, scenario, cluster, services, faults).runRounds();
+  }
+
+  private SimulationResult collectResult(long seed, Runnable run) {
     Optional<Throwable> failure = Optional.empty();
     try {
-      simulation.runLoad();
-      simulation.runFaultFreePhase();
-      if (seed % SEEDS_PER_RECOVERY_TRIAL == 1) {
-        new RecoveryTrial(seed, trace).runTrial();
-      }
-      if (seed % SEEDS_PER_UPGRADE_RUN == 3) {
-        runOperation(seed, trace, Operation.FORMAT_SWITCH);
-      }
-      if (seed % SEEDS_PER_REPAIR_RUN == 9) {
-        runOperation(seed, trace, Operation.NODE_LOSS);
-      }
-      if (seed % SEEDS_PER_GROWTH_RUN == 2) {
-        runOperation(seed, trace, Operation.GROWTH);
-      }
-      if (seed % SEEDS_PER_KEYED_RUN == 7) {
-        Simulation keyedRun =
-            new Simulation(
-                seed,
-                trace,
-                seed % (4 * SEEDS_PER_KEYED_RUN) == 7 ? Operation.FORMAT_SWITCH : Operation.NONE);
-        keyedRun.services.enableBusinessKeys();
-        keyedRun.runLoad();
-        keyedRun.runFaultFreePhase();
-      }
+      run.run();
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = Optional.of(e);
     }
     return new SimulationResult(
         seed,
-        simulation.scheduler.getDigest(),
-        simulation.scheduler.getEventCount(),
-        TimeUnit.NANOSECONDS.toMillis(simulation.scheduler.getTimeNanos()),
-        simulation.faults.getFaultCount(),
-        simulation.history.listTransactionIds().size(),
-        simulation.history.countCommits(),
+        scheduler.getDigest(),
+        scheduler.getEventCount(),
+        TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNanos()),
+        faults.getFaultCount(),
+        history.listTransactionIds().size(),
+        history.countCommits(),
         failure);
   }
 

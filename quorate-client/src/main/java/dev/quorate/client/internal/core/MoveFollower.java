@@ -23,7 +23,12 @@ final class MoveFollower {
   void handleMove(Call call, int groupId, Reply reply) {
     ResourceRoute resource = Objects.requireNonNull(call.getRoutedResource());
     boolean isLaterEpoch = reply.getOwner().getEpoch() > resource.view().owner.getEpoch();
-    if (isLaterEpoch) {
+    // After a forced recovery, the epoch of a lost move can belong to another group (G6).
+    boolean isCorrection =
+        reply.hasOwner()
+            && groupId == resource.groupId()
+            && reply.getOwner().getEpoch() == resource.view().owner.getEpoch();
+    if (isLaterEpoch || isCorrection) {
       view.raiseGroupCount(reply.getOwner().getGroupId() + 1);
       resource.view().owner = reply.getOwner();
       witnessStoredTerm(resource);
@@ -34,7 +39,7 @@ final class MoveFollower {
       return;
     }
     Task repetition = new Repetition(call, resource, reply.getDetail());
-    if (isLaterEpoch || resource.groupId() != groupId) {
+    if (isLaterEpoch || (!isCorrection && resource.groupId() != groupId)) {
       dispatcher.submit(repetition);
     } else {
       dispatcher.getEnvironment().schedule(RETRY_DELAY_NANOS, () -> dispatcher.submit(repetition));

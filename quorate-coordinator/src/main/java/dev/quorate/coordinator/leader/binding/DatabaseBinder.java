@@ -127,9 +127,25 @@ public final class DatabaseBinder {
         .formatted(groupId);
   }
 
-  /** Precedes the freeze of an outdated copy, whose indexes mean nothing in the next group. */
-  public void clearUnverifiedIndex() {
-    logBinding(binding.toBuilder().clearUnverifiedIndex());
+  /**
+   * Precedes the freeze of an outdated copy. Its indexes mean nothing in the next group, and its
+   * checkpoints must continue above those of the lost owners.
+   */
+  public void prepareRepair() {
+    logBinding(
+        binding.toBuilder()
+            .clearUnverifiedIndex()
+            .setCheckpointOffset(computeRepairOffset(context, binding.getCheckpointOffset())));
+  }
+
+  /** Raises {@code offset} above the checkpoints that any group can have issued (G6). */
+  public static long computeRepairOffset(LeaderContext context, long offset) {
+    return context.state.getFormatVersion() < FormatVersions.V5
+        ? offset
+        : Math.max(
+            offset,
+            Checkpoints.computeClockOffset(
+                context.state.getAppliedIndex(), context.runtime.getWallTimeMs()));
   }
 
   public boolean hasSession(ClientSession session) {

@@ -206,6 +206,10 @@ public final class AttachedResources {
       return reply.setOwner(ResourceOwner.newBuilder().setGroupId(ownerGroupId).setEpoch(epoch));
     } else if (locations.hasLeft(resourceId)
         || epoch < Math.max(attach.getEpoch(), attach.getStoredEpoch())) {
+      if (epoch == attach.getEpoch() && locations.hasLeft(resourceId)) {
+        // A lost move may have given the same epoch to this group (G6).
+        reply.setOwner(ResourceOwner.newBuilder().setGroupId(ownerGroupId).setEpoch(epoch));
+      }
       return reply.setDetail(DatabaseBinder.describeLostMove(context.groupId));
     }
     return null;

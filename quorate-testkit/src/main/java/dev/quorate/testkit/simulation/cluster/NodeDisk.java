@@ -98,7 +98,7 @@ public final class NodeDisk {
   }
 
   /** Returns whether an injected fault can explain an I/O error. */
-  boolean isFailureExpected() {
+  public boolean isFailureExpected() {
     return isFailureExpected;
   }
 

@@ -37,7 +37,8 @@ public final class ReplicaAudit {
         if (group.getCoordinator().getStatistics().counters().get(Counter.MISSING_UNDO_RECORDS)
                 instanceof Long alertCount
             && alertCount > 0
-            && !cluster.getHistory().hasAnyLostCommit()) {
+            && !cluster.getHistory().hasAnyLostCommit()
+            && !cluster.getHistory().getLostTransactions().hasAnyLoss()) {
           throw new InvariantViolation("NoFalseMissingRecordAlert", describeReplica(node, group));
         }
         checkOutcomes(node, group);

@@ -123,6 +123,16 @@ public final class SimulatedCluster implements Connector {
     addedGroupCount++;
   }
 
+  /** Follows the restore of a backup that has {@code groupCount} groups. */
+  public void resetGroupCount(int groupCount) {
+    addedGroupCount = groupCount - config.groupCount();
+  }
+
+  /** Returns the replica of {@link #findLeader}. */
+  public Optional<HostedGroup> findLeadingGroup(int groupId) {
+    return findLeader(groupId).flatMap(node -> node.findGroup(groupId));
+  }
+
   public List<String> listSeeds() {
     return config.nodes().stream().map(node -> HOST + ":" + node.id()).toList();
   }

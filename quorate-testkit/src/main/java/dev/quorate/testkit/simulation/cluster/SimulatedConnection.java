@@ -199,7 +199,9 @@ final class SimulatedConnection implements Connection {
           HelloValidator.findRefusal(hello, node.getConfig(), requiredVersion, groupCount);
       if (refusal.isPresent()) {
         boolean isGroupUnknown =
-            hello.getGroupId() >= groupCount && hello.getGroupId() < cluster.getGroupCount();
+            hello.getGroupId() >= groupCount
+                && (hello.getGroupId() < cluster.getGroupCount()
+                    || cluster.getHistory().getLostTransactions().hasAnyLoss());
         if (!isGroupUnknown && (!isOutdated || requiredVersion < FormatVersions.LATEST)) {
           throw new IllegalStateException("The node refuses " + hello + ": " + refusal.get());
         }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One coordinator node. A supervisor restarts it when it stops for an I/O error. */
@@ -141,6 +142,11 @@ public final class SimulatedNode {
 
   /** Does what {@code quorate recover groups} does for all groups. The node must be stopped. */
   public void forceRecovery() {
+    forceRecovery(IntStream.range(0, cluster.getGroupCount()).boxed().toList());
+  }
+
+  /** Like {@link #forceRecovery()}, for {@code groupIds}. */
+  public void forceRecovery(List<Integer> groupIds) {
     Queue<Runnable> tasks = new ArrayDeque<>();
     try (DataDirectory directory =
         DataDirectory.open(
@@ -151,7 +157,7 @@ public final class SimulatedNode {
             failure -> handleDiskFailure(process, failure))) {
       NodeStorage storage = directory.getStorage();
       LogChannel channel = storage.createChannel(tasks::add);
-      for (int groupId = 0; groupId < cluster.getGroupCount(); groupId++) {
+      for (int groupId : groupIds) {
         var _ =
             ForcedRecovery.makeOnlyVoter(
                 channel.openGroup(groupId),
@@ -214,7 +220,7 @@ public final class SimulatedNode {
     return loops.isEmpty() ? null : loops.get(layout.getLoopIndex(groupId));
   }
 
-  Optional<Replica> findReplica(int groupId) {
+  public Optional<Replica> findReplica(int groupId) {
     return findGroup(groupId).map(HostedGroup::getReplica);
   }
 
@@ -228,7 +234,7 @@ public final class SimulatedNode {
     loops.forEach(loop -> loop.handleInput(() -> loop.getCore().handlePeerDisconnected(peerId)));
   }
 
-  private Optional<HostedGroup> findGroup(int groupId) {
+  Optional<HostedGroup> findGroup(int groupId) {
     return Optional.ofNullable(findLoop(groupId)).map(loop -> loop.getCore().findGroup(groupId));
   }
 

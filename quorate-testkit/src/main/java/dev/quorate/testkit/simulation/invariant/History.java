@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class History {
   private final Scheduler scheduler;
   private final @Nullable Consumer<String> trace;
+  private final LostTransactions lostTransactions = new LostTransactions();
   private final OutcomesAgree outcomes = new OutcomesAgree();
   private final LostCommitsAreReported losses = new LostCommitsAreReported(outcomes);
   private final List<Invariant> invariants =
@@ -17,12 +18,16 @@ public final class History {
           outcomes,
           losses,
           new CommitIsComplete(),
-          new KeyCommitsOnce(),
-          new CommitPrecedesDeadline(),
+          new KeyCommitsOnce(lostTransactions),
           new LocksExclude(this),
           new LockHoldersShareDeclarations(this),
           new RowsMatchReplay(outcomes),
-          new ValidReadsSeeNoUndoneWrite(),
+          new ValidReadsSeeNoUndoneWrite(lostTransactions));
+
+  /** These follow log indexes and terms, so they end with the first loss of committed entries. */
+  private final List<Invariant> logInvariants =
+      List.of(
+          new CommitPrecedesDeadline(),
           new RaftLogsAgree(),
           new SwitchExcludesOutdatedClients(),
           new ReplacedLeaderConfirmsNothing());
@@ -43,9 +48,28 @@ public final class History {
           "%10.3f %s".formatted(nowNanos / 1e6, observation).replaceAll("\\s*\n\\s*", " "));
     }
     listener.accept(observation);
-    if (!isLossExpected) {
+    if (!isLossExpected && !isExcusedByLoss(observation)) {
       invariants.forEach(invariant -> invariant.checkObservation(observation, nowNanos));
+      if (!lostTransactions.hasAnyLoss()) {
+        logInvariants.forEach(invariant -> invariant.checkObservation(observation, nowNanos));
+      }
     }
+  }
+
+  public LostTransactions getLostTransactions() {
+    return lostTransactions;
+  }
+
+  private boolean isExcusedByLoss(Observation observation) {
+    return switch (observation) {
+      case Observation.OutcomeShown shown ->
+          shown.source().equals(Observation.OutcomeShown.ORDER_SOURCE)
+              ? lostTransactions.mayLackEntry(shown.transactionId())
+              : lostTransactions.mayLackOutcome(shown.transactionId());
+      case Observation.OutcomeQueried query ->
+          lostTransactions.mayLackOutcome(query.transactionId());
+      default -> false;
+    };
   }
 
   /** Passes every later observation to {@code listener} too. */

@@ -7,6 +7,11 @@ import java.util.Map;
 final class KeyCommitsOnce implements Invariant {
   private final Map<Long, String> keysByTransactionId = new HashMap<>();
   private final Map<String, Long> committedIdsByKey = new HashMap<>();
+  private final LostTransactions lostTransactions;
+
+  KeyCommitsOnce(LostTransactions lostTransactions) {
+    this.lostTransactions = lostTransactions;
+  }
 
   @Override
   public void checkObservation(Observation observation, long nowNanos) {
@@ -18,6 +23,8 @@ final class KeyCommitsOnce implements Invariant {
     } else if (observation instanceof Observation.OutcomeShown shown
         && shown.isCommitted()
         && keysByTransactionId.get(shown.transactionId()) instanceof String key) {
+      committedIdsByKey.computeIfPresent(
+          key, (_, id) -> lostTransactions.mayLackOutcome(id) ? null : id);
       long committedId = committedIdsByKey.computeIfAbsent(key, _ -> shown.transactionId());
       if (committedId != shown.transactionId()) {
         throw createViolation(

@@ -43,7 +43,12 @@ final class LockHoldersShareDeclarations implements Invariant {
   }
 
   private void addWriter(Observation.DeclarationsUsed used) {
+    LostTransactions lostTransactions = history.getLostTransactions();
+    if (lostTransactions.mayLackEntry(used.transactionId())) {
+      return;
+    }
     Map<Long, String> contents = getUsedContents(used.database());
+    contents.keySet().removeIf(lostTransactions::mayLackEntry);
     String ownContent = contents.put(used.transactionId(), used.content());
     if (ownContent != null && !ownContent.equals(used.content())) {
       throw createViolation("%s follows a branch that used %s", used, ownContent);

@@ -51,6 +51,7 @@ final class LocksExclude implements Invariant {
     List<Holder> holders = getHolders(change.row());
     for (Holder holder : holders) {
       if (holder.transactionId() != transactionId
+          && !history.getLostTransactions().mayLackEntry(transactionId)
           && (change.isExclusive() || holder.change().isExclusive())) {
         requireReleased(holder, "the change of " + change.row() + " by " + transactionId);
       }
@@ -59,7 +60,9 @@ final class LocksExclude implements Invariant {
   }
 
   private void requireReleased(Holder holder, String source) {
-    if (isCredit(holder)) {
+    if (history.getLostTransactions().mayLackEntry(holder.transactionId())) {
+      return;
+    } else if (isCredit(holder)) {
       throw createViolation("%s passed the pending credit of %s", source, holder);
     }
     history.recordObservation(new Observation.OutcomeShown(holder.transactionId(), true, source));

@@ -25,7 +25,10 @@ public sealed interface Observation {
 
   /** A reply, an order or a lock hand-over that is correct only for this outcome. */
   record OutcomeShown(long transactionId, boolean isCommitted, String source)
-      implements Observation {}
+      implements Observation {
+    /** The source of an outcome that a resource's group has shown, and not the home group. */
+    public static final String ORDER_SOURCE = "an order";
+  }
 
   record OutcomeQueried(long transactionId, Outcome outcome, long requestNanos)
       implements Observation {}
@@ -60,6 +63,9 @@ public sealed interface Observation {
 
   /** The committed value of a row after the run has settled. */
   record FinalValue(Row row, long value) implements Observation {}
+
+  /** No transaction is unsettled, and every row has its initial value again. */
+  record RowsReset() implements Observation {}
 
   /** A node has accepted a client that supports only format version 3. */
   record OutdatedClientConnected(int connectionId) implements Observation {}

@@ -18,6 +18,8 @@ final class RowsMatchReplay implements Invariant {
       localCommits.add(commit);
     } else if (observation instanceof Observation.LocalCommitLost loss) {
       localCommits.remove(localCommits.lastIndexOf(loss.commit()));
+    } else if (observation instanceof Observation.RowsReset) {
+      localCommits.clear();
     } else if (observation instanceof Observation.FinalValue(Row row, long value)) {
       long expectedValue = replayRow(row);
       if (value != expectedValue) {

@@ -9,6 +9,11 @@ import java.util.Set;
 final class ValidReadsSeeNoUndoneWrite implements Invariant {
   private final Set<Long> rolledBackIds = new HashSet<>();
   private final Map<Long, Observation.ReadValidated> readsByWriterId = new HashMap<>();
+  private final LostTransactions lostTransactions;
+
+  ValidReadsSeeNoUndoneWrite(LostTransactions lostTransactions) {
+    this.lostTransactions = lostTransactions;
+  }
 
   @Override
   public void checkObservation(Observation observation, long nowNanos) {
@@ -25,6 +30,7 @@ final class ValidReadsSeeNoUndoneWrite implements Invariant {
 
   private void checkWriter(long writerId) {
     if (rolledBackIds.contains(writerId)
+        && !lostTransactions.mayLackEntry(writerId)
         && readsByWriterId.get(writerId) instanceof Observation.ReadValidated read) {
       throw createViolation("%s, but transaction %d rolled back", read, writerId);
     }

@@ -67,6 +67,12 @@ final class BranchRun {
     this.responder = responder;
     this.context = context;
     branch = session.resource().openBranch(context);
+    long openNanos = scheduler.getTimeNanos();
+    context.runWhenBegun(
+        id ->
+            history
+                .getLostTransactions()
+                .recordBranch(id, session.database().getName(), openNanos));
   }
 
   /** The result has the longest timeout, because a context expires by the real clock. */
@@ -262,12 +268,26 @@ final class BranchRun {
     if (scheduler.drawChance(0.02)) {
       // The database may execute the commit after the connection to it has failed.
       if (scheduler.drawChance(0.7)) {
-        scheduler.schedule(scheduler.drawDelayNanos(0.1, 500), this::commitLocally);
+        scheduler.schedule(scheduler.drawDelayNanos(0.1, 500), this::commitIfExpected);
       }
       session.process().schedule(delayNanos, this::reportUnknownCommit);
     } else {
-      session.process().schedule(delayNanos, () -> endBranch(decideVote()));
+      session.process().schedule(delayNanos, this::verifyAndVote);
     }
+  }
+
+  private void commitIfExpected() {
+    if (session.guard().isExpected(session.resource().getMinCheckpoint())) {
+      var _ = commitLocally();
+    }
+  }
+
+  private void verifyAndVote() {
+    session
+        .guard()
+        .verifyCheckpoint(
+            session.resource().getMinCheckpoint(),
+            isVerified -> endBranch(isVerified ? decideVote() : BranchVote.FAILED));
   }
 
   private BranchVote decideVote() {

@@ -1,5 +1,7 @@
 package dev.quorate.testkit.simulation.service;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.Outcome;
@@ -58,7 +60,9 @@ public final class FinalAudit {
       waitUntilEmpty(
           "NoLockRemains", () -> lockedDatabases.stream().map(ModelDatabase::getName).toList());
     }
-    waitUntilEmpty("BarriersOfEndedBranchesAreDeleted", this::listUncollectedBarriers);
+    if (!history.getLostTransactions().hasAnyLoss()) { // A lost vote leaves a barrier too.
+      waitUntilEmpty("BarriersOfEndedBranchesAreDeleted", this::listUncollectedBarriers);
+    }
   }
 
   /** Rolls back a branch without a vote in every instance, and waits for its barrier. */
@@ -93,9 +97,42 @@ public final class FinalAudit {
         () -> queryUndecidedIds().isEmpty() ? listUnsettledIds() : queryUndecidedIds());
     for (ModelDatabase database : services.listDatabases()) {
       for (Row row : database.listAllRows()) {
-        history.recordObservation(new Observation.FinalValue(row, database.getValue(row)));
+        if (!database.hasLostWriter(row)) {
+          history.recordObservation(new Observation.FinalValue(row, database.getValue(row)));
+        }
       }
     }
+  }
+
+  /** Follows {@link #checkRows}, and lets a later one check the rows that had a lost writer. */
+  public void resetRows() {
+    for (ModelDatabase database : services.listDatabases()) {
+      database.discardOrphanedRecords();
+      database.resetRows();
+    }
+    history.recordObservation(new Observation.RowsReset());
+  }
+
+  /** Returns whether every instance of {@code database} gets a grant within {@code timeoutMs}. */
+  public boolean probeInstances(ModelDatabase database, long timeoutMs) {
+    List<ServiceInstance> instances =
+        services.getInstances().stream()
+            .filter(each -> each.getDatabase().equals(database))
+            .toList();
+    if (!scheduler.runUntil(
+        () -> instances.stream().allMatch(each -> each.findSession() != null), timeoutMs)) {
+      return false;
+    }
+    List<Branch> branches = new ArrayList<>();
+    for (ServiceInstance instance : instances) {
+      startUnvotedBranch(
+          requireNonNull(instance.findSession()),
+          branch -> {
+            branches.add(branch);
+            branch.vote(BranchVote.FAILED);
+          });
+    }
+    return scheduler.runUntil(() -> branches.size() == instances.size(), timeoutMs);
   }
 
   private List<Integer> listDisconnectedHostIds() {
@@ -131,6 +168,7 @@ public final class FinalAudit {
   private List<Long> listUnsettledIds() {
     return services.listDatabases().stream()
         .flatMap(database -> database.listUnsettledTransactionIds().stream())
+        .filter(id -> !history.getLostTransactions().mayLackEntry(id))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.simulation.service;
 
+import dev.quorate.client.DatabaseIdentity;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.internal.participant.BatchExecution;
@@ -13,8 +14,10 @@ import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.invariant.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -53,7 +56,14 @@ public final class ModelDatabase {
   /** The local commits that a failover can lose. A standby that lacks a batch is refused. */
   private final List<Observation.LocallyCommitted> commitsSinceBatch = new ArrayList<>();
 
+  /** By row, the transactions that have changed it since {@link #resetRows}. */
+  private final Map<Row, Set<Long>> writerIdsByRow = new HashMap<>();
+
   private int outageCount;
+  private boolean keepsCheckpoints;
+  private long checkpoint;
+  private String lastRefusal = "";
+  private String signedPosition = "";
 
   public ModelDatabase(ResourceName name, int rowCount, History history) {
     this.name = name;
@@ -86,6 +96,70 @@ public final class ModelDatabase {
 
   public List<Long> listUnsettledTransactionIds() {
     return List.copyOf(store.getUnsettledIds());
+  }
+
+  /** Makes the instances claim the database and store checkpoints. Call it before they start. */
+  public void enableCheckpoints() {
+    keepsCheckpoints = true;
+  }
+
+  boolean keepsCheckpoints() {
+    return keepsCheckpoints;
+  }
+
+  public long getCheckpoint() {
+    return checkpoint;
+  }
+
+  DatabaseIdentity readIdentity() {
+    return new DatabaseIdentity(
+        name.value(),
+        name.value(),
+        checkpoint,
+        DatabaseIdentity.Role.PRIMARY,
+        signedPosition,
+        getTerm());
+  }
+
+  /** Returns false during an outage. */
+  boolean tryStoreCheckpoint(PhaseTwoBatch.Binding binding) {
+    if (outageCount == 0 && binding.newCheckpoint() > checkpoint) {
+      checkpoint = binding.newCheckpoint();
+      signedPosition = binding.signedPosition();
+    }
+    return outageCount == 0;
+  }
+
+  /** Returns the failure of the latest claim, or an empty string if that was accepted. */
+  public String getLastRefusal() {
+    return lastRefusal;
+  }
+
+  void recordClaim(int hostId, DatabaseIdentity identity, @Nullable Throwable failure) {
+    lastRefusal = failure == null ? "" : String.valueOf(failure.getMessage());
+    history.recordNote("claim of %s by host %d: %s".formatted(identity, hostId, lastRefusal));
+  }
+
+  /** Returns whether a transaction that a forced recovery may have lost has changed the row. */
+  boolean hasLostWriter(Row row) {
+    return writerIdsByRow.getOrDefault(row, Set.of()).stream()
+        .anyMatch(history.getLostTransactions()::mayLackEntry);
+  }
+
+  /** Does what {@code quorate recover resolve ... discard} does, for each lost transaction. */
+  void discardOrphanedRecords() {
+    for (long transactionId : listUnsettledTransactionIds()) {
+      if (history.getLostTransactions().mayLackEntry(transactionId)) {
+        store.deleteRecords(List.of(transactionId));
+        history.recordObservation(new Observation.Settled(transactionId, name));
+      }
+    }
+  }
+
+  /** Gives every row its initial value. The database must have no undo record. */
+  void resetRows() {
+    Arrays.fill(values, Row.INITIAL_VALUE);
+    writerIdsByRow.clear();
   }
 
   public void startOutage() {
@@ -154,6 +228,7 @@ public final class ModelDatabase {
     for (Change change : changes) {
       Row row = change.row();
       long before = getValue(row);
+      writerIdsByRow.computeIfAbsent(row, _ -> new HashSet<>()).add(transactionId);
       if (change.isExclusive()) {
         // The write lock applies the transaction's own credits first, and this overwrites them.
         for (UndoRecord earlier : records) {
@@ -216,7 +291,9 @@ public final class ModelDatabase {
   }
 
   private void recordOrder(long transactionId, boolean isCommitted) {
-    history.recordObservation(new Observation.OutcomeShown(transactionId, isCommitted, "an order"));
+    history.recordObservation(
+        new Observation.OutcomeShown(
+            transactionId, isCommitted, Observation.OutcomeShown.ORDER_SOURCE));
     history.recordObservation(new Observation.Settled(transactionId, name));
   }
 
@@ -233,7 +310,9 @@ public final class ModelDatabase {
       for (UndoRecord record : records.reversed()) {
         for (UndoEntry entry : record.entries()) {
           Row row = entry.change().row();
-          if (entry.change().isExclusive() && getValue(row) != entry.after()) {
+          if (entry.change().isExclusive()
+              && getValue(row) != entry.after()
+              && !hasLostWriter(row)) {
             throw new InvariantViolation(
                 "UndoFindsAfterImage",
                 "the undo of %d finds %d for %s"
@@ -243,7 +322,7 @@ public final class ModelDatabase {
         }
       }
       long value = getValue(getEscrowRow());
-      if (value < 0 || value > MAX_ESCROW_VALUE) {
+      if ((value < 0 || value > MAX_ESCROW_VALUE) && !hasLostWriter(getEscrowRow())) {
         throw new InvariantViolation(
             "UndoStaysWithinBounds",
             "the undo of %d takes %s to %d".formatted(undo.transactionId(), getEscrowRow(), value));
@@ -265,7 +344,8 @@ public final class ModelDatabase {
     @Override
     public void onRecordsDeleted(long transactionId, List<UndoRecord> records) {
       for (UndoRecord record : records) {
-        if (record.entries().stream().anyMatch(UndoEntry::isCredit)) {
+        if (record.entries().stream().anyMatch(UndoEntry::isCredit)
+            && !history.getLostTransactions().mayLackEntry(transactionId)) {
           throw new InvariantViolation(
               "CreditsAreApplied", "the cleanup of " + transactionId + " deletes " + record);
         }

@@ -37,6 +37,7 @@ public final class ServiceInstance {
       QuorateClient client,
       Resource resource,
       ModelDatabase database,
+      ModelGuard guard,
       List<Branch> votedBranches) {}
 
   private final int hostId;
@@ -78,7 +79,11 @@ public final class ServiceInstance {
     isFaultFree = true;
   }
 
-  ModelDatabase getDatabase() {
+  void resumeFaults() {
+    isFaultFree = false;
+  }
+
+  public ModelDatabase getDatabase() {
     return database;
   }
 
@@ -96,16 +101,29 @@ public final class ServiceInstance {
           if (failure != null) {
             throw new IllegalStateException("The client of host " + hostId + " failed", failure);
           }
-          Resource resource =
-              client.openResource(database.getName(), batch -> applyBatch(started, batch));
-          resource.witnessTerm(database.getTerm());
-          session = new Session(started, client, resource, database, new ArrayList<>());
+          openResource(started, client, new ModelGuard(started, client, database));
         });
     return started;
   }
 
+  /** Repeats the claim of the database until it is accepted. */
+  private void openResource(SimulatedProcess owner, ClientCore client, ModelGuard guard) {
+    guard.verifyAcceptance(
+        isAccepted -> {
+          if (!isAccepted) {
+            owner.schedule(
+                scheduler.drawDelayNanos(100, 500), () -> openResource(owner, client, guard));
+            return;
+          }
+          Resource resource =
+              client.openResource(database.getName(), batch -> applyBatch(owner, guard, batch));
+          resource.witnessTerm(database.getTerm());
+          session = new Session(owner, client, resource, database, guard, new ArrayList<>());
+        });
+  }
+
   private CompletableFuture<PhaseTwoReport> applyBatch(
-      SimulatedProcess owner, PhaseTwoBatch batch) {
+      SimulatedProcess owner, ModelGuard guard, PhaseTwoBatch batch) {
     // An event of its own, because the client would catch a violation that its handler throws.
     scheduler.schedule(0, () -> database.recordBatchStart(hostId));
     CompletableFuture<PhaseTwoReport> result = new CompletableFuture<>();
@@ -115,10 +133,13 @@ public final class ServiceInstance {
     boolean isSlow = drawFault(SLOW_BATCH_PROBABILITY);
     owner.schedule(
         scheduler.drawDelayNanos(0.1, isSlow ? 4_000 : 5),
-        () -> {
-          PhaseTwoReport report = executeBatch(batch);
-          owner.schedule(TimeUnit.MICROSECONDS.toNanos(200), () -> result.complete(report));
-        });
+        () ->
+            guard.runBatch(
+                batch.binding(),
+                () -> executeBatch(batch),
+                report ->
+                    owner.schedule(
+                        TimeUnit.MICROSECONDS.toNanos(200), () -> result.complete(report))));
     return result;
   }
 

@@ -57,6 +57,7 @@ public final class Services {
   /** Starts Poisson arrivals of transactions, with checks and outcome queries among them. */
   public void startLoad(int ratePerS) {
     isLoadRunning = true;
+    instances.forEach(ServiceInstance::resumeFaults);
     scheduleArrival(ratePerS);
   }
 

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,18 +60,26 @@ final class TransactionRun {
       startWithOwnBranch(services, session, timeoutMs);
       return;
     }
+    LongConsumer beginRecorder = createBeginRecorder(services, timeoutMs);
     session
         .process()
         .runOnCompletion(
             session.client().beginAsync(Duration.ofMillis(timeoutMs)),
             (transaction, failure) -> {
               if (failure == null) {
-                services
-                    .getHistory()
-                    .recordObservation(new Observation.Began(transaction.getId(), timeoutMs));
+                beginRecorder.accept(transaction.getId());
                 new TransactionRun(services, session, transaction, timeoutMs).scheduleNextStep();
               }
             });
+  }
+
+  /** Call it when the begin is requested, and pass the transaction's id to the result. */
+  private static LongConsumer createBeginRecorder(Services services, int timeoutMs) {
+    long requestNanos = services.getScheduler().getTimeNanos();
+    return id -> {
+      services.getHistory().getLostTransactions().recordBegin(id, requestNanos);
+      services.getHistory().recordObservation(new Observation.Began(id, timeoutMs));
+    };
   }
 
   /** The keys in use move with the time, and a few begins repeat one from any earlier time. */
@@ -81,13 +90,14 @@ final class TransactionRun {
     long newestNumber = scheduler.getTimeNanos() / MILLISECONDS.toNanos(50);
     long age = scheduler.getRandom().nextLong(scheduler.drawChance(0.2) ? newestNumber + 1 : 4);
     String key = "key-" + (newestNumber - age);
+    LongConsumer beginRecorder = createBeginRecorder(services, timeoutMs);
     session
         .process()
         .runOnCompletion(
             session.client().beginWithKeyAsync(key, Duration.ofMillis(timeoutMs)),
             (transaction, failure) -> {
               if (failure == null) {
-                history.recordObservation(new Observation.Began(transaction.getId(), timeoutMs));
+                beginRecorder.accept(transaction.getId());
                 history.recordObservation(new Observation.KeyShown(transaction.getId(), key));
                 new TransactionRun(services, session, transaction, timeoutMs).scheduleNextStep();
               } else if (failure instanceof DuplicateTransactionException duplicate) {
@@ -103,10 +113,7 @@ final class TransactionRun {
       Services services, ServiceInstance.Session session, int timeoutMs) {
     GlobalTransaction transaction =
         ((ClientCore) session.client()).createDeferredTransaction(Duration.ofMillis(timeoutMs));
-    transaction
-        .getContext()
-        .runWhenBegun(
-            id -> services.getHistory().recordObservation(new Observation.Began(id, timeoutMs)));
+    transaction.getContext().runWhenBegun(createBeginRecorder(services, timeoutMs));
     TransactionRun run = new TransactionRun(services, session, transaction, timeoutMs);
     run.startedBranchCount++;
     run.ownBranch =

@@ -9,6 +9,7 @@ import dev.quorate.client.DuplicateTransactionException;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.BusinessKey;
 import dev.quorate.protocol.FormatVersions;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.testkit.simulation.cluster.LimitChoice;
@@ -91,6 +92,35 @@ class KeyedBeginTest {
     awaitResult(awaitResult(() -> beginWithKey(TIMEOUT), 5_000)::commitAsync, 100);
   }
 
+  /** The node leads again when the copy arrives, and has seen no later begin of the client. */
+  @Test
+  void lateCopyAtANewLeaderTakesNoKey() {
+    startService(FormatVersions.LATEST);
+    awaitResult(awaitResult(() -> beginWithKey(TIMEOUT), 100)::rollbackAsync, 100);
+    int groupId = BusinessKey.computeGroupId(new BusinessKey(KEY).computeHash(), 3);
+    int nodeId = cluster.findLeader(groupId).orElseThrow().getId();
+    network.blockLink(CLIENT_HOST_ID, nodeId);
+    CompletableFuture<GlobalTransaction> begin = beginWithKey(TIMEOUT);
+    scheduler.runFor(20);
+    transferLeadership(groupId, nodeId % 3 + 1);
+    awaitResult(awaitResult(() -> begin, 5_000)::rollbackAsync, 5_000);
+    transferLeadership(groupId, nodeId);
+    List<Observation> lateCopies = new ArrayList<>();
+    history.setListener(
+        observation -> {
+          if (observation instanceof Observation.RequestsArrived arrived
+              && arrived.requests().getBeginsCount() > 0) {
+            lateCopies.add(arrived);
+          }
+        });
+
+    network.unblockLink(CLIENT_HOST_ID, nodeId);
+    assertThat(scheduler.runUntil(() -> !lateCopies.isEmpty(), 5_000)).isTrue();
+    scheduler.runFor(100);
+
+    awaitResult(awaitResult(() -> beginWithKey(TIMEOUT), 5_000)::commitAsync, 100);
+  }
+
   @Test
   void keyIsNotSentBeforeTheFormatSwitch() {
     startService(FormatVersions.V3);
@@ -102,6 +132,16 @@ class KeyedBeginTest {
         });
 
     assertFailure(ErrorCode.INVALID_REQUEST, TIMEOUT, 100);
+  }
+
+  private void transferLeadership(int groupId, int nodeId) {
+    cluster.runOnLeader(groupId, group -> group.getReplica().transferLeadership(nodeId));
+    assertThat(
+            scheduler.runUntil(
+                () ->
+                    cluster.findLeader(groupId).filter(node -> node.getId() == nodeId).isPresent(),
+                5_000))
+        .isTrue();
   }
 
   private void startService(int formatVersion) {
