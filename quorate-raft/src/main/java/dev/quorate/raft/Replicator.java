@@ -3,6 +3,7 @@ package dev.quorate.raft;
 import dev.quorate.raft.message.Acknowledgement;
 import dev.quorate.raft.message.ClockOffset;
 import dev.quorate.raft.message.LocalTime;
+import dev.quorate.raft.message.MessageBody;
 import dev.quorate.raft.message.MessageBody.AppendRejection;
 import dev.quorate.raft.message.MessageBody.AppendRequest;
 import dev.quorate.raft.message.MessageBody.AppendResponse;
@@ -14,11 +15,15 @@ import java.util.List;
  * Sends the leader's log to one member, and tracks what that member has confirmed.
  *
  * <p>Entries are pipelined within a window of bytes. There is no retransmission timer: a heartbeat
- * follows the last entry sent, so the member rejects it if an entry was lost.
+ * follows the last entry sent, so the member rejects it if an entry was lost. The exception is a
+ * {@linkplain MessageBody#isBulk bulk} entry, which heartbeats may overtake.
  */
 final class Replicator {
   /** How many progress timeouts an unreachable member keeps the log pinned. */
   private static final int PIN_TIMEOUT_FACTOR = 10;
+
+  /** A bulk entry is first repeated after a link of this rate, 32 Mbit/s, would have sent it. */
+  private static final int BULK_BYTES_PER_MS = 4_000;
 
   private enum Mode {
     PIPELINE,
@@ -56,6 +61,12 @@ final class Replicator {
 
   /** While the member is silent, only the entries after this index are kept for it. */
   private long retentionBaseIndex;
+
+  /** The index of the bulk entry that is in flight, or 0. */
+  private long bulkIndex;
+
+  private long bulkSendMs;
+  private long bulkTimeoutMs;
 
   private long lastSendMs = TimeoutClock.NEVER;
   private long lastResponseMs = TimeoutClock.NEVER;
@@ -217,6 +228,10 @@ final class Replicator {
         && !hasSentAllEntries()
         && log.countBytes(windowBaseIndex, nextIndex - 1) < settings.maxInFlightBytes()) {
       List<LogEntry> entries = log.getEntries(nextIndex, settings.maxBatchBytes());
+      if (MessageBody.isBulkBatch(entries)) {
+        sendBulkEntry(round, entries.getFirst(), releasableIndex);
+        break;
+      }
       sendRequest(round, entries, releasableIndex);
       nextIndex += entries.size();
     }
@@ -231,6 +246,29 @@ final class Replicator {
 
   void close() {
     snapshotSender.close();
+  }
+
+  /**
+   * Sends {@code entry} once all earlier ones are acknowledged. Only its acknowledgement advances
+   * {@link #nextIndex}, so the member rejects neither it nor a heartbeat, in any order of arrival.
+   */
+  private void sendBulkEntry(long round, LogEntry entry, long releasableIndex) {
+    if (!isReachable() || matchIndex < nextIndex - 1) {
+      bulkIndex = 0; // The failure that causes this may have lost the entry too.
+      return;
+    }
+    if (bulkIndex != nextIndex) {
+      bulkIndex = nextIndex;
+      bulkTimeoutMs = settings.getProgressTimeoutMs() + entry.payload().length / BULK_BYTES_PER_MS;
+    } else if (clock.getElapsedMs(bulkSendMs) >= bulkTimeoutMs) {
+      bulkTimeoutMs *= 2;
+    } else {
+      return;
+    }
+    bulkSendMs = clock.getNowMs();
+    sendRequest(round, List.of(entry), releasableIndex);
+    // This request is too slow to confirm the round, so a heartbeat follows.
+    lastSendMs = TimeoutClock.NEVER;
   }
 
   private void recordMatch(long index) {
@@ -296,6 +334,7 @@ final class Replicator {
     nextIndex = index;
     windowBaseIndex = index - 1;
     rewindRound = sentRound;
+    bulkIndex = 0;
     lastSendMs = TimeoutClock.NEVER;
   }
 }

@@ -7,6 +7,19 @@ import java.util.List;
 
 /** The content of a {@link Message}. */
 public sealed interface MessageBody {
+  /** A payload of this size would delay the messages behind it, by 84 ms at 100 Mbit/s. */
+  int MIN_BULK_PAYLOAD_BYTES = 1 << 20;
+
+  /** Returns whether the host should let other messages overtake this one. */
+  default boolean isBulk() {
+    return this instanceof SnapshotChunk
+        || (this instanceof AppendRequest request && isBulkBatch(request.entries()));
+  }
+
+  static boolean isBulkBatch(List<LogEntry> entries) {
+    return entries.size() == 1 && entries.getFirst().payload().length >= MIN_BULK_PAYLOAD_BYTES;
+  }
+
   /** The phase of an election. */
   enum VoteKind {
     /** Asks whether the recipient would vote in the sender's next term, and changes no state. */

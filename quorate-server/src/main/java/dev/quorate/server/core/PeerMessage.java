@@ -7,16 +7,13 @@ import dev.quorate.server.wire.Directory;
 
 /** A message between nodes, or between the loops of one. It may be lost, repeated or reordered. */
 public sealed interface PeerMessage {
-  /** The pages of a resource that moves can exceed it. */
-  int MIN_BULK_PAYLOAD_BYTES = 1 << 20;
-
   int senderNodeId();
 
   /** Returns whether the message is large and not urgent, so that it should not delay others. */
   default boolean isBulk() {
     return switch (this) {
-      case Raft raft -> raft.message().body() instanceof MessageBody.SnapshotChunk;
-      case ToLeader toLeader -> toLeader.payload().length >= MIN_BULK_PAYLOAD_BYTES;
+      case Raft raft -> raft.message().body().isBulk();
+      case ToLeader toLeader -> toLeader.payload().length >= MessageBody.MIN_BULK_PAYLOAD_BYTES;
       case Relay relay -> relay.message().isBulk();
       default -> false;
     };
