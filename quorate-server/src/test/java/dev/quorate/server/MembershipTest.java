@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +127,27 @@ class MembershipTest {
             () ->
                 assertThatThrownBy(() -> sendToLeader(new AdminRequest.RemoveReplica(0, 3)))
                     .hasMessageContaining("fewer than 3 voters"));
+  }
+
+  /** Makes the change of an automatic repair between the two steps of the command's first move. */
+  @Test
+  void additionPlansAgainAfterAnotherChangeOfItsGroup() throws Exception {
+    startNewNode(4, 1);
+    AtomicBoolean isFirstChange = new AtomicBoolean(true);
+    MembershipAdmin overtaken =
+        new MembershipAdmin(
+            cluster.getAdminClient(),
+            TIMEOUT,
+            change -> {
+              if (isFirstChange.getAndSet(false)) {
+                // The plan takes this replica from node 3.
+                changeVoters(new AdminRequest.RemoveReplica(change.groupId(), 1), 2, 3, 4);
+              }
+            });
+
+    overtaken.addNode(4);
+
+    waitForPlacement(List.of(1, 2, 3, 4), 3);
   }
 
   @Test

@@ -6,9 +6,12 @@ import dev.quorate.server.config.Zones;
 import dev.quorate.server.security.Identity;
 import dev.quorate.server.security.SerialNumbers;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -27,11 +30,13 @@ public final class MembershipAdmin {
 
   private static final int MAX_CONFIRMATION_ATTEMPT_COUNT = 3;
   private static final int FENCE_RENEWAL_GROUP_COUNT = 64;
+  private static final Duration PLAN_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final AdminClient client;
   private final Duration stepTimeout;
   private final Consumer<Change> progressListener;
   private final LeaderCaller leaders;
+  private final LeaderCaller plannedChangeCaller;
 
   /** {@code stepTimeout} limits each step, such as the catch-up of one replica. */
   public MembershipAdmin(
@@ -40,6 +45,7 @@ public final class MembershipAdmin {
     this.stepTimeout = stepTimeout;
     this.progressListener = progressListener;
     this.leaders = new LeaderCaller(client, stepTimeout);
+    this.plannedChangeCaller = new LeaderCaller(client, PLAN_CHECK_INTERVAL);
   }
 
   /** Asks a leader, because a node that was cut off may not know of a removal. */
@@ -113,17 +119,14 @@ public final class MembershipAdmin {
 
   /** Gives the running node {@code nodeId} its share of the replicas. */
   public void addNode(int nodeId) throws IOException {
-    waitForNode(nodeId);
-    rebalanceReplicas();
+    do {
+      waitForNode(nodeId);
+    } while (!tryMoveReplicas(MembershipAdmin::planBalance));
   }
 
   /** Restores every group's replica count, and evens out the reachable nodes. */
   public void rebalanceReplicas() throws IOException {
-    moveReplicas(
-        plan -> {
-          restoreReplicaCount(plan);
-          plan.balanceReplicas();
-        });
+    moveReplicas(MembershipAdmin::planBalance);
   }
 
   /** Moves the replicas of {@code nodeId}, which may be down, to other nodes and forgets it. */
@@ -189,7 +192,7 @@ public final class MembershipAdmin {
     for (int groupId = 0; groupId < groupCount; groupId++) {
       // The status shows a removal that an earlier run appended, although it may not have
       // committed.
-      waitForChange(new AdminRequest.RemoveReplica(groupId, nodeId));
+      waitForChange(leaders, new AdminRequest.RemoveReplica(groupId, nodeId));
       if (needsFence
           && (groupCount - 1 - groupId) % FENCE_RENEWAL_GROUP_COUNT == 0
           && !renewFence(fence)) {
@@ -256,6 +259,11 @@ public final class MembershipAdmin {
         });
   }
 
+  private static void planBalance(ReplicaPlan plan) throws AdminException {
+    restoreReplicaCount(plan);
+    plan.balanceReplicas();
+  }
+
   private static void restoreReplicaCount(ReplicaPlan plan) throws AdminException {
     if (!plan.tryRestoreReplicaCount()) {
       throw new AdminException(plan.describeShortage());
@@ -263,7 +271,15 @@ public final class MembershipAdmin {
   }
 
   private void moveReplicas(Planner planner) throws IOException {
+    while (!tryMoveReplicas(planner)) {
+      // Each repetition needs another change of membership from elsewhere.
+    }
+  }
+
+  /** Returns false if the automatic repair or another command has outdated the plan. */
+  private boolean tryMoveReplicas(Planner planner) throws IOException {
     ClusterStatus status = client.waitUntil(ClusterStatus::isAvailable, stepTimeout);
+    plannedChangeCaller.setCachedStatus(status);
     ClusterDescription cluster = describeCluster();
     List<Integer> availableNodeIds = listAvailableNodeIds(status, cluster);
     ReplicaPlan plan =
@@ -285,25 +301,66 @@ public final class MembershipAdmin {
       group
           .learnerNodeIds()
           .forEach(nodeId -> plan.replaceUnavailableMember(group.groupId(), nodeId));
-      Set<Integer> plannedNodeIds = plan.getMembers(group.groupId());
-      for (int nodeId : plannedNodeIds) {
-        if (availableNodeIds.contains(nodeId) && !group.voterNodeIds().contains(nodeId)) {
-          waitForChange(new AdminRequest.AddReplica(group.groupId(), nodeId));
-          progressListener.accept(new Change(group.groupId(), nodeId, /* isAddition= */ true));
-        }
+      if (!tryChangeGroup(group, plan.getMembers(group.groupId()), availableNodeIds)) {
+        return false;
       }
-      for (int nodeId : group.listMemberNodeIds()) {
-        if (!plannedNodeIds.contains(nodeId)) {
-          waitForChange(new AdminRequest.RemoveReplica(group.groupId(), nodeId));
-          progressListener.accept(new Change(group.groupId(), nodeId, /* isAddition= */ false));
-        }
+    }
+    return true;
+  }
+
+  private boolean tryChangeGroup(
+      GroupStatus group, Set<Integer> plannedNodeIds, List<Integer> availableNodeIds)
+      throws IOException {
+    List<Change> changes = new ArrayList<>();
+    plannedNodeIds.stream()
+        .filter(id -> availableNodeIds.contains(id) && !group.voterNodeIds().contains(id))
+        .forEach(id -> changes.add(new Change(group.groupId(), id, /* isAddition= */ true)));
+    group.listMemberNodeIds().stream()
+        .filter(id -> !plannedNodeIds.contains(id))
+        .forEach(id -> changes.add(new Change(group.groupId(), id, /* isAddition= */ false)));
+    Set<Integer> otherMemberIds = new HashSet<>(group.listMemberNodeIds());
+    for (Change change : changes) {
+      otherMemberIds.remove(change.nodeId());
+      if (!Retries.retryUntilTimeout(stepTimeout, () -> tryMakeChange(change, otherMemberIds))) {
+        return false;
       }
+      if (change.isAddition()) {
+        otherMemberIds.add(change.nodeId());
+      }
+      progressListener.accept(change);
+    }
+    return true;
+  }
+
+  /**
+   * Returns false if {@code change} is pending and the group's other members are not {@code
+   * otherMemberIds}, and throws if it is only pending.
+   */
+  private boolean tryMakeChange(Change change, Set<Integer> otherMemberIds) throws IOException {
+    try {
+      waitForChange(
+          plannedChangeCaller,
+          change.isAddition()
+              ? new AdminRequest.AddReplica(change.groupId(), change.nodeId())
+              : new AdminRequest.RemoveReplica(change.groupId(), change.nodeId()));
+      return true;
+    } catch (AdminException | InterruptedIOException failure) {
+      throw failure;
+    } catch (IOException timeout) {
+      GroupStatus group = client.getClusterStatus().findGroup(change.groupId());
+      Set<Integer> memberIds = new HashSet<>(group.listMemberNodeIds());
+      memberIds.remove(change.nodeId());
+      if (group.hasLeader() && !memberIds.equals(otherMemberIds)) {
+        return false;
+      }
+      throw timeout.getCause() instanceof IOException cause ? cause : timeout;
     }
   }
 
-  private void waitForChange(AdminRequest.ToLeader request) throws IOException {
+  private static void waitForChange(LeaderCaller caller, AdminRequest.ToLeader request)
+      throws IOException {
     var _ =
-        leaders.callLeader(
+        caller.callLeader(
             request.groupId(),
             request,
             MembershipChangeResult.class,
