@@ -1,10 +1,16 @@
 package dev.quorate.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.ClientConfig;
+import dev.quorate.protocol.wire.Hello;
+import dev.quorate.server.admin.AdminCodec;
+import dev.quorate.server.admin.AdminRequest;
+import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.CertificateAuthority;
 import dev.quorate.server.security.Identity;
@@ -81,6 +87,48 @@ class CertificateRotationTest {
                         .start()
                         .waitFor())
                 .isZero());
+  }
+
+  @Test
+  void removalOfAnAuthorityEndsOnlyTheConnectionsOfItsCertificates() throws IOException {
+    TlsConfig foreign =
+        CertificateAuthority.create(directory.resolve("previous")).issueOperatorCertificate("bob");
+    TlsConfig previous =
+        new TlsConfig(
+            node.caCertificateFile(), foreign.certificateFile(), foreign.privateKeyFile());
+    TlsConfig current = authority.issueOperatorCertificate("alice");
+    String currentAuthority = Files.readString(node.caCertificateFile());
+    cluster.killNode(1);
+    Files.writeString(
+        node.caCertificateFile(), currentAuthority + Files.readString(foreign.caCertificateFile()));
+    cluster.startNode(1);
+    cluster.waitUntil(ClusterStatus::isAvailable);
+
+    try (RawConnection removed = openAdminConnection(previous);
+        RawConnection retained = openAdminConnection(current)) {
+      assertThat(isAnswered(removed)).isTrue();
+      Files.writeString(node.caCertificateFile(), currentAuthority);
+
+      await().atMost(CheckoutDriver.TIMEOUT).until(() -> !isAnswered(removed));
+      assertThat(isAnswered(retained)).isTrue();
+    }
+  }
+
+  private RawConnection openAdminConnection(TlsConfig files) throws IOException {
+    RawConnection connection =
+        RawConnection.open(cluster.getConfig(1).getAdvertisedAddress(), files, "TLSv1.3");
+    assertThat(connection.sendHello(RawConnection.createHello(Hello.Purpose.ADMIN)).getRefusal())
+        .isEmpty();
+    return connection;
+  }
+
+  private static boolean isAnswered(RawConnection connection) {
+    try {
+      connection.sendFrame(AdminCodec.formatJson(new AdminRequest.GetStatus()).getBytes(UTF_8));
+      return connection.readFrame().length > 0;
+    } catch (IOException closed) {
+      return false;
+    }
   }
 
   @Test

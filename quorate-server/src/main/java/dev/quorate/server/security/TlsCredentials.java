@@ -10,17 +10,21 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /** One consistent reading of the files of a {@link TlsConfig}. */
 public final class TlsCredentials {
@@ -33,6 +37,9 @@ public final class TlsCredentials {
   private final KeyManagerFactory keyManagers;
   private final TrustManagerFactory trustManagers;
   private final SSLContext context;
+
+  /** An instance has a connection for each group, and one validation suffices for all. */
+  private final Map<List<Certificate>, Boolean> trustByChain = new ConcurrentHashMap<>();
 
   private TlsCredentials(TlsConfig config) throws IOException, GeneralSecurityException {
     authorities = PemFiles.readCertificates(config.caCertificateFile());
@@ -118,6 +125,23 @@ public final class TlsCredentials {
   /** Returns whether {@code other} was read from files with the same certificates. */
   public boolean hasSameCertificates(TlsCredentials other) {
     return authorities.equals(other.authorities) && chain.equals(other.chain);
+  }
+
+  /** Returns whether these credentials still trust {@code peerChain}, as {@code earlier} did. */
+  public boolean stillTrustsChain(TlsCredentials earlier, Certificate[] peerChain) {
+    return authorities.containsAll(earlier.authorities)
+        || trustByChain.computeIfAbsent(List.of(peerChain), this::isChainValid);
+  }
+
+  /** A node's certificate has the client usage too. */
+  private boolean isChainValid(List<Certificate> peerChain) {
+    try {
+      ((X509TrustManager) trustManagers.getTrustManagers()[0])
+          .checkClientTrusted(peerChain.toArray(X509Certificate[]::new), "UNKNOWN");
+      return true;
+    } catch (CertificateException untrusted) {
+      return false;
+    }
   }
 
   private static KeyManagerFactory createKeyManagers(List<X509Certificate> chain, PrivateKey key)

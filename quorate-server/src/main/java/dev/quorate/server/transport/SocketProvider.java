@@ -4,6 +4,7 @@ import dev.quorate.protocol.HostAddressCache;
 import dev.quorate.protocol.TcpOptions;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.core.RevocationSync;
+import dev.quorate.server.security.TlsCredentials;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -106,6 +107,7 @@ final class SocketProvider {
   void prepareChannel(Channel channel, boolean isOutgoing) {
     preparePlainChannel(channel);
     if (credentials != null) {
+      TlsCredentials handshakeCredentials = credentials.getCurrent();
       SslHandler tls = credentials.getChannelContext(isOutgoing).newHandler(allocator);
       tls.setCloseNotifyFlushTimeoutMillis(1);
       if (isOutgoing) {
@@ -113,7 +115,10 @@ final class SocketProvider {
       }
       channel
           .pipeline()
-          .addLast(tls, new RevocationFilter(tls.engine(), revokedSerialNumbers, revocationSync));
+          .addLast(
+              tls,
+              new AuthorityFilter(tls.engine(), credentials, handshakeCredentials),
+              new RevocationFilter(tls.engine(), revokedSerialNumbers, revocationSync));
     }
   }
 }
