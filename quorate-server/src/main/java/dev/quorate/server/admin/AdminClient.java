@@ -244,7 +244,10 @@ public final class AdminClient {
 
   private static NodeStatus findStatus(
       String clusterId, int nodeId, Address address, Map<Address, Answer> answers) {
-    for (Answer answer : answers.values()) {
+    // A seed can be the address of a machine that has been replaced.
+    for (Answer answer :
+        Stream.concat(Stream.ofNullable(answers.get(address)), answers.values().stream())
+            .toList()) {
       if (answer instanceof Answer.Success success
           && success.status().nodeId() == nodeId
           && success.welcome().getClusterId().equals(clusterId)) {

@@ -148,6 +148,7 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
               "A replica does not vote in " + describeGroups(group -> !hasAllReplicas(group)),
               "Every reachable replica votes"));
     }
+    problems.addAll(listDuplicateProblems());
     findTransactionProblem().ifPresent(problems::add);
     // Only a leader knows a resource's instances.
     groups.stream()
@@ -166,8 +167,8 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
 
   /**
    * Returns the first that applies: {@code unavailable} without a leader, {@code degraded} without
-   * a replica, {@code unhealthy} with failing transactions or a resource problem, or {@code
-   * healthy}.
+   * a replica, {@code unhealthy} with a duplicate node, failing transactions or a resource problem,
+   * or {@code healthy}.
    */
   public String describeHealth() {
     if (!isFullyReplicated()) {
@@ -196,6 +197,22 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
         .filter(Objects::nonNull)
         .forEach(zones::remove);
     return zones;
+  }
+
+  private List<Problem> listDuplicateProblems() {
+    return nodes.stream()
+        .map(NodeStatus::health)
+        .filter(Objects::nonNull)
+        .flatMap(health -> health.duplicateNodes().stream())
+        .distinct()
+        .map(
+            duplicate ->
+                new Problem(
+                    "Two processes run as node %d; stop the older one, at %s"
+                        .formatted(duplicate.nodeId(), duplicate.refusedAddress()),
+                    "No second process runs as node %d at %s"
+                        .formatted(duplicate.nodeId(), duplicate.refusedAddress())))
+        .toList();
   }
 
   /** A rollback that an application requests is no failure of the cluster. */

@@ -496,6 +496,10 @@ public final class LoopCore {
     return router.getSlowNodes().agesMs().containsKey(config.nodeId());
   }
 
+  public List<DuplicateNode> listDuplicateNodes() {
+    return runtime.listDuplicateNodes();
+  }
+
   public RecentOutcomes sumRecentOutcomes() {
     return groups.stream()
         .map(HostedGroup::getRecentOutcomes)

@@ -41,6 +41,11 @@ public interface LoopRuntime extends Executor {
   /** Returns whether recent messages from this loop to {@code nodeId} seem to be lost. */
   boolean isLinkFailing(int nodeId);
 
+  /** Returns the processes that this node refuses, because another one has their node id. */
+  default List<DuplicateNode> listDuplicateNodes() {
+    return List.of();
+  }
+
   /**
    * Delivers {@code messages} to {@link LoopCore#handleMessage} on a loop of this node, which may
    * be this one. They may be dropped if that loop has fallen far behind.

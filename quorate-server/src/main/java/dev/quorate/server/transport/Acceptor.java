@@ -248,9 +248,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         channel.leaveLoop(
             () ->
                 source.execute(
-                    () ->
-                        admitPeer(
-                            channel, source.getCore(), threads.get(index), hello.getNodeId())));
+                    () -> admitPeer(channel, source.getCore(), threads.get(index), hello)));
       }
       case TUNNEL ->
           groupLoops.getFirst().execute(() -> admitTunnel(channel, loop, hello.getNodeId()));
@@ -277,19 +275,25 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   }
 
   /** Runs on the loop of {@code core}, and continues on {@code target}. */
-  private void admitPeer(FramedChannel channel, LoopCore core, LoopThread target, int nodeId) {
-    Welcome welcome = core.createWelcome();
+  private void admitPeer(FramedChannel channel, LoopCore core, LoopThread target, Hello hello) {
+    int nodeId = hello.getNodeId();
+    Welcome welcome =
+        core.createWelcome().toBuilder().setProcess(context.processes().getOwnProcess()).build();
     core.requestMissedRevocations(nodeId);
+    boolean isRemoved = core.isNodeRemoved(nodeId);
+    Optional<String> refusal =
+        isRemoved
+            ? Optional.of("Node " + nodeId + " was removed from the cluster")
+            : context.processes().checkNewConnection(nodeId, hello.getProcess());
     Runnable onJoined =
-        core.isNodeRemoved(nodeId)
+        refusal.isPresent()
             ? () ->
                 refuseConnection(
                     channel,
-                    Welcome.newBuilder()
-                        .setRefusal("Node " + nodeId + " was removed from the cluster")
-                        .setIsNodeRemoved(true))
+                    Welcome.newBuilder().setRefusal(refusal.get()).setIsNodeRemoved(isRemoved))
             : () -> {
-              channel.setListener(target.getPeers().acceptPeer(channel, nodeId));
+              channel.setListener(
+                  target.getPeers().acceptPeer(channel, nodeId, hello.getProcess()));
               channel.sendFrame(welcome);
               startupPeers.resumeWhenVerified(channel, target.getEventLoop());
             };

@@ -2,6 +2,7 @@ package dev.quorate.server.transport;
 
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.DataDirectory;
+import dev.quorate.server.core.DuplicateNode;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopRuntime;
 import dev.quorate.server.core.PeerMessage;
@@ -167,6 +168,11 @@ final class GroupLoop implements LoopRuntime {
   @Override
   public boolean isLinkFailing(int nodeId) {
     return thread.getPeers().isLinkFailing(nodeId);
+  }
+
+  @Override
+  public List<DuplicateNode> listDuplicateNodes() {
+    return context.processes().listDuplicateNodes();
   }
 
   @Override

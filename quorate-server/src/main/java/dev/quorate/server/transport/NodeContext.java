@@ -15,6 +15,7 @@ record NodeContext(
     HeapLayout heap,
     LoopLayout layout,
     SocketProvider sockets,
+    PeerProcesses processes,
     SchedulingDelayMeter schedulingDelay,
     LoadLevelMeter loadLevel,
     Executor backgroundExecutor) {}

@@ -1,6 +1,7 @@
 package dev.quorate.server.transport;
 
 import dev.quorate.protocol.FormatVersions;
+import dev.quorate.protocol.wire.NodeProcess;
 import dev.quorate.server.admin.AdminService;
 import dev.quorate.server.admin.NodeFormat;
 import dev.quorate.server.config.NodeConfig;
@@ -88,6 +89,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
             new LoopLayout(
                 config.cluster().groupCount(), loopCount, config.cluster().nodes().size()),
             sockets,
+            new PeerProcesses(),
             new SchedulingDelayMeter(),
             new LoadLevelMeter(),
             background);
@@ -102,7 +104,15 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   }
 
   /** Opens the groups of {@code dataDirectory}, which start to load their state. */
-  public void openGroups(DataDirectory dataDirectory) {
+  public void openGroups(DataDirectory dataDirectory) throws IOException {
+    context
+        .processes()
+        .setOwnProcess(
+            NodeProcess.newBuilder()
+                .setDirectoryTimeNs(dataDirectory.getStorage().readCreationTimeNs())
+                .setStartTimeMs(System.currentTimeMillis())
+                .setAddress(context.config().getAdvertisedAddress().toString())
+                .build());
     context.heap().addInitialReplicas(dataDirectory);
     context
         .sockets()

@@ -1,6 +1,7 @@
 package dev.quorate.server.transport;
 
 import dev.quorate.protocol.Timeouts;
+import dev.quorate.protocol.wire.NodeProcess;
 import dev.quorate.server.core.PeerMessage;
 import dev.quorate.server.core.PeerMessageCodec;
 import dev.quorate.server.wire.Directory;
@@ -8,6 +9,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -39,13 +41,16 @@ final class PeerConnection implements FrameListener {
 
   private final FramedChannel channel;
   private final PeerLinks.Listener listener;
+  private final PeerProcesses processes;
   private final int peerNodeId;
+  private final NodeProcess peerProcess;
   private final Consumer<PeerConnection> firstMessageHandler;
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
   private Consumer<String> closeHandler = _ -> {};
   private long waitingSinceMs = NOT_WAITING;
   private long lastInputMs = EventLoop.getMonotonicTimeMs();
   private long handledReadCount;
+  private long handledRefusalCount;
   private long pingArrivalNanos;
   private int sentRevocationCount;
   private boolean isPingUnanswered;
@@ -62,12 +67,22 @@ final class PeerConnection implements FrameListener {
   PeerConnection(
       FramedChannel channel,
       PeerLinks.Listener listener,
+      PeerProcesses processes,
       int peerNodeId,
+      NodeProcess peerProcess,
       boolean isOpenedByPeer,
       Consumer<PeerConnection> firstMessageHandler) {
     this.channel = channel;
     this.listener = listener;
+    this.processes = processes;
     this.peerNodeId = peerNodeId;
+    this.peerProcess = peerProcess;
+    handledRefusalCount = processes.getRefusalCount(peerNodeId);
+    processes.addConnection(peerNodeId, peerProcess);
+    channel
+        .getChannel()
+        .closeFuture()
+        .addListener(_ -> processes.removeConnection(peerNodeId, peerProcess));
     readsCompactMessages = isOpenedByPeer;
     this.firstMessageHandler = firstMessageHandler;
     handledReadCount = channel.getReadCount();
@@ -149,8 +164,12 @@ final class PeerConnection implements FrameListener {
       recordInput();
       isAcknowledgementDue = true;
     }
+    probeAfterRefusal(nowMs);
+    Optional<String> refusal = processes.findRefusal(peerNodeId, peerProcess);
     if (listener.isNodeRemoved(peerNodeId)) {
       channel.close("node " + peerNodeId + " was removed from the cluster");
+    } else if (refusal.isPresent()) {
+      channel.close(refusal.get());
     } else if (waitingSinceMs < nowMs - RESPONSE_TIMEOUT_MS) {
       channel.close("no response for " + RESPONSE_TIMEOUT_MS + " ms");
     } else if (isAcknowledgementDue && channel.getChannel().isWritable()) {
@@ -162,6 +181,16 @@ final class PeerConnection implements FrameListener {
   @Override
   public void handleClosed() {
     closeHandler.accept(channel.getCloseReason());
+  }
+
+  /** An idle connection to a machine that has failed must not exclude another process. */
+  private void probeAfterRefusal(long nowMs) {
+    long refusalCount = processes.getRefusalCount(peerNodeId);
+    if (refusalCount != handledRefusalCount) {
+      handledRefusalCount = refusalCount;
+      channel.sendFrame(Byte.BYTES, output -> output.put(PING_TYPE));
+      waitingSinceMs = Math.min(waitingSinceMs, nowMs);
+    }
   }
 
   /** Every quorum has a holder, so no leader gets its votes or commits without the revocation. */

@@ -127,9 +127,17 @@ final class PeerLink implements FrameListener {
   public void handleFrame(ByteBuffer frame) throws IOException {
     FramedChannel opened = Objects.requireNonNull(channel);
     reconnectDelayMs = REFUSED_RECONNECT_DELAY_MS;
-    verifyWelcome(Welcome.parseFrom(frame), opened.readIdentity());
+    Welcome welcome = Welcome.parseFrom(frame);
+    verifyWelcome(welcome, opened.readIdentity());
     PeerConnection established =
-        new PeerConnection(opened, listener, peer.id(), /* isOpenedByPeer= */ false, _ -> {});
+        new PeerConnection(
+            opened,
+            listener,
+            context.processes(),
+            peer.id(),
+            welcome.getProcess(),
+            /* isOpenedByPeer= */ false,
+            _ -> {});
     opened.setListener(established);
     useConnection(established);
   }
@@ -222,6 +230,7 @@ final class PeerLink implements FrameListener {
         .setClusterId(context.config().cluster().id())
         .setNodeId(context.config().nodeId())
         .setEventLoopIndex(threadIndex)
+        .setProcess(context.processes().getOwnProcess())
         .build();
   }
 
@@ -248,6 +257,11 @@ final class PeerLink implements FrameListener {
             : topology.getFoundingGroupCount();
     if (groupCount != context.config().cluster().groupCount()) {
       throw new IOException("Its cluster.group_count is " + groupCount + ", which differs");
+    }
+    Optional<String> refusal =
+        context.processes().checkNewConnection(peer.id(), welcome.getProcess());
+    if (refusal.isPresent()) {
+      throw new IOException(refusal.get());
     }
   }
 

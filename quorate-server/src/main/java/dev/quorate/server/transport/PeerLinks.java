@@ -1,5 +1,6 @@
 package dev.quorate.server.transport;
 
+import dev.quorate.protocol.wire.NodeProcess;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.PeerMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -26,7 +27,7 @@ final class PeerLinks {
   private final Listener listener;
   private final Int2ObjectMap<PeerLink> links = new Int2ObjectOpenHashMap<>();
 
-  /** Snapshots have connections of their own, so that heartbeats never queue behind them. */
+  /** Bulk messages have connections of their own, so that heartbeats never queue behind them. */
   private final Int2ObjectMap<PeerLink> bulkLinks = new Int2ObjectOpenHashMap<>();
 
   /** The connections that peers have opened and that {@link #links} have yet to adopt. */
@@ -40,11 +41,13 @@ final class PeerLinks {
   }
 
   /** Returns the listener for a peer's channel. Two nodes share the one that the lower id opens. */
-  PeerConnection acceptPeer(FramedChannel channel, int peerNodeId) {
+  PeerConnection acceptPeer(FramedChannel channel, int peerNodeId, NodeProcess process) {
     return new PeerConnection(
         channel,
         listener,
+        context.processes(),
         peerNodeId,
+        process,
         /* isOpenedByPeer= */ true,
         connection -> {
           if (peerNodeId < context.config().nodeId()) {

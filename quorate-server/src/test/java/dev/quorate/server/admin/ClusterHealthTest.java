@@ -60,6 +60,6 @@ class ClusterHealthTest {
         3,
         List.of(),
         null,
-        outcomes == null ? null : new NodeHealth(false, outcomes, 0));
+        outcomes == null ? null : new NodeHealth(false, outcomes, 0, List.of()));
   }
 }

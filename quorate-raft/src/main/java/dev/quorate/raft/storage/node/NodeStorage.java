@@ -157,6 +157,11 @@ public final class NodeStorage implements AutoCloseable {
     return identity;
   }
 
+  /** Returns the Unix time at which the directory was created or copied. Blocks. */
+  public long readCreationTimeNs() throws IOException {
+    return directory.readLockIdentity().changeTimeNs();
+  }
+
   /** Returns the stored groups. Each must be opened: an unopened group pins the whole log. */
   public NavigableSet<Integer> getGroupIds() {
     return storage.retention().getGroupIds();

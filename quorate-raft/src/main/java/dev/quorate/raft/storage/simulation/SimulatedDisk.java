@@ -223,7 +223,8 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public synchronized FileIdentity getFileIdentity(Path file) throws IOException {
-    return getInode(file).getIdentity();
+    // A lock is simulated without a file.
+    return lockedFiles.contains(file) ? new FileIdentity(0, 0) : getInode(file).getIdentity();
   }
 
   @Override
