@@ -2,7 +2,7 @@ import { QuorateError } from "./errors.js";
 import type { Gateway } from "./gateway.js";
 import { guardPool } from "./pools.js";
 import { type PostgresPool, PreparedBranch } from "./prepared.js";
-import type { Scopes } from "./scopes.js";
+import type { Scopes, Started } from "./scopes.js";
 import { BranchSession, refuseQuery, SessionClient } from "./session.js";
 import { scanQuery } from "./statements.js";
 import type { TransactionContext } from "./transaction.js";
@@ -26,7 +26,7 @@ export interface Database<Pool extends PostgresPool> {
   /** Ends the pool that was passed to `wrapPool`. */
   end(): Promise<void>;
   /** Permits queries outside a transaction, which commit by themselves. Inside one, it has no effect. */
-  runLocal<T>(work: () => T): T;
+  runLocal<T>(work: () => T): Started<T>;
 }
 
 /** Drizzle runs a transaction on a client of `connect` only if this class's name contains "Pool". */
@@ -80,7 +80,7 @@ export class WrappedPool<Pool extends PostgresPool> implements Database<Pool> {
 
   readonly end = (): Promise<void> => this.#pool.end();
 
-  readonly runLocal = <T>(work: () => T): T => this.#scopes.runLocal(this, work);
+  readonly runLocal = <T>(work: () => T): Started<T> => this.#scopes.runLocal(this, work);
 
   async #connectLocally(): Promise<DatabaseClient<Pool>> {
     const client = await this.#pool.connect();

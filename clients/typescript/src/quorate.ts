@@ -19,7 +19,7 @@ import {
   verifyTarget,
 } from "./middleware.js";
 import type { PostgresPool } from "./prepared.js";
-import { Scopes } from "./scopes.js";
+import { Scopes, type Started } from "./scopes.js";
 import { type Transaction, TRANSACTION_HEADER, TransactionContext } from "./transaction.js";
 
 const DEFAULT_GATEWAY_URL = "http://127.0.0.1:7460";
@@ -104,7 +104,7 @@ export class Quorate {
   }
 
   /** Runs `work` outside the current transaction, as for an optional call. */
-  runOutsideTransaction<T>(work: () => T): T {
+  runOutsideTransaction<T>(work: () => T): Started<T> {
     return this.#scopes.runWithoutContext(work);
   }
 

@@ -6,6 +6,9 @@ import type { TransactionContext } from "./transaction.js";
 const REQUEST_START_CHANNEL = "http.server.request.start";
 const CONNECTION_CHANNEL = "net.server.socket";
 
+/** A lazy query, such as a builder of Drizzle or Knex, has become a promise. */
+export type Started<T> = T extends PromiseLike<infer Result> ? Promise<Result> : T;
+
 interface Scope {
   readonly context?: TransactionContext | undefined;
   /** The databases whose `runLocal` encloses the current code. */
@@ -48,20 +51,32 @@ export class Scopes {
   }
 
   /** Runs a request or a transaction, which inherits no permission of `runLocal`. */
-  runInNewScope<T>(context: TransactionContext | undefined, work: () => T): T {
-    return this.#storage.run({ context }, work);
+  runInNewScope<T>(context: TransactionContext | undefined, work: () => T): Started<T> {
+    return this.#storage.run({ context }, startWork<T>, work);
   }
 
-  runWithoutContext<T>(work: () => T): T {
-    return this.#storage.run({ ...this.#storage.getStore(), context: undefined }, work);
+  runWithoutContext<T>(work: () => T): Started<T> {
+    return this.#storage.run(
+      { ...this.#storage.getStore(), context: undefined },
+      startWork<T>,
+      work,
+    );
   }
 
-  runLocal<T>(database: object, work: () => T): T {
+  runLocal<T>(database: object, work: () => T): Started<T> {
     if (this.isLocal(database)) {
-      return work();
+      return startWork(work);
     }
     const scope = this.#storage.getStore();
     const localDatabases = [...(scope?.localDatabases ?? []), database];
-    return this.#storage.run({ ...scope, localDatabases }, work);
+    return this.#storage.run({ ...scope, localDatabases }, startWork<T>, work);
   }
+}
+
+/** A lazy query runs when its `then` is called, which an outer `await` would do in the outer scope. */
+function startWork<T>(work: () => T): Started<T> {
+  const result = work();
+  const isThenable =
+    typeof (result as Partial<PromiseLike<unknown>> | undefined)?.then === "function";
+  return (isThenable ? Promise.resolve(result) : result) as Started<T>;
 }

@@ -57,3 +57,7 @@ export const ROUTINE_SOURCE_SQL = `
     FROM reached JOIN pg_catalog.pg_proc ON oid >= 16384 AND proname = ANY (CAST(
       pg_catalog.regexp_split_to_array(source || ' ' || pg_catalog.lower(source), '[^[:alnum:]_]+') AS name[])))
   SELECT pg_catalog.string_agg(source, ' ') AS source FROM reached`;
+
+/** Returns a row if a function with one of the names in `$1` may write. */
+export const VOLATILE_ROUTINE_SQL = `
+  SELECT FROM pg_catalog.pg_proc WHERE proname = ANY (CAST($1 AS name[])) AND provolatile = 'v'`;

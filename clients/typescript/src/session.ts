@@ -10,6 +10,7 @@ import {
   SETTING_LOG_SQL,
   SETTING_NAME_PREFIX,
   SETTING_NAME_SUFFIX,
+  VOLATILE_ROUTINE_SQL,
 } from "./session-sql.js";
 import { type Boundary, scanScript, type ScriptEffects, wrapSettingNames } from "./statements.js";
 import type { OpenBranch, TransactionContext } from "./transaction.js";
@@ -26,6 +27,9 @@ class LocalTransaction {
   mayHaveWritten = false;
   hasTriedToWrite = false;
   hasFailedQuery = false;
+  hasUnnamedCode = false;
+  hasLockOrControl = false;
+  readonly routineNames = new Set<string>();
   /** The values that `SET LOCAL` has replaced, by name. Releasing a savepoint does not restore them. */
   readonly previousSettings = new Map<string, unknown>();
 }
@@ -230,6 +234,9 @@ export class BranchSession implements OpenBranch {
     transaction.isExclusive ||= !effects.isPlainQuery;
     transaction.mayHaveWritten ||= effects.isWrite || effects.callsUnknownCode;
     transaction.hasTriedToWrite ||= effects.isWrite;
+    transaction.hasUnnamedCode ||= effects.hasUnnamedCode;
+    transaction.hasLockOrControl ||= effects.hasLockOrControl;
+    effects.routineNames.forEach((name) => transaction.routineNames.add(name));
     try {
       await this.#saveSettings(localSettingNames, transaction.previousSettings);
       const result = await (localSettingNames.includes(undefined)
@@ -304,13 +311,24 @@ export class BranchSession implements OpenBranch {
   }
 
   async #rollBackLocally(transaction: LocalTransaction): Promise<void> {
-    if (await this.#detectWrite(transaction)) {
-      this.#failBranch("a local transaction that had tried to write was rolled back");
-    } else {
+    let losesWrite = await this.#detectWrite(transaction);
+    // A lock or a failure also looks like a write, unless none of its functions can write.
+    const needsCatalog =
+      losesWrite &&
+      (transaction.hasLockOrControl || transaction.hasFailedQuery) &&
+      !transaction.hasTriedToWrite &&
+      !transaction.hasUnnamedCode;
+    if (!losesWrite || needsCatalog) {
       this.#savepointOwner = undefined;
       await this.#runInternalQuery(
         `ROLLBACK TO ${SAVEPOINT_NAME}; RELEASE ${SAVEPOINT_NAME}`,
       ).catch(() => undefined);
+    }
+    if (needsCatalog) {
+      losesWrite = await this.#mayHaveRow(VOLATILE_ROUTINE_SQL, [[...transaction.routineNames]]);
+    }
+    if (losesWrite) {
+      this.#failBranch("a local transaction that had tried to write was rolled back");
     }
   }
 
@@ -323,7 +341,12 @@ export class BranchSession implements OpenBranch {
     if (hasOnlyLocked || transaction.hasTriedToWrite || transaction.hasFailedQuery) {
       return transaction.mayHaveWritten;
     }
-    return this.#runInternalQuery(SAVEPOINT_WRITE_CHECK_SQL).then(
+    return this.#mayHaveRow(SAVEPOINT_WRITE_CHECK_SQL);
+  }
+
+  /** Also returns true if the query fails. */
+  #mayHaveRow(sql: string, values?: unknown[]): Promise<boolean> {
+    return this.#runInternalQuery(sql, values).then(
       (rows) => rows.length > 0,
       () => true,
     );

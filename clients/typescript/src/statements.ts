@@ -35,6 +35,10 @@ export class ScriptEffects {
   callsUnknownCode = false;
   /** Those of the unknown functions that it calls, without their schemas. */
   readonly routineNames: string[] = [];
+  /** Whether it has unknown code other than the calls of those functions. */
+  hasUnnamedCode = false;
+  /** Whether its text takes a lock, or changes a savepoint or a setting. */
+  hasLockOrControl = false;
   /** Whether it changes a setting or an advisory lock of the session. */
   changesSession = false;
   changesSessionSetting = false;
@@ -51,6 +55,8 @@ export function scanScript(script: string, values?: unknown): ScriptEffects {
       scanStatement(tokens, Array.isArray(values) ? values : [], effects);
     }
   }
+  effects.hasUnnamedCode = effects.callsUnknownCode;
+  effects.hasLockOrControl = !effects.isPlainQuery;
   effects.callsUnknownCode ||= effects.routineNames.length > 0;
   effects.changesSession ||= effects.changesSessionSetting;
   effects.isPlainQuery &&= !effects.isWrite && !effects.callsUnknownCode && !effects.changesSession;

@@ -8,7 +8,7 @@ import { integer, pgTable, text } from "drizzle-orm/pg-core";
 import knex from "knex";
 import { Kysely, PostgresDialect } from "kysely";
 import pg from "pg";
-import { Quorate } from "../src/index.js";
+import { type Database, Quorate, RolledBackError } from "../src/index.js";
 import { Deployment } from "./deployment.js";
 import { waitUntil } from "./processes.js";
 
@@ -166,6 +166,9 @@ const STATEMENT_SCENARIOS: [string[], RegExp?][] = [
   [["BEGIN", "SELECT pg_cancel_backend(pg_backend_pid()), pg_sleep(60)", "ROLLBACK"], /57014/],
   [["BEGIN", "SELECT jsonb_array_length('[]')", "ROLLBACK", INSERT_SQL]],
   [[INSERT_SQL, "BEGIN", "SELECT jsonb_array_length('[]')", "ROLLBACK"]],
+  [["BEGIN", LOCK_SQL, "SELECT initcap('a')", "ROLLBACK", INSERT_SQL]],
+  [[INSERT_SQL, "BEGIN", "SELECT jsonb_array_length('1')", "ROLLBACK"]],
+  [["BEGIN", LOCK_SQL, "SELECT insert_locally()", "ROLLBACK"], ROLLED_BACK_WRITE],
   [["BEGIN", "SELECT insert_locally()", "ROLLBACK"], ROLLED_BACK_WRITE],
   [["BEGIN", "SELECT insert_locally()", "SELECT 1 / 0", "ROLLBACK"], ROLLED_BACK_WRITE],
   [["BEGIN", "SELECT insert_remotely()", "ROLLBACK"], ROLLED_BACK_WRITE],
@@ -561,6 +564,28 @@ test("Drizzle does not replace a stale value", async () => {
     await orm.update(entry).set({ amount: 5 }).where(eq(entry.name, "wallet"));
   });
   assert.deepEqual(rows, ["wallet 99"]);
+});
+
+test("a lazy query runs in the scope of the function that returns it", async () => {
+  const entry = pgTable("entry", { name: text() });
+  const { rows } = await observeRun("local", async (pool) => {
+    const database = pool as unknown as Database<pg.Pool>;
+    const insertLazily = (name: string) => drizzle(pool).insert(entry).values({ name });
+    await assert.rejects(
+      quorate.runTransaction(OPTIONS, async (transaction) => {
+        await quorate.runOutsideTransaction(() => database.runLocal(() => insertLazily("audit")));
+        transaction.markRollbackOnly("a test");
+      }),
+      RolledBackError,
+    );
+    await assert.rejects(
+      quorate.runTransaction(OPTIONS, (transaction) => {
+        transaction.markRollbackOnly("a test");
+        return insertLazily("discarded");
+      }),
+    );
+  });
+  assert.deepEqual(rows, ["audit 0", ...INITIAL_ROWS]);
 });
 
 const OWN_DEBIT_SQL = "UPDATE entry SET amount = amount - 1 WHERE name = $1";

@@ -18,8 +18,10 @@ A branch's write is invisible from its local commit until its phase two. That ha
 | Remember pending writes in the process, and make a query of the same row wait | Not built. It needs no rollback, but covers neither a second instance nor a lock in Redis |
 | **Before an update that replaces a value which the application has read, lock the row and compare** | Chosen |
 
-The check needs the shape of two statements, so `RowStatement` parses plain columns of one table, and an update by equalities. Anything else is not checked, because refusing it would refuse the SQL for which this mode exists.
-So **the fix is partial**, and `LostUpdateTest#updateOfStaleValueWithOtherConditionIsRefused` is expected to fail.
+The check needs the shape of two statements, so `RowStatement` parses plain columns of one table, and an update of one table. If its condition is not the primary key, a query with that condition first locks the rows and returns their keys. Anything else is not checked, because refusing it would refuse the SQL for which this mode exists.
+So **the fix is partial**, and `LostUpdateTest#upsertOfStaleValueIsRefused` is expected to fail.
+
+No check can be complete. A branch that reads a value and then calls a procedure with a number sends the same SQL whether the number replaces that value or is added to it. Refusing both would refuse correct debits under any contention.
 
 A false refusal would repeat in every retry, so the check refuses only with a proof:
 

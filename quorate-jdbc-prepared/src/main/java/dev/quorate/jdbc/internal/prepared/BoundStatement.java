@@ -1,11 +1,13 @@
 package dev.quorate.jdbc.internal.prepared;
 
+import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record BoundStatement(
     RowStatement shape, Map<Integer, DriverCall> parameters, Map<String, DriverCall> settings) {
+  private static final Method SET_OBJECT = findSetter();
 
   /** Returns a name that differs between the tables of two tenants. */
   String formatTable() {
@@ -58,26 +61,83 @@ record BoundStatement(
             "SELECT " + String.join(", ", columns) + " FROM " + shape.table() + " WHERE ",
             " LIMIT 2" + lockClause);
     shape.conditions().forEach((column, constant) -> sql.add(column + " = " + constant.sql()));
-    try (PreparedStatement statement = connection.prepareStatement(sql.toString())) {
-      int index = 1;
-      for (RowStatement.Constant constant : shape.conditions().values()) {
-        DriverCall setter = parameters.get(constant.parameterIndex());
-        if (setter != null && constant.sql().equals("?")) {
+    List<Integer> parameterIndexes =
+        shape.conditions().values().stream()
+            .filter(constant -> constant.sql().equals("?"))
+            .map(RowStatement.Constant::parameterIndex)
+            .toList();
+    List<List<@Nullable Object>> rows = queryRows(connection, sql.toString(), parameterIndexes);
+    return rows.size() == 1 ? rows.get(0) : null;
+  }
+
+  /**
+   * Locks up to {@code maxRowCount} rows of an update, and returns an update by {@code keyColumns}
+   * for each.
+   */
+  List<BoundStatement> splitByKey(
+      Connection connection, List<String> keyColumns, String lockClause, int maxRowCount)
+      throws SQLException {
+    RowStatement.Source source = shape.source();
+    if (source == null || !source.parameterIndexes().stream().allMatch(this::isRepeatable)) {
+      return List.of();
+    }
+    Map<String, RowStatement.Constant> conditions = new LinkedHashMap<>();
+    keyColumns.forEach(
+        column -> conditions.put(column, new RowStatement.Constant("?", conditions.size() + 1)));
+    RowStatement keyedShape =
+        new RowStatement(
+            /* isUpdate= */ true, shape.table(), shape.columns(), conditions, /* source= */ null);
+    String sql =
+        "SELECT %s FROM %s LIMIT %s%s"
+            .formatted(String.join(", ", keyColumns), source.sql(), maxRowCount, lockClause);
+    List<BoundStatement> updates = new ArrayList<>();
+    for (List<@Nullable Object> key : queryRows(connection, sql, source.parameterIndexes())) {
+      Map<Integer, DriverCall> setters = new HashMap<>();
+      for (int index = 1; index <= key.size(); index++) {
+        setters.put(
+            index, new DriverCall(SET_OBJECT, new @Nullable Object[] {index, key.get(index - 1)}));
+      }
+      updates.add(new BoundStatement(keyedShape, setters, settings));
+    }
+    return List.copyOf(updates);
+  }
+
+  /** A stream can be read only once. */
+  private boolean isRepeatable(int parameterIndex) {
+    DriverCall setter = parameters.get(parameterIndex);
+    return setter != null && !(setter.arguments()[1] instanceof AutoCloseable);
+  }
+
+  private List<List<@Nullable Object>> queryRows(
+      Connection connection, String sql, List<Integer> parameterIndexes) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameterIndexes.size(); index++) {
+        DriverCall setter = parameters.get(parameterIndexes.get(index));
+        if (setter != null) {
           @Nullable Object[] arguments = setter.arguments().clone();
-          arguments[0] = index++;
+          arguments[0] = index + 1;
           new DriverCall(setter.method(), arguments).invokeOn(statement);
         }
       }
-      try (ResultSet rows = statement.executeQuery()) {
-        if (!rows.next()) {
-          return null;
+      List<List<@Nullable Object>> rows = new ArrayList<>();
+      try (ResultSet result = statement.executeQuery()) {
+        while (result.next()) {
+          List<@Nullable Object> values = new ArrayList<>();
+          while (values.size() < result.getMetaData().getColumnCount()) {
+            values.add(result.getObject(values.size() + 1));
+          }
+          rows.add(values);
         }
-        List<@Nullable Object> values = new ArrayList<>();
-        while (values.size() < columns.size()) {
-          values.add(rows.getObject(values.size() + 1));
-        }
-        return rows.next() ? null : values;
       }
+      return rows;
+    }
+  }
+
+  private static Method findSetter() {
+    try {
+      return PreparedStatement.class.getMethod("setObject", int.class, Object.class);
+    } catch (NoSuchMethodException failure) {
+      throw new LinkageError("PreparedStatement has no setObject", failure);
     }
   }
 

@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
 final class BranchTarget implements Target, OpenBranches.OpenBranch {
   private static final Logger LOGGER = LoggerFactory.getLogger(BranchTarget.class);
   private static final String SAVEPOINT_NAME = "quorate_local";
+  private static final String LOST_WRITE_REASON =
+      "a local transaction that tried to write did not commit";
 
   final LostUpdateCheck lostUpdates;
 
@@ -155,14 +157,21 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     try {
       if (!openTransactions.contains(transaction) || isEnded) {
         return;
-      } else if (losesWrite(transaction)) {
-        failBranch("a local transaction that tried to write did not commit");
+      }
+      boolean mayLoseWrite = losesWrite(transaction);
+      if (mayLoseWrite && !dependsOnRoutines(transaction)) {
+        failBranch(LOST_WRITE_REASON);
+        return;
       } else if (transaction.equals(owner) && hasSavepoint) {
         Queries.executeSql(getConnection(), "ROLLBACK TO SAVEPOINT " + SAVEPOINT_NAME);
         getSession().settings.recordRollback();
       } else if (transaction.equals(owner)) {
         getSession().rollBackTransaction();
         hasWrite = false;
+      }
+      if (mayLoseWrite
+          && database.dialect.hasWritingRoutine(getConnection(), transaction.routineNames)) {
+        failBranch(LOST_WRITE_REASON);
       }
     } catch (SQLException failure) {
       failBranch("a local rollback failed");
@@ -220,9 +229,15 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     lostUpdates.checkExecution(getConnection(), sql, effects, executions);
   }
 
-  /** Runs within {@link #executeStatement}. In autocommit mode, a setting spans the branch. */
+  /**
+   * Runs within {@link #executeStatement}. A setting spans the branch in autocommit mode, or if its
+   * {@code name} is unknown, and so empty.
+   */
   void recordSettingChange(String name, boolean isLocal) throws SQLException {
-    if (owner != null && !owner.isAutoCommit) {
+    if (LocalSettings.maySelectOtherRows(name)) {
+      lostUpdates.forgetRows(0);
+    }
+    if (owner != null && !owner.isAutoCommit && !name.isEmpty()) {
       owner.localSettings.recordChange(getConnection(), name, isLocal);
     }
   }
@@ -531,9 +546,12 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         transaction.isReadOnly && !(transaction.isAutoCommit && isInTransactionMode);
     if (isReadOnly && effects.access() == Access.UNKNOWN && statement != null) {
       transaction.access = transaction.access.selectMax(Access.LOCK);
+      transaction.ownAccess = transaction.ownAccess.selectMax(Access.LOCK);
       return database.dialect.runReadOnly(getConnection(), execution);
     }
     transaction.access = transaction.access.selectMax(effects.access());
+    transaction.ownAccess = transaction.ownAccess.selectMax(effects.ownAccess());
+    transaction.routineNames.addAll(effects.routineNames());
     if (isReadOnly && effects.access() == Access.WRITE) {
       throw new SQLNonTransientException("A read-only local transaction cannot write", "25006");
     }
@@ -602,6 +620,16 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         && database.dialect.findWrite(getConnection(), hasSavepoint).orElse(false);
   }
 
+  /** Returns whether a positive {@link #losesWrite} holds only if one of its routines can write. */
+  private boolean dependsOnRoutines(LocalTransaction transaction) {
+    return transaction.equals(owner)
+        && !transaction.ownAccess.mayWrite()
+        && !getSession().isExposed()
+        && (!database.dialect.detectsWrites()
+            || transaction.ownAccess == Access.LOCK
+            || transaction.hasFailedStatement);
+  }
+
   private void recordCommit(LocalTransaction transaction) {
     if (transaction.access.mayWrite()) {
       OpenBranches.recordLocalCommit(context);
@@ -611,6 +639,9 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   }
 
   private void releaseSession(LocalTransaction transaction) {
+    if (transaction.localSettings.maySelectOtherRows()) {
+      lostUpdates.forgetRows(0);
+    }
     openTransactions.remove(transaction);
     if (transaction.equals(owner)) {
       owner = null;

@@ -54,6 +54,15 @@ final class LocalSettings {
     }
   }
 
+  /** A schema, a role or a policy's custom setting can give a table's name other rows. */
+  static boolean maySelectOtherRows(String name) {
+    return name.matches("(?i)|search_path|role|session_authorization|row_security|.*\\..*");
+  }
+
+  boolean maySelectOtherRows() {
+    return settings.stream().anyMatch(each -> maySelectOtherRows(each.name()));
+  }
+
   boolean isEmpty() {
     return settings.isEmpty();
   }

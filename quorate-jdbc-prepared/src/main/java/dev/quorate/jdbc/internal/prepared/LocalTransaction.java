@@ -2,7 +2,9 @@ package dev.quorate.jdbc.internal.prepared;
 
 import dev.quorate.jdbc.internal.prepared.StatementEffects.Access;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction as the application sees it. One statement in autocommit mode is one too. */
@@ -22,6 +24,11 @@ final class LocalTransaction {
 
   /** The highest of its statements. */
   Access access = Access.READ;
+
+  /** Its access if none of {@link #routineNames} has an effect. */
+  Access ownAccess = Access.READ;
+
+  final Set<String> routineNames = new HashSet<>(0);
 
   /** That of its latest statement. */
   @Nullable Thread thread;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -193,7 +194,10 @@ final class LostUpdateCheck {
     return readRowCount;
   }
 
-  /** Follows a rollback to a savepoint. A value that was read after it may no longer exist. */
+  /**
+   * Follows a rollback to a savepoint, or a change of the rows that a table's name selects. A value
+   * that was read after {@code savepointRowCount} rows may no longer exist.
+   */
   synchronized void forgetRows(long savepointRowCount) {
     rollbackCount++;
     rows.removeIf(row -> row.index >= savepointRowCount);
@@ -209,6 +213,9 @@ final class LostUpdateCheck {
       throws SQLException {
     for (BoundStatement execution : executions) {
       if (execution.shape().isUpdate()) {
+        if (!effects.callsUnknownCode()) {
+          checkRowsByPrimaryKey(connection, execution);
+        }
         checkUpdate(connection, execution);
       }
     }
@@ -234,6 +241,47 @@ final class LostUpdateCheck {
       row.values.forEach(rowKey::putIfAbsent);
       row.values.keySet().removeIf(column -> query.mayReturnValue(row.table, rowKey, column));
     }
+  }
+
+  /** Covers an update whose condition is not the primary key, if the branch has read that key. */
+  private void checkRowsByPrimaryKey(Connection connection, BoundStatement update)
+      throws SQLException {
+    if (update.shape().source() == null || !hasReadRow(update, Set.of())) {
+      return;
+    }
+    PreparedDatabase database = resource.database();
+    List<String> keyColumns = database.primaryKeysByTable.get(update.formatTable());
+    if (keyColumns == null) {
+      keyColumns = database.dialect.listPrimaryKey(connection, update.shape().table());
+      database.primaryKeysByTable.put(update.formatTable(), keyColumns);
+    }
+    Set<String> keyNames =
+        keyColumns.stream().map(RowStatement::normalizeName).collect(Collectors.toSet());
+    if (keyNames.isEmpty()
+        || keyNames.equals(update.formatKey().keySet())
+        || !hasReadRow(update, keyNames)) {
+      return;
+    }
+    String lockClause = findLockClause(connection, update);
+    for (BoundStatement rowUpdate :
+        update.splitByKey(connection, keyColumns, lockClause, MAX_ROW_COUNT)) {
+      checkUpdate(connection, rowUpdate);
+    }
+  }
+
+  /** Returns whether one row has a column of {@code update}, and all of {@code keyNames}. */
+  private synchronized boolean hasReadRow(BoundStatement update, Set<String> keyNames) {
+    String table = update.formatTable();
+    List<String> columns =
+        update.shape().columns().stream().map(RowStatement::normalizeName).toList();
+    return rows.stream()
+        .anyMatch(
+            row ->
+                row.table.equals(table)
+                    && columns.stream().anyMatch(row.values::containsKey)
+                    && keyNames.stream()
+                        .allMatch(
+                            name -> row.values.containsKey(name) || row.key.containsKey(name)));
   }
 
   private void checkUpdate(Connection connection, BoundStatement update) throws SQLException {
@@ -326,15 +374,20 @@ final class LostUpdateCheck {
   /** Returns null unless the update has one row, which can be locked. */
   private @Nullable List<String> lockRow(
       Connection connection, BoundStatement update, List<String> columns) throws SQLException {
+    String lockClause = findLockClause(connection, update);
+    return lockClause.isEmpty()
+        ? null
+        : formatValues(update.queryRow(connection, columns, lockClause));
+  }
+
+  private String findLockClause(Connection connection, BoundStatement update) throws SQLException {
     PreparedDatabase database = resource.database();
     String lockClause = database.lockClausesByTable.get(update.formatTable());
     if (lockClause == null) {
       lockClause = database.dialect.findLockClause(connection, update.shape().table());
       database.lockClausesByTable.put(update.formatTable(), lockClause);
     }
-    return lockClause.isEmpty()
-        ? null
-        : formatValues(update.queryRow(connection, columns, lockClause));
+    return lockClause;
   }
 
   /** Tells another transaction's change from one of the branch itself, as by a trigger. */

@@ -32,6 +32,7 @@ final class MysqlPreparedDialect implements PreparedDialect {
   /** All instances must agree on it. */
   private static final int FENCE_COUNT = 16;
 
+  private static final int ER_SP_DOES_NOT_EXIST = 1305;
   private static final int XAER_NOTA = 1397;
   private static final int XAER_RMFAIL = 1399;
   private static final int XAER_RMERR = 1401;
@@ -216,9 +217,34 @@ final class MysqlPreparedDialect implements PreparedDialect {
     }
   }
 
+  /** It follows a query, which has taken the branch's snapshot. */
+  @Override
+  public List<String> listPrimaryKey(Connection connection, String tableSql) throws SQLException {
+    return Queries.queryRows(
+        connection,
+        "SHOW KEYS FROM " + tableSql + " WHERE Key_name = 'PRIMARY'",
+        row -> core.quoteIdentifier(row.getString("Column_name")));
+  }
+
   @Override
   public StatementEffects scanSql(String sql) {
     return StatementScanner.scanSql(sql, /* isPostgresql= */ false);
+  }
+
+  /** No built-in function writes. See {@link EngineCheck} for the choice of {@code SHOW}. */
+  @Override
+  public boolean hasWritingRoutine(Connection connection, Set<String> names) throws SQLException {
+    for (String name : names) {
+      try {
+        Queries.executeSql(connection, "SHOW CREATE FUNCTION " + core.quoteIdentifier(name));
+        return true;
+      } catch (SQLException failure) {
+        if (failure.getErrorCode() != ER_SP_DOES_NOT_EXIST) {
+          throw failure;
+        }
+      }
+    }
+    return false;
   }
 
   @Override

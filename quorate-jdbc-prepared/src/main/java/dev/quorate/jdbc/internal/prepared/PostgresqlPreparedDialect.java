@@ -311,8 +311,26 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
   }
 
   @Override
+  public List<String> listPrimaryKey(Connection connection, String tableSql) throws SQLException {
+    String sql =
+        """
+        SELECT pg_catalog.quote_ident(attname) FROM pg_catalog.pg_constraint
+        JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+        WHERE conrelid = pg_catalog.to_regclass(?) AND contype = 'p'
+        """;
+    return Queries.queryStrings(connection, sql, tableSql);
+  }
+
+  @Override
   public StatementEffects scanSql(String sql) {
     return StatementScanner.scanSql(sql, /* isPostgresql= */ true);
+  }
+
+  @Override
+  public boolean hasWritingRoutine(Connection connection, Set<String> names) throws SQLException {
+    String sql =
+        "SELECT proname FROM pg_catalog.pg_proc WHERE provolatile = 'v' AND pg_catalog.lower(proname) = ANY (pg_catalog.string_to_array(pg_catalog.lower(?), ','))";
+    return !Queries.queryStrings(connection, sql, String.join(",", names)).isEmpty();
   }
 
   @Override

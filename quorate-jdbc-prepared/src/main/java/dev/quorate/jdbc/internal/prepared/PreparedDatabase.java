@@ -51,6 +51,9 @@ public final class PreparedDatabase {
   /** The results of {@link PreparedDialect#findLockClause}. */
   final Map<String, String> lockClausesByTable = new ConcurrentHashMap<>();
 
+  /** The results of {@link PreparedDialect#listPrimaryKey}. */
+  final Map<String, List<String>> primaryKeysByTable = new ConcurrentHashMap<>();
+
   /** That of the latest server that the coordinator has accepted. */
   volatile String serverDescription = "";
 

@@ -130,7 +130,13 @@ interface PreparedDialect {
     return " FOR UPDATE";
   }
 
+  /** Returns the quoted columns of a table's primary key. A view has none. */
+  List<String> listPrimaryKey(Connection connection, String tableSql) throws SQLException;
+
   StatementEffects scanSql(String sql);
+
+  /** Returns false if each of {@code names} is no function, or one that cannot write a table. */
+  boolean hasWritingRoutine(Connection connection, Set<String> names) throws SQLException;
 
   /** Returns whether {@link #mayHaveWritten} can return false. */
   default boolean detectsWrites() {

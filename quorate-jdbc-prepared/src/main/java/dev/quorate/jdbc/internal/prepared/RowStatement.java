@@ -12,15 +12,25 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query of a table's columns, or an update that replaces their values in the rows with a key.
- * Names are as they were written, with their quotes.
+ * A query of a table's columns, or an update that replaces their values. Names are as they were
+ * written, with their quotes.
  *
  * @param columns of a query, by position: a column of {@code table}, "*", or "" for anything else.
  *     Of an update, those that get a constant
  * @param conditions the constants of a WHERE clause that has only equalities, by column
+ * @param source null for a query, and if a second evaluation could select other rows
  */
 record RowStatement(
-    boolean isUpdate, String table, List<String> columns, Map<String, Constant> conditions) {
+    boolean isUpdate,
+    String table,
+    List<String> columns,
+    Map<String, Constant> conditions,
+    @Nullable Source source) {
+
+  /**
+   * The table, the alias and the WHERE clause of an update, and the indexes of their parameters.
+   */
+  record Source(String sql, List<Integer> parameterIndexes) {}
 
   /** A literal, or with {@code sql} "?" the parameter at {@code parameterIndex}. */
   record Constant(String sql, int parameterIndex) {}
@@ -43,21 +53,27 @@ record RowStatement(
   private static final Set<String> EXCLUDED_TOKENS =
       Set.of("union", "intersect", "except", "rollup", "cube", "grouping", ";", "$", "#", "{");
 
+  private static final Set<String> UNSTABLE_TOKENS =
+      Set.of("select", "current", "limit", "rand", "random", "nextval", "@");
+
   /** Returns null for any other statement. */
   static @Nullable RowStatement parseStatement(String sql) {
     if (!START.matcher(sql).lookingAt() || sql.indexOf('\\') >= 0) {
       return null;
     }
     List<String> tokens = new ArrayList<>();
-    for (Matcher matcher = TOKEN.matcher(sql.strip().replaceFirst(";$", "")); matcher.find(); ) {
+    List<Integer> offsets = new ArrayList<>();
+    String text = sql.strip().replaceFirst(";$", "");
+    for (Matcher matcher = TOKEN.matcher(text); matcher.find(); ) {
       String token = matcher.group();
       if (EXCLUDED_TOKENS.contains(token.toLowerCase(Locale.ROOT))) {
         return null;
       } else if (!token.startsWith("/*") && !token.startsWith("--")) {
         tokens.add(token);
+        offsets.add(matcher.start());
       }
     }
-    Parser parser = new Parser(tokens);
+    Parser parser = new Parser(text, tokens, offsets);
     return switch (parser.getKeyword(0)) {
       case "select" -> parser.parseQuery();
       case "update" -> parser.parseUpdate();
@@ -70,7 +86,7 @@ record RowStatement(
     return name.replace("\"", "").replace("`", "").toLowerCase(Locale.ROOT);
   }
 
-  private record Parser(List<String> tokens) {
+  private record Parser(String text, List<String> tokens, List<Integer> offsets) {
     @Nullable RowStatement parseQuery() {
       int fromIndex = findToken("from", 1, tokens.size());
       int tableEnd = findTableEnd(fromIndex + 1);
@@ -111,27 +127,35 @@ record RowStatement(
           /* isUpdate= */ false,
           String.join("", tokens.subList(fromIndex + 1, tableEnd)),
           columns,
-          parseConditions(whereIndex + 1, qualifier, isAlone));
+          parseConditions(whereIndex + 1, qualifier, isAlone),
+          /* source= */ null);
     }
 
     /** Has no columns if it adds to one or compares a version, which the database protects. */
     @Nullable RowStatement parseUpdate() {
       int tableEnd = findTableEnd(1);
-      if (tableEnd < 0 || !getKeyword(tableEnd).equals("set")) {
+      int setIndex = findToken("set", 1, tokens.size());
+      int aliasIndex = getKeyword(tableEnd).equals("as") ? tableEnd + 1 : tableEnd;
+      boolean hasAlias = setIndex == aliasIndex + 1 && isName(aliasIndex);
+      if (tableEnd < 0
+          || (setIndex != tableEnd && !hasAlias)
+          || setIndex == tokens.size()
+          || Set.of("only", "ignore", "low_priority").contains(getKeyword(1))) {
         return null;
       }
-      int whereIndex = findToken("where", tableEnd, tokens.size());
+      int clauseEnd = findToken("returning", setIndex, tokens.size());
+      int whereIndex = findToken("where", setIndex, clauseEnd);
       Map<String, Constant> conditions =
-          parseConditions(whereIndex + 1, normalizeName(tokens.get(tableEnd - 1)), true);
-      if (conditions.isEmpty() || findToken("from", tableEnd, whereIndex) < whereIndex) {
+          parseConditions(whereIndex + 1, normalizeName(tokens.get(setIndex - 1)), true);
+      if (findToken("from", setIndex, whereIndex) < whereIndex) {
         return null;
       }
       Map<String, Integer> mentionCounts = new HashMap<>();
       tokens
-          .subList(tableEnd + 1, tokens.size())
+          .subList(setIndex + 1, clauseEnd)
           .forEach(token -> mentionCounts.merge(normalizeName(token), 1, Integer::sum));
       List<String> columns = new ArrayList<>();
-      for (int index = tableEnd + 1; index < whereIndex; ) {
+      for (int index = setIndex + 1; index < whereIndex; ) {
         int endIndex = findToken(",", index, whereIndex);
         if (!isName(index) || !getKeyword(index + 1).equals("=")) {
           return null;
@@ -144,7 +168,38 @@ record RowStatement(
         index = endIndex + 1;
       }
       return new RowStatement(
-          /* isUpdate= */ true, String.join("", tokens.subList(1, tableEnd)), columns, conditions);
+          /* isUpdate= */ true,
+          String.join("", tokens.subList(1, tableEnd)),
+          columns,
+          conditions,
+          parseSource(setIndex, whereIndex, clauseEnd));
+    }
+
+    private @Nullable Source parseSource(int setIndex, int whereIndex, int endIndex) {
+      List<Integer> parameterIndexes = new ArrayList<>();
+      int parameterCount = 0;
+      for (int index = setIndex; index < endIndex; index++) {
+        String token = getKeyword(index);
+        // pgJDBC reads "??" as an operator.
+        if (UNSTABLE_TOKENS.contains(token) || (token + getKeyword(index + 1)).equals("??")) {
+          return null;
+        } else if (token.equals("?")) {
+          parameterCount++;
+          if (index > whereIndex) {
+            parameterIndexes.add(parameterCount);
+          }
+        }
+      }
+      return new Source(
+          formatRange(1, setIndex) + " " + formatRange(whereIndex, endIndex), parameterIndexes);
+    }
+
+    private String formatRange(int startIndex, int endIndex) {
+      return startIndex == endIndex
+          ? ""
+          : text.substring(
+              offsets.get(startIndex),
+              offsets.get(endIndex - 1) + tokens.get(endIndex - 1).length());
     }
 
     /** Returns nothing unless the clause is a conjunction of equalities. */

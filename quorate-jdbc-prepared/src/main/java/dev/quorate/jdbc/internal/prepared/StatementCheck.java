@@ -58,11 +58,9 @@ final class StatementCheck {
     branch.checkLostUpdates(sql, effects, executions);
     for (StatementEffects.SettingChange change : effects.settingChanges()) {
       DriverCall setter = parameters.get(change.parameterIndex());
-      if (!change.name().isEmpty()) {
-        branch.recordSettingChange(change.name(), change.isLocal());
-      } else if (setter != null && setter.arguments()[1] instanceof String name) {
-        branch.recordSettingChange(name, change.isLocal());
-      }
+      branch.recordSettingChange(
+          setter != null && setter.arguments()[1] instanceof String name ? name : change.name(),
+          change.isLocal());
     }
   }
 

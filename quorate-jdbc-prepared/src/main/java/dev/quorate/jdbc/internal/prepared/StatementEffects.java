@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param readsDiagnostics whether it reads a result of the session's earlier statements, as {@code
  *     ROW_COUNT()} and {@code lastval()} do
  * @param isCompound whether a failure can leave a part of its writes, as in a batch
+ * @param ownAccess its access if none of {@code routineNames} has an effect
  * @param routineNames those of the unknown routines that it calls, without their schemas
  * @param writtenTables on MySQL, the quoted name of each statement's only target
  * @param settingChanges on PostgreSQL, in the order of the text
@@ -23,6 +24,7 @@ record StatementEffects(
     boolean callsUnknownCode,
     boolean readsDiagnostics,
     boolean isCompound,
+    Access ownAccess,
     Set<String> routineNames,
     Set<String> writtenTables,
     List<SettingChange> settingChanges) {
@@ -30,7 +32,7 @@ record StatementEffects(
   /**
    * A {@code SET}, {@code RESET} or {@code set_config}.
    *
-   * @param name empty if it is the parameter at {@code parameterIndex}
+   * @param name empty if it is the parameter at {@code parameterIndex}, or computed in SQL
    * @param isLocal whether it ends with its transaction
    */
   record SettingChange(String name, int parameterIndex, boolean isLocal) {}
@@ -61,7 +63,8 @@ record StatementEffects(
   static final StatementEffects DRIVER_CALL = forAccess(Access.UNKNOWN);
 
   static StatementEffects forAccess(Access access) {
-    return new StatementEffects(access, false, false, false, false, Set.of(), Set.of(), List.of());
+    return new StatementEffects(
+        access, false, false, false, false, access, Set.of(), Set.of(), List.of());
   }
 
   /** Returns the effects of a batch or a script that has both statements. */
@@ -72,6 +75,7 @@ record StatementEffects(
         callsUnknownCode || other.callsUnknownCode,
         readsDiagnostics || other.readsDiagnostics,
         /* isCompound= */ true,
+        ownAccess.selectMax(other.ownAccess),
         combineSets(routineNames, other.routineNames),
         combineSets(writtenTables, other.writtenTables),
         Stream.concat(settingChanges.stream(), other.settingChanges.stream()).toList());

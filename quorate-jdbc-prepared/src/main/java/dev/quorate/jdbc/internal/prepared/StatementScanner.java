@@ -121,11 +121,12 @@ final class StatementScanner {
     }
     scanner.endStatement();
     return new StatementEffects(
-        scanner.access,
+        scanner.routineNames.isEmpty() ? scanner.access : scanner.access.selectMax(Access.UNKNOWN),
         scanner.changesSession,
         scanner.callsUnknownCode,
         scanner.readsDiagnostics,
         scanner.statementCount > 1 || scanner.callsUnknownCode,
+        scanner.access,
         scanner.routineNames,
         scanner.writtenTables,
         scanner.settingChanges);
@@ -296,13 +297,13 @@ final class StatementScanner {
     }
   }
 
-  /** Ignores a name that is computed in SQL. */
   private void recordSetConfig(int nameIndex, boolean isLocal) {
     boolean isWholeArgument = getToken(nameIndex + 1).equals(",");
     if (isWholeArgument && getToken(nameIndex).equals(QUOTED_TOKEN)) {
       settingChanges.add(new SettingChange(texts.get(nameIndex), 0, isLocal));
-    } else if (isWholeArgument && getToken(nameIndex).equals("?")) {
-      settingChanges.add(new SettingChange("", parameterCount + 1, isLocal));
+    } else {
+      boolean isParameter = isWholeArgument && getToken(nameIndex).equals("?");
+      settingChanges.add(new SettingChange("", isParameter ? parameterCount + 1 : 0, isLocal));
     }
   }
 
@@ -376,7 +377,10 @@ final class StatementScanner {
 
   private void recordRoutine(int nameIndex) {
     routineNames.add(texts.get(nameIndex));
-    recordUnknownCode();
+    callsUnknownCode = true;
+    if (!isPostgresql && getToken(nameIndex - 1).equals(".")) {
+      raiseAccess(Access.UNKNOWN); // MySQL finds a function only by its schema.
+    }
   }
 
   private int findClosingIndex(int openingIndex) {

@@ -9,10 +9,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.servers.ScratchDatabase;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Effects that a statement's text does not show, and failures that the driver would misreport. */
 class HiddenEffectTest extends PreparedEngineTest {
@@ -32,6 +34,34 @@ class HiddenEffectTest extends PreparedEngineTest {
             connection.rollback();
           });
       assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    }
+  }
+
+  @Test
+  void localRollbackAfterLockDependsOnWhetherItsFunctionCanWrite() throws Exception {
+    database.execute(
+        chooseSql(
+                "CREATE FUNCTION debit_stock() RETURNS int LANGUAGE sql AS '%s RETURNING 1'",
+                "CREATE FUNCTION debit_stock() RETURNS int DETERMINISTIC BEGIN %s; RETURN 1; END")
+            .formatted(DEBIT_SQL));
+    for (String sql :
+        List.of(
+            "SELECT ascii('a')",
+            "WITH x(a) AS (SELECT 1) SELECT a FROM x",
+            "SELECT debit_stock()")) {
+      try (GlobalTransaction transaction = instance.beginTransaction()) {
+        instance.runBound(
+            transaction.getContext(),
+            connection -> {
+              connection.setAutoCommit(false);
+              executeSql(connection, "SELECT id FROM stock FOR UPDATE");
+              executeSql(connection, sql);
+              connection.rollback();
+            });
+        assertThat(transaction.getContext().isRollbackOnly())
+            .as(sql)
+            .isEqualTo(sql.contains("debit"));
+      }
     }
   }
 
@@ -115,6 +145,23 @@ class HiddenEffectTest extends PreparedEngineTest {
       assertThat(readQuantities()).containsExactly("11", "21");
       assertThat(database.queryRows("SELECT id FROM visit")).isEmpty();
       assertThat(archive.queryRows("SELECT id FROM stock")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void openConnectionsDoNotShareSessionValues() throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          first -> {
+            try (Connection second = instance.dataSource.getConnection()) {
+              executeSql(first, chooseSql("SET shop.tenant = 'a'", "SET @tenant = 'a'"));
+              executeSql(second, chooseSql("SET shop.tenant = 'b'", "SET @tenant = 'b'"));
+              assertThat(queryString(first, chooseSql("SHOW shop.tenant", "SELECT @tenant")))
+                  .isEqualTo("a");
+            }
+          });
     }
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.servers.prepared;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.product.Queries;
@@ -48,10 +49,54 @@ class LostUpdateTest extends PreparedEngineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void updateOfStaleValueWithOtherConditionIsRefused() throws Exception {
-    assertThat(runBesideDebit(List.of(QUERY, "UPDATE stock SET quantity = 5 WHERE id IN (1)")))
-        .isInstanceOf(SQLException.class);
+    database.execute("ALTER TABLE stock ADD is_deleted INT");
+    for (String sql :
+        List.of(
+            "UPDATE stock SET quantity = 5 WHERE id IN (1)",
+            "UPDATE stock SET quantity = 5",
+            "UPDATE stock s SET quantity = 5 WHERE s.id = 1",
+            "UPDATE stock AS s SET quantity = 5 WHERE s.id <= 2 AND is_deleted IS NULL -- text")) {
+      assertConflict(QUERY, CONCURRENT_DEBIT, sql);
+    }
+    assertThat(runStatements(QUERY, CONCURRENT_DEBIT, "UPDATE stock SET quantity = 5 WHERE id > 1"))
+        .isNull();
+    assertThat(runStatements("SELECT * FROM stock", DEBIT_SQL, "UPDATE stock SET quantity = 7"))
+        .isNull();
+  }
+
+  @Test
+  void conditionWithParametersIsChecked() throws Exception {
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            readRows(connection, "SELECT id, quantity FROM stock");
+            database.execute(OTHER_DEBIT_SQL);
+            try (PreparedStatement update =
+                connection.prepareStatement(
+                    "UPDATE stock SET quantity = ? WHERE id BETWEEN ? AND ?")) {
+              update.setInt(1, 5);
+              update.setInt(2, 0);
+              update.setInt(3, 1);
+              assertThat(update.executeUpdate()).isEqualTo(1);
+              update.setInt(3, 2);
+              assertThat(catchThrowable(update::executeUpdate))
+                  .hasMessageContaining("would overwrite a row of stock");
+            }
+          });
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void upsertOfStaleValueIsRefused() throws Exception {
+    assertConflict(
+        QUERY,
+        CONCURRENT_DEBIT,
+        "INSERT INTO stock VALUES (1, 5) ON "
+            + chooseSql("CONFLICT (id) DO UPDATE SET", "DUPLICATE KEY UPDATE")
+            + " quantity = 5");
   }
 
   @Test
@@ -167,6 +212,19 @@ class LostUpdateTest extends PreparedEngineTest {
       transaction.commit();
     }
     assertThat(readQuantities()).containsExactly("5", "20");
+  }
+
+  @Test
+  void tableOfAnotherSchemaIsNoConflict() throws Exception {
+    assumeTrue(!engine.isMysql());
+    try (ScratchDatabase tenant = new ScratchDatabase(engine)) {
+      tenant.execute(
+          "CREATE TABLE stock (id INTEGER PRIMARY KEY, quantity INT)",
+          "INSERT INTO stock VALUES (1, 77)");
+      assertThat(runStatements(QUERY, "SET LOCAL search_path = " + tenant.getName(), QUERY, UPDATE))
+          .isNull();
+    }
+    assertConflict(QUERY, CONCURRENT_DEBIT, "SET LOCAL work_mem = '8MB'", UPDATE);
   }
 
   @Test
