@@ -10,3 +10,5 @@ Refusing every null was rejected, because it fails each order without a coupon t
 **Test.** `KeyExpressionTest.absentIdBesideAnotherValueIsRefused`. `absentIdWithAnotherNameIsRefused` is expected to fail.
 
 **Cost.** A key with a null `requestId` needs a default.
+
+**Why no fix exists.** Two requests with the equal arguments `Checkout(7, null)` are one order and its retry if the null is a coupon, and two orders if it is an id. A hash of the arguments, stored with the key, does not separate them either.

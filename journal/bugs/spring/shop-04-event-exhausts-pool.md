@@ -4,7 +4,7 @@
 
 **Cause.** The request's entity manager keeps its connection, and an event outside a local transaction borrowed a second one.
 
-**Fix.** `NewEvent` uses a connection that Hibernate or Spring holds outside a transaction. Disconnecting the session instead would close its open results. A store of actions still borrows its own connection.
+**Fix.** `NewEvent` uses a connection that Hibernate or Spring holds outside a transaction. Disconnecting the session instead would close its open results. For actions, see [action-exhausts-pool.md](action-exhausts-pool.md).
 
 **Test.** `EventTransactionTest.eventUsesTheConnectionOfTheRequestsEntityManager`.
 

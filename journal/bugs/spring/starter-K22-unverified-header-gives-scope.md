@@ -9,3 +9,5 @@
 **Test.** `HeaderVerificationTest.forgedCallGivesOtherThreadsNoScope`
 
 **Cost.** None for a checkout.
+
+**Open.** Verifying before a `MANDATORY` handler would close the rest, because other handlers also run without a header. It was not done: the guides recommend `MANDATORY` for every participant, so it would add two of the checkout's 16 waits again.

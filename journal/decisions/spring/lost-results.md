@@ -61,8 +61,55 @@ If a JDK changes one of these details, the probe sees no timeout, and the tests 
 
 **False rollbacks.** [A tester found more](../../bugs/spring/delivered-write-rolls-back.md), which refined these rules. If a stage of a lookup times out while a writing task with a stage runs, and the caller does not wait for that stage within a second of the task's end, the transaction rolls back. So does one whose caller gets a timeout and then only polls `isDone`.
 
-**Remains.** The caller's wait ends like any other if the timeout is `completeOnTimeout` on a stage, or an `orTimeout` on a stage that another stage follows. `getNow`, `isDone` and a `get` without time do not wait at all. A stage's `Async` form is submitted too late for a probe.
-A write that has ended before its `allOf` times out commits too. Its future is then complete, so a caller that goes on with `debit.join()` leaves the same trace as one that falls back.
-Four tests of `LostResultTest` and one of `ScheduledResultTest` are expected to fail.
+## Reading a future's dependents
 
-**Cost.** No wait and no message without a timeout. A task of `CompletableFuture` in a transaction costs one serialization of a single object, and each future eight markers and one queue node. While a future is unfinished, one thread wakes 200 times per second, and serializes two objects for each new wait of a caller whose future has stages. The CPU time was not measured.
+The probes missed `completeOnTimeout` on a stage and two cases of `allOf`, and could not tell which future a thread waited for. The aim was one exact rule that replaces the sampling.
+
+**No such rule exists without instrumenting the JDK.** Let `s = debit.thenApply(g)`, with a debit that ends during `write()`:
+
+| Program | Right outcome |
+|---|---|
+| `write(); s.join();` | Commit |
+| `if (s.getNow(null) == null) write();`, or the same with a timed `get` | Rollback |
+
+`getNow`, and `join` of a complete future, only read a field. A timed `get` pushes a node on the stack of `s` and removes it again, and no code of Quorate runs between the creation of `s` and that wait.
+So both programs give the same calls in the same order, and leave the same heap. Only a look during the wait separates them, and nothing does for `getNow`.
+
+| Option | Verdict |
+|---|---|
+| Roll back if the caller writes or calls while its writing task runs | It refuses the first program |
+| Hold each completion until the caller waits | It separates those two. But `while (!s.isDone()) sleep();` needs the completion without a wait, and equals `if (!s.isDone()) sleep();`, a slow fallback, until it gets it |
+| Read the dependents through `Unsafe` or a forged `Lookup` | It breaks the JDK's encapsulation, and shows no more than the next row |
+| Read the dependents through public methods and serialization | Chosen, beside the sampling |
+
+`FutureDependents` registers `runAfterEitherAsync` with a trigger, and completes the trigger. Its executor then gets a node that is still on the future's stack, and all older nodes follow from it. The executor throws, because running the node could run the application's stages on that thread. That gives two facts:
+
+- **A substitute.** A stage that is complete before a source that it needs has another value. This covers `completeOnTimeout`, `orTimeout` and `cancel`, on any stage and for any duration, without a sample.
+- **The future of a wait.** After a timeout of a task's own stage, only a wait for that task or its stages delivers it. This replaces the comparison of dependent counts. A wait that no snapshot contains still counts as a timeout for every task with a stage, because a callback can complete any future.
+
+`PendingStages` keeps following the stages of a write that has ended. The write is lost if the caller's last wait for one has expired, and the stage is incomplete at the return or is completed while the caller does not wait.
+A caller that goes on with `debit.join()` after such a timeout leaves the same trace as one that falls back. It used to commit, and now rolls back, for the reason given at the top.
+
+`FutureProgramTest` has 18 programs that must commit and 13 that must not. Twelve of the latter committed before.
+A stress run had 114 threads with tasks of 0 to 60 ms, and timeouts of 20 or 30 ms. It ran at a low priority on 32 cores with a load of 150 to 200, both versions side by side, three times for 25 s, on Java 25 and 17:
+
+| Programs | Wrong before | Wrong now |
+|---|---|---|
+| Fan-out, joins, `anyOf` loops and timers that do not fire | 0 of 71,046 | 0 of 60,994 |
+| Polling every 2 to 20 ms, rolled back | 61 of 76,136 | 9 of 65,288 |
+| `completeOnTimeout` on a stage or on `allOf`, missed | 5,729 of 5,732 | 19 of 5,588 |
+| A timed `get` of `allOf`, missed | 2,978 of 4,713 | 168 of 4,395 |
+| A timed `get` of a stage, missed | 217 of 4,171 | 384 of 3,820 |
+
+The last row is worse, probably because a starved sampler has more to do. At a load of about 60, a nearly final version missed 20 of 4,786 against 12 of 4,799.
+
+**What failed.** The first version took its snapshots on the sampler's thread, under the probe's monitor. That delayed the samples: it missed 218 of 1,351 timed `get` calls against 67 of 1,354, and rolled back several times as many pollers. Snapshots now have their own thread, and the sampler never waits for one.
+The pollers' rollbacks came from probes that sampled different waits in one round, so a round now takes one sample of each caller. Another 8% of the `allOf` timeouts were missed because they expired between the write's end and the next sample, so the completion records the current wait.
+
+**Errors that a Reactor or RxJava chain handles stay open.** Observing the input of each `onErrorResume` would roll back `reserve().then(debit()).onErrorResume(Declined.class, payByInvoice)`, whose blocking form commits. The same signals come from a chain whose fallback replaces the reservation.
+Losing only a write whose own operator throws needs an observer around every operator, without fusion. It was not built. In blocking code, `try { writeAndFail(); } catch (...)` commits as well.
+
+**Remains.** `getNow`, `isDone` and unsampled waits; a timeout while a stage's function runs, or within microseconds of the completion; and a write that ends before its `allOf` exists, which keeps no reference to it. A stage's `Async` form is submitted too late for a probe.
+Two tests of `LostResultTest` and one of `ScheduledResultTest` are expected to fail.
+
+**Cost.** No wait and no message without a timeout. A task of `CompletableFuture` in a transaction costs one serialization of a single object, and each future eight markers and one queue node. While a future is unfinished, one thread wakes 200 times per second, and serializes two objects for each new wait of a caller whose future has stages. A writing task with a dependent costs one snapshot of at most 128 nodes, and so does each sampled timed wait. In the stress run, of which half polls every few milliseconds, that was about 0.15 ms of CPU time per transaction, compilation included.

@@ -5,6 +5,7 @@ import static dev.quorate.spring.Applications.insertEntryAfterDelay;
 import static dev.quorate.spring.Applications.readSettledEntries;
 import static dev.quorate.spring.Applications.waitForEntryCount;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.TransactionContext;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.RejectedExecutionHandler;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
@@ -39,6 +41,7 @@ import org.springframework.core.task.SimpleAsyncTaskExecutor;
 import org.springframework.core.task.support.TaskExecutorAdapter;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
+import org.springframework.scheduling.concurrent.ConcurrentTaskExecutor;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
 import org.springframework.security.task.DelegatingSecurityContextAsyncTaskExecutor;
@@ -46,6 +49,8 @@ import org.springframework.security.task.DelegatingSecurityContextAsyncTaskExecu
 /** A task's write belongs to the transaction that submitted it, or that transaction rolls back. */
 @SuppressWarnings("FutureReturnValueIgnored") // The commit must wait for unawaited tasks.
 class ExecutorMatrixTest {
+  private static final CompletableFuture<Boolean> SERVICE_END = new CompletableFuture<>();
+
   private static ConfigurableApplicationContext application;
   private static Transactions transactions;
   private static Tasks tasks;
@@ -108,6 +113,28 @@ class ExecutorMatrixTest {
       return createPool(0, new ThreadPoolExecutor.DiscardPolicy());
     }
 
+    @Bean("rejectingSimpleExecutor")
+    SimpleAsyncTaskExecutor createRejectingSimpleExecutor() {
+      SimpleAsyncTaskExecutor executor = new SimpleAsyncTaskExecutor();
+      executor.setConcurrencyLimit(1);
+      executor.setRejectTasksWhenLimitReached(true);
+      executor.execute(SERVICE_END::join); // It takes the only permit.
+      return executor;
+    }
+
+    @Bean("rejectingConcurrentExecutor")
+    ConcurrentTaskExecutor createRejectingConcurrentExecutor() {
+      return new ConcurrentTaskExecutor(
+          task -> {
+            throw new RejectedExecutionException("Intended rejection");
+          });
+    }
+
+    @Bean("stoppedPool")
+    ThreadPoolTaskExecutor createStoppedPool() {
+      return createPool(100, new ThreadPoolExecutor.AbortPolicy());
+    }
+
     private static ThreadPoolTaskExecutor createPool(
         int queueCapacity, RejectedExecutionHandler handler) {
       ThreadPoolTaskExecutor pool = new ThreadPoolTaskExecutor();
@@ -155,6 +182,16 @@ class ExecutorMatrixTest {
       task.run();
     }
 
+    @Async("rejectingSimpleExecutor")
+    public void startOnRejectingExecutor(Runnable task) {
+      task.run();
+    }
+
+    @Async("stoppedPool")
+    public Future<Void> startOnStoppedPool() {
+      return CompletableFuture.completedFuture(null);
+    }
+
     @Async("callerRunsPool")
     public void startOrRun(Runnable task) {
       task.run();
@@ -177,6 +214,7 @@ class ExecutorMatrixTest {
 
   @AfterAll
   static void stopService() {
+    SERVICE_END.complete(true);
     application.close();
   }
 
@@ -278,6 +316,47 @@ class ExecutorMatrixTest {
     assertThat(readSettledEntries(database))
         .contains(name, name + "-new")
         .doesNotContain(name + "-cancelled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"execute", "submit", "runAsync", "@Async", "ConcurrentTaskExecutor"})
+  void commitDoesNotWaitForRejectedTask(String form) throws Exception {
+    AsyncTaskExecutor executor =
+        application.getBean("rejectingSimpleExecutor", AsyncTaskExecutor.class);
+    Executor submitter =
+        switch (form) {
+          case "execute" -> executor;
+          case "submit" -> executor::submit;
+          case "runAsync" -> task -> CompletableFuture.runAsync(task, executor);
+          case "@Async" -> tasks::startOnRejectingExecutor;
+          default -> getExecutor("rejectingConcurrentExecutor");
+        };
+
+    transactions.runGlobal(
+        () -> {
+          assertThatThrownBy(() -> submitter.execute(() -> {}))
+              .isInstanceOf(RejectedExecutionException.class);
+          insertEntry(database, name);
+        });
+
+    waitForEntryCount(database, name, 1);
+  }
+
+  @Test
+  void shutdownCancelsTheFuturesOfQueuedAsyncMethods() throws Exception {
+    runWithBusyPool(
+        "stoppedPool",
+        () -> {
+          Future<?> localResult = tasks.startOnStoppedPool();
+          transactions.assertRollback(
+              () -> {
+                Future<?> globalResult = tasks.startOnStoppedPool();
+                application.getBean("stoppedPool", ThreadPoolTaskExecutor.class).shutdown();
+                assertThat(globalResult).isCancelled();
+                assertThat(TransactionContext.getCurrent().isRollbackOnly()).isTrue();
+              });
+          assertThat(localResult).isCancelled();
+        });
   }
 
   @Test

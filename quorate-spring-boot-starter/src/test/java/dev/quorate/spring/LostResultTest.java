@@ -453,14 +453,6 @@ class LostResultTest {
 
   @Test
   @ExpectedToFail(
-      value = "The caller's wait for a stage with completeOnTimeout ends like any other",
-      withExceptions = AssertionError.class)
-  void timeoutOfStageWhoseTaskEndsDuringTheFallbackRollsBack() {
-    assertUndone(() -> runSlowFallback(startSlowDebit("runAsync"), "completeOnTimeout on a stage"));
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "A stage's task can be submitted after the wait for it has begun",
       withExceptions = AssertionError.class)
   void timedGetOfAsyncStageThatEndsDuringTheFallbackRollsBack() {
@@ -473,19 +465,28 @@ class LostResultTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"runAsync", "WebClient", "HttpClient", "@Async stage"})
+  void timeoutOfAllOfAfterTheEndOfItsWritingTaskRollsBack(String source) {
+    assertUndone(() -> waitForSampledTimeout(createAllOfAndFinishDebit(source)));
+  }
+
   @Test
   @ExpectedToFail(
-      value = "The debit's future is complete before the timeout, and keeps no dependents",
+      value = "A wait that ends between two samples leaves no trace in allOf",
       withExceptions = AssertionError.class)
-  void timeoutOfAllOfAfterTheEndOfItsWritingTaskRollsBack() {
+  void unsampledTimeoutOfAllOfAfterTheEndOfItsWritingTaskRollsBack() {
     assertUndone(
         () -> {
-          CompletableFuture<?> debit = (CompletableFuture<?>) startSlowDebit("runAsync");
-          CompletableFuture<?> all = CompletableFuture.allOf(debit, new CompletableFuture<>());
-          release.complete(true);
-          Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
-          waitForTimeout(all, "get");
+          Future<?> all = createAllOfAndFinishDebit("runAsync");
+          assertThatThrownBy(() -> all.get(0, MILLISECONDS)).isInstanceOf(TimeoutException.class);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"runAsync", "WebClient"})
+  void timeoutOfStageWhoseTaskEndsDuringTheFallbackRollsBack(String source) {
+    assertUndone(() -> runSlowFallback(startSlowDebit(source), "completeOnTimeout on a stage"));
   }
 
   @ParameterizedTest
@@ -622,9 +623,6 @@ class LostResultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A sampled wait does not show which of two futures with stages it belongs to",
-      withExceptions = AssertionError.class)
   void waitForAnotherStageAfterTimeoutDeliversNoResult() {
     assertUndone(
         () -> {
@@ -839,6 +837,14 @@ class LostResultTest {
         yield debit;
       }
     };
+  }
+
+  private Future<?> createAllOfAndFinishDebit(String source) {
+    CompletableFuture<?> debit = (CompletableFuture<?>) startSlowDebit(source);
+    CompletableFuture<?> all = CompletableFuture.allOf(debit, new CompletableFuture<>());
+    release.complete(true);
+    Applications.waitUntilAsserted(() -> assertThat(debit).isDone());
+    return all;
   }
 
   /** The fallback waits without a call of {@code debit}, whose {@code isDone} may be observed. */

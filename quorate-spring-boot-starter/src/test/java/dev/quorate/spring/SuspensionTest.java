@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
@@ -29,6 +30,7 @@ import jakarta.persistence.Id;
 import jakarta.persistence.OneToOne;
 import jakarta.persistence.OrderColumn;
 import java.lang.reflect.Proxy;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,6 +65,7 @@ import org.springframework.http.HttpStatus;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.jdbc.support.JdbcUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
 import org.springframework.transaction.PlatformTransactionManager;
@@ -618,15 +621,96 @@ class SuspensionTest {
 
   @Test
   void flushDoesNotSendTheCallersMyBatisBatch() throws Exception {
-    SqlSessionTemplate session =
-        new SqlSessionTemplate(application.getBean(SqlSessionFactory.class), ExecutorType.BATCH);
-    session.getConfiguration().addMapper(Accounts.class);
+    SqlSessionTemplate session = createBatchSession();
 
     assertCreditFollowsOutcome(
         () -> {
           session.getMapper(Accounts.class).creditAccount();
           transactions.runOutside(session::flushStatements);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callbackDoesNotWriteInTheMyBatisBatchOfTheCompletingThread(boolean isGlobal) {
+    Accounts accounts = createBatchSession().getMapper(Accounts.class);
+    CompletableFuture<Boolean> shared = new CompletableFuture<>();
+    CompletableFuture<Void> stage = shared.thenRun(accounts::creditAccount);
+    Work completion = () -> shared.complete(true);
+
+    var unusedFailure =
+        catchThrowable(
+            () -> {
+              if (isGlobal) {
+                transactions.runGlobalAndLocal(completion);
+              } else {
+                TransactionContext.runLocal(() -> transactions.runLocal(completion));
+              }
+            });
+
+    assertThat(readSettledBalance()).isEqualTo(100);
+    assertThatThrownBy(stage::join).hasStackTraceContaining("dependent stage");
+  }
+
+  @Test
+  void completingThreadMayChangeAnEntityThatItLooksUpAfterACallback() throws Exception {
+    CompletableFuture<Integer> shared = new CompletableFuture<>();
+    var unused = shared.thenApply(amount -> findAccount());
+
+    transactions.runGlobalAndLocal(
+        () -> {
+          shared.complete(10);
+          findAccount().balance -= 10;
+        });
+
+    assertThat(readSettledBalance()).isEqualTo(90);
+  }
+
+  @Test
+  void lookupAfterACallbackDoesNotAcceptItsChange() {
+    CompletableFuture<Integer> shared = new CompletableFuture<>();
+    var unused = shared.thenAccept(amount -> findAccount().balance += amount);
+    Work completion =
+        () -> {
+          shared.complete(10);
+          assertThat(findAccount()).isNotNull();
+        };
+
+    assertThatThrownBy(() -> transactions.runGlobalAndLocal(completion))
+        .hasStackTraceContaining("dependent stage");
+
+    assertThat(readSettledBalance()).isEqualTo(100);
+  }
+
+  @Test
+  void actionAfterAJpaWriteSucceedsInAnExhaustedPool() throws Exception {
+    HikariDataSource pool = database.unwrap(HikariDataSource.class);
+    TccParticipant participant = application.getBean(TccParticipant.class);
+    List<Connection> otherRequestConnections = new ArrayList<>();
+
+    transactions.runGlobal(
+        () -> {
+          transactions.runLocal(() -> findAccount().balance -= 10);
+          try {
+            while (pool.getHikariPoolMXBean().getActiveConnections() < pool.getMaximumPoolSize()) {
+              otherRequestConnections.add(pool.getConnection());
+            }
+            application.getBean(CallbackAction.class).runInTry(participant, () -> {});
+          } finally {
+            otherRequestConnections.forEach(JdbcUtils::closeConnection);
+          }
+        });
+
+    assertThat(readSettledBalance()).isEqualTo(90);
+  }
+
+  private static SqlSessionTemplate createBatchSession() {
+    SqlSessionTemplate session =
+        new SqlSessionTemplate(application.getBean(SqlSessionFactory.class), ExecutorType.BATCH);
+    if (!session.getConfiguration().hasMapper(Accounts.class)) {
+      session.getConfiguration().addMapper(Accounts.class);
+    }
+    return session;
   }
 
   @Test

@@ -58,7 +58,9 @@ public final class ExecutorPostProcessor implements BeanPostProcessor {
       return bean;
     }
     if (bean instanceof ThreadPoolTaskExecutor executor) {
-      executor.setTaskDecorator(extendDecorator(executor));
+      TaskDecorator decorator = findDecorator(executor);
+      executor.setTaskDecorator(
+          task -> new QueuedTask(PropagatedTask.decorateTask(task, decorator)));
       executor.setRejectedExecutionHandler(extendRejectionHandler(executor));
     } else if (bean instanceof SimpleAsyncTaskExecutor executor) {
       executor.setTaskDecorator(extendDecorator(executor));
@@ -164,10 +166,15 @@ public final class ExecutorPostProcessor implements BeanPostProcessor {
    * would make Spring Boot 3.5 ignore both.
    */
   private static TaskDecorator extendDecorator(Object executor) {
+    TaskDecorator existing = findDecorator(executor);
+    return task -> PropagatedTask.decorateTask(task, existing);
+  }
+
+  private static TaskDecorator findDecorator(Object executor) {
     return new DirectFieldAccessor(executor).getPropertyValue("taskDecorator")
             instanceof TaskDecorator existing
-        ? task -> new PropagatedTask(task, existing)
-        : PropagatedTask::new;
+        ? existing
+        : task -> task;
   }
 
   private static RejectedExecutionHandler extendRejectionHandler(ThreadPoolTaskExecutor executor) {
@@ -179,15 +186,15 @@ public final class ExecutorPostProcessor implements BeanPostProcessor {
       try {
         existing.rejectedExecution(task, pool);
       } catch (RuntimeException rejection) {
-        if (task instanceof PropagatedTask propagated) {
-          propagated.recordRejection();
+        if (task instanceof QueuedTask queued) {
+          queued.getTask().recordRejection();
         }
         throw rejection;
       }
       // Any other handler that drops a task leaves its work pending, so the transaction times out.
       if (existing instanceof ThreadPoolExecutor.DiscardPolicy
-          && task instanceof PropagatedTask propagated) {
-        propagated.recordDiscard();
+          && task instanceof QueuedTask queued) {
+        queued.getTask().recordDiscard();
       }
     };
   }

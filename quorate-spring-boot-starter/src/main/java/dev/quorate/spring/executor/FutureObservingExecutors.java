@@ -41,7 +41,9 @@ final class FutureObservingExecutors {
     }
     ProxyFactory factory = new ProxyFactory(executor);
     factory.setProxyTargetClass(true);
-    factory.addAdvice((MethodInterceptor) call -> submitOrProceed(executor, call));
+    factory.addAdvice(
+        (MethodInterceptor)
+            call -> PropagatedTask.callSubmission(() -> submitOrProceed(executor, call)));
     Object proxy = factory.getProxy(type.getClassLoader());
     BeanCopies.copyFields(executor, proxy); // For the final getters of Spring's classes.
     return proxy;

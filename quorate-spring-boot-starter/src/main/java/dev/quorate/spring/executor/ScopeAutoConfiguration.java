@@ -1,9 +1,11 @@
 package dev.quorate.spring.executor;
 
+import dev.quorate.spring.internal.jdbc.MyBatisPostProcessor;
 import dev.quorate.spring.internal.transaction.InitializerPostProcessor;
 import org.springframework.aop.Advisor;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
@@ -38,6 +40,12 @@ public final class ScopeAutoConfiguration {
   @ConditionalOnClass(name = "io.reactivex.rxjava3.plugins.RxJavaPlugins")
   static BeanFactoryPostProcessor quorateRxJavaHookInstaller() {
     return beanFactory -> RxJavaHooks.installHooks();
+  }
+
+  @Bean
+  @ConditionalOnClass(name = "org.apache.ibatis.session.SqlSessionFactory")
+  static BeanPostProcessor quorateMyBatisPostProcessor() {
+    return new MyBatisPostProcessor();
   }
 
   @Bean

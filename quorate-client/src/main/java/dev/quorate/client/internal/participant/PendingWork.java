@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,6 +144,9 @@ public final class PendingWork {
     }
     for (PendingWork work : registry.queue()) {
       work.checkSubstitution();
+      if (!work.hasRunningAncestor()) {
+        work.checkProbe(TimeoutProbe::hasLostStage);
+      }
       // In this order, because a task ends after the futures that it waits for.
       if (work.hasUnobservedFuture() && !work.hasRunningAncestor() && !work.isFutureDone()) {
         work.recordAbandonment(UNAWAITED_REASON);
@@ -182,7 +186,7 @@ public final class PendingWork {
             context);
       }
     }
-    endedWork.forEach(PendingWork::checkProbe);
+    endedWork.forEach(work -> work.checkProbe(TimeoutProbe::isResultLost));
   }
 
   /** Gives this work the {@code future} from which its caller gets the result. */
@@ -218,6 +222,9 @@ public final class PendingWork {
   /** Gives this work the probe of a future whose value depends on its result. */
   public void setProbe(TimeoutProbe probe) {
     this.probe = probe;
+    if (hasWrites) {
+      probe.recordWrite();
+    }
   }
 
   /** Returns whether this work has written, and its caller can still get the result and commit. */
@@ -234,6 +241,10 @@ public final class PendingWork {
   public void recordWrite() {
     for (PendingWork work = this; work != null; work = work.parent) {
       work.hasWrites = true;
+      TimeoutProbe resultProbe = work.probe;
+      if (resultProbe != null) {
+        resultProbe.recordWrite();
+      }
       Abandonment earlier = work.abandonment;
       String reason = earlier != null ? earlier.reason() : work.lossReason;
       if (reason != null) {
@@ -295,10 +306,10 @@ public final class PendingWork {
     }
   }
 
-  private void checkProbe() {
+  private void checkProbe(Predicate<TimeoutProbe> isLost) {
     TimeoutProbe resultProbe = probe;
     if (resultProbe != null
-        && resultProbe.isResultLost()
+        && isLost.test(resultProbe)
         && !(future instanceof ObservedResult observed && observed.isDelivered())) {
       recordFailure();
     }

@@ -7,18 +7,15 @@ import java.io.ObjectStreamClass;
 import java.io.ObjectStreamField;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool.ManagedBlocker;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One wait of a thread for a {@link CompletableFuture}. The JDK does not show which future. */
+/** One wait of a thread for a {@link CompletableFuture}. */
 final class SampledWait {
   /** Serializes the primitive fields of one object. */
   private static final class PrimitiveWriter extends ObjectOutputStream {
@@ -70,11 +67,11 @@ final class SampledWait {
   /** The number of tasks that were running at this wait's timeout, and have woken it later. */
   final AtomicInteger deliveryCount = new AtomicInteger();
 
-  /** Each returns whether one future has lost a dependent since its sample during this wait. */
-  final Map<TimeoutProbe, BooleanSupplier> removalChecks = new ConcurrentHashMap<>();
-
-  /** The probes that have seen such a removal after the timeout. */
+  /** The probes for whose own future it waits. */
   final Set<TimeoutProbe> awaitedProbes = ConcurrentHashMap.newKeySet();
+
+  /** The probes for whose future it waits, directly or through stages. */
+  final Set<TimeoutProbe> sourceProbes = ConcurrentHashMap.newKeySet();
 
   /** Whether the result of a writing task depends on {@link #deliveryCount}. */
   volatile boolean isDeliveryNeeded;
@@ -134,21 +131,23 @@ final class SampledWait {
     return isKnownToHaveExpired;
   }
 
-  /** Follows the timeout. */
-  void recordRemovals() {
-    removalChecks.forEach(
-        (probe, hasRemoval) -> {
-          if (hasRemoval.getAsBoolean()) {
-            awaitedProbes.add(probe);
-          }
-        });
+  /** Returns whether it has a timeout, or its future may have an {@code orTimeout}. */
+  boolean canExpire() {
+    return isTimed || awaitedFuture != null;
+  }
+
+  boolean isSameWait(@Nullable SampledWait other) {
+    return other != null && blocker.equals(other.blocker);
+  }
+
+  /** Returns null unless it was waiting for one of {@code dependents} at that snapshot. */
+  @Nullable CompletableFuture<?> findAwaitedFuture(FutureDependents dependents) {
+    return dependents.findAwaitedFuture(blocker);
   }
 
   private boolean checkExpiry() {
     CompletableFuture<?> future = awaitedFuture;
-    if (future != null
-        && future.isCompletedExceptionally()
-        && future.handle((value, failure) -> failure instanceof TimeoutException).getNow(false)) {
+    if (future != null && FutureDependents.hasOwnTimeout(future)) {
       return true;
     }
     return isTimed && !isParked() && hasNoRemainingTime();

@@ -2,16 +2,20 @@ package dev.quorate.client.internal.participant;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples the waits of the threads that have unfinished tasks or calls with a future. Its thread
- * ends after a second without any.
+ * Samples the waits of the threads that have unfinished tasks or calls with a future. Its threads
+ * end after a second without any.
  */
 final class WaitSampler {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -19,7 +23,17 @@ final class WaitSampler {
 
   private static final Queue<BooleanSupplier> PROBES = new ConcurrentLinkedQueue<>();
   private static final AtomicBoolean IS_RUNNING = new AtomicBoolean();
+  private static final AtomicLong ROUND_COUNT = new AtomicLong();
   private static final ThreadLocal<@Nullable Caller> CALLER = new ThreadLocal<>();
+
+  private static final Executor INSPECTOR =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          task -> createThread(task, "quorate-wait-inspector"));
 
   /** A thread that consumes futures. */
   static final class Caller {
@@ -36,9 +50,13 @@ final class WaitSampler {
     /** Only the sampler's thread uses it. */
     private @Nullable SampledWait lastWait;
 
-    /** Returns the same object for each sample of one wait. */
+    private long sampledRound = -1;
+
+    /** Returns the same object for each sample of one wait, and for all probes of one round. */
     @Nullable SampledWait findWait() {
-      if (lastWait == null || !lastWait.isParked()) {
+      boolean isFirstSample = sampledRound != ROUND_COUNT.get();
+      sampledRound = ROUND_COUNT.get();
+      if (isFirstSample && (lastWait == null || !lastWait.isParked())) {
         SampledWait wait = SampledWait.findWait(thread);
         lastWait = wait != null && !isInOwnWait && wait.tryInspect() ? wait : null;
       }
@@ -66,16 +84,27 @@ final class WaitSampler {
   static void addProbe(BooleanSupplier probe) {
     PROBES.add(probe);
     if (!IS_RUNNING.get() && IS_RUNNING.compareAndSet(false, true)) {
-      Thread thread =
-          new Thread(
-              null,
-              WaitSampler::runRounds,
-              "quorate-wait-sampler",
-              0,
-              /* inheritThreadLocals= */ false);
-      thread.setDaemon(true);
-      thread.start();
+      createThread(WaitSampler::runRounds, "quorate-wait-sampler").start();
     }
+  }
+
+  /**
+   * Runs {@code inspection} soon, unless {@code wait} has ended by then. On the sampler's thread it
+   * would delay the samples, so that a busy machine would miss more timeouts.
+   */
+  static void addInspection(SampledWait wait, Runnable inspection) {
+    INSPECTOR.execute(
+        () -> {
+          if (wait.isParked()) {
+            inspection.run();
+          }
+        });
+  }
+
+  private static Thread createThread(Runnable task, String name) {
+    Thread thread = new Thread(null, task, name, 0, /* inheritThreadLocals= */ false);
+    thread.setDaemon(true);
+    return thread;
   }
 
   private static void runRounds() {
@@ -85,6 +114,7 @@ final class WaitSampler {
         while (idleRoundCount < MAX_IDLE_ROUND_COUNT) {
           LockSupport.parkNanos(INTERVAL_NANOS);
           idleRoundCount = PROBES.isEmpty() ? idleRoundCount + 1 : 0;
+          ROUND_COUNT.incrementAndGet();
           PROBES.removeIf(probe -> !probe.getAsBoolean());
         }
       } finally {

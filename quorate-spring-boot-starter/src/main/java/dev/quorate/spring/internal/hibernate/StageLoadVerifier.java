@@ -24,7 +24,8 @@ import org.springframework.transaction.IllegalTransactionStateException;
 /**
  * Refuses to flush a change of an entity that a future's callback has loaded in the session of the
  * completing thread. No event shows which code changes an entity, so a later change counts as the
- * callback's. The stack is inspected once for each lookup and each query.
+ * callback's, unless the thread has looked the entity up again first. The stack is inspected once
+ * for each lookup and each query.
  */
 final class StageLoadVerifier
     implements LoadEventListener,
@@ -53,8 +54,13 @@ final class StageLoadVerifier
   /** It also sees an entity that the session has already loaded. */
   @Override
   public void onLoad(LoadEvent event, LoadType type) {
-    if (!event.isAssociationFetch() && inspectStack()) {
+    if (event.isAssociationFetch()) {
+      return;
+    }
+    if (inspectStack()) {
       recordEntity(event.getSession(), event.getResult());
+    } else if (hasSeenStage) {
+      removeUnchangedEntity(event.getSession(), event.getResult());
     }
   }
 
@@ -100,6 +106,16 @@ final class StageLoadVerifier
       WAS_IN_STAGE.set(isInStage);
     }
     return isInStage;
+  }
+
+  /** A lookup outside the stage shows that it has ended, so a later change is not its own. */
+  private void removeUnchangedEntity(EventSource session, @Nullable Object result) {
+    Map<Object, BooleanSupplier> checks = checksBySession.get(session);
+    if (checks != null && result != null && Hibernate.isInitialized(result)) {
+      checks.computeIfPresent(
+          Hibernate.unproxy(result),
+          (entity, isChanged) -> isChanged.getAsBoolean() ? isChanged : null);
+    }
   }
 
   /** A proxy that is not initialized causes another load when it is used. */

@@ -1,6 +1,6 @@
 package dev.quorate.spring.internal.hibernate;
 
-import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.BufferedWrites;
 import org.hibernate.event.service.spi.EventListenerRegistry;
 import org.hibernate.event.spi.DeleteContext;
 import org.hibernate.event.spi.DeleteEvent;
@@ -13,12 +13,10 @@ import org.hibernate.event.spi.MergeEventListener;
 import org.hibernate.event.spi.PersistContext;
 import org.hibernate.event.spi.PersistEvent;
 import org.hibernate.event.spi.PersistEventListener;
-import org.springframework.transaction.IllegalTransactionStateException;
 
 /**
- * Verifies the scope of a write when a session takes it. The SQL follows at the flush, when a
- * future's callback that has used the session of the completing thread is no longer on the stack.
- * The methods for cascades do nothing, because their first operation is verified.
+ * Applies {@link BufferedWrites} to a session. The methods for cascades do nothing, because their
+ * first operation is verified.
  */
 final class WriteVerifier implements PersistEventListener, MergeEventListener, DeleteEventListener {
   private WriteVerifier() {}
@@ -55,12 +53,6 @@ final class WriteVerifier implements PersistEventListener, MergeEventListener, D
   public void onDelete(DeleteEvent event, DeleteContext cascade) {}
 
   private static void verifyScope(EventSource session) {
-    TransactionContext context = TransactionContext.getCurrent();
-    if (context != null) {
-      context.verifyBinding();
-    } else if (session.isTransactionInProgress() && TransactionContext.isInStageOfLocalScope()) {
-      throw new IllegalTransactionStateException(
-          "A dependent stage of a future cannot write in the local transaction of the thread that completed the future, because a global transaction may have registered the stage. Give the stage a scope of its own. See docs/guides/scopes.md");
-    }
+    BufferedWrites.verifyScope(session.isTransactionInProgress());
   }
 }

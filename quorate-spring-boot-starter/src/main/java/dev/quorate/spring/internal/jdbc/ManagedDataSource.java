@@ -62,6 +62,7 @@ public final class ManagedDataSource extends DelegatingDataSource {
   private final List<VersionColumn> mappedVersions = new ArrayList<>();
   private final UnaryOperator<Connection> wall;
   private volatile @Nullable DataSource wrapper;
+  private volatile @Nullable ActionStorePool storePool;
 
   ManagedDataSource(
       DataSource pool,
@@ -153,7 +154,16 @@ public final class ManagedDataSource extends DelegatingDataSource {
           "quorate.tcc.resource-name must differ from the data source's name " + resourceName);
     }
     return JdbcTccStore.open(
-        storeName == null ? resourceName + "-tcc" : storeName, getPool(), options);
+        storeName == null ? resourceName + "-tcc" : storeName, obtainStorePool(), options);
+  }
+
+  /** A copy of a subclass or of a wrapped pool would lack its behavior. */
+  private synchronized DataSource obtainStorePool() {
+    if (storePool == null
+        && getPool().getClass().getName().equals("com.zaxxer.hikari.HikariDataSource")) {
+      storePool = new ActionStorePool(getPool(), resourceName.value());
+    }
+    return storePool == null ? getPool() : storePool;
   }
 
   public Outbox openOutbox() throws SQLException {
@@ -285,6 +295,9 @@ public final class ManagedDataSource extends DelegatingDataSource {
       undoWrapper.close();
     } else if (wrapper instanceof PreparedDataSource prepared) {
       prepared.close();
+    }
+    if (storePool != null) {
+      storePool.closeOverflowPool();
     }
     if (options.phaseTwoDataSource() != null) {
       PhaseTwoPools.closePool(options.phaseTwoDataSource());

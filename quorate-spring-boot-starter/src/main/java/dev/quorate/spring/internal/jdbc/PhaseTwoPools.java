@@ -19,10 +19,7 @@ final class PhaseTwoPools {
           "The phase-two account of resource %s needs a HikariCP pool, not a %s"
               .formatted(resourceName, pool.getClass().getName()));
     }
-    HikariDataSource copy = new HikariDataSource();
-    original.copyStateTo(copy);
-    copy.setPoolName("quorate-phase-two-" + resourceName);
-    copy.setMinimumIdle(0);
+    HikariDataSource copy = copyPool(original, "quorate-phase-two-" + resourceName);
     if (account.username() != null) {
       copy.setUsername(account.username());
       copy.setPassword(account.password());
@@ -30,6 +27,15 @@ final class PhaseTwoPools {
     if (account.url() != null) {
       copy.setJdbcUrl(account.url());
     }
+    return copy;
+  }
+
+  /** The copy opens connections only on demand. */
+  static HikariDataSource copyPool(HikariDataSource original, String poolName) {
+    HikariDataSource copy = new HikariDataSource();
+    original.copyStateTo(copy);
+    copy.setPoolName(poolName);
+    copy.setMinimumIdle(0);
     return copy;
   }
 

@@ -1,0 +1,56 @@
+package dev.quorate.spring.internal.jdbc;
+
+import dev.quorate.spring.internal.context.BufferedWrites;
+import org.apache.ibatis.executor.BatchExecutor;
+import org.apache.ibatis.executor.CachingExecutor;
+import org.apache.ibatis.executor.Executor;
+import org.apache.ibatis.executor.ReuseExecutor;
+import org.apache.ibatis.executor.SimpleExecutor;
+import org.apache.ibatis.mapping.MappedStatement;
+import org.apache.ibatis.plugin.Interceptor;
+import org.apache.ibatis.plugin.Intercepts;
+import org.apache.ibatis.plugin.Invocation;
+import org.apache.ibatis.plugin.Signature;
+import org.apache.ibatis.session.SqlSessionFactory;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/** Applies {@link BufferedWrites} to the writes of MyBatis's {@link BatchExecutor}. */
+public final class MyBatisPostProcessor implements BeanPostProcessor {
+  @Intercepts(
+      @Signature(
+          type = Executor.class,
+          method = "update",
+          args = {MappedStatement.class, Object.class}))
+  private static final class BatchVerifier implements Interceptor {
+    /** The proxy of an earlier plugin hides the executor's class, so it may be a batch executor. */
+    @Override
+    public Object plugin(Object target) {
+      Object executor =
+          target instanceof CachingExecutor
+              ? new DirectFieldAccessor(target).getPropertyValue("delegate")
+              : target;
+      return !(target instanceof Executor)
+              || executor instanceof SimpleExecutor
+              || executor instanceof ReuseExecutor
+          ? target
+          : Interceptor.super.plugin(target);
+    }
+
+    @Override
+    public Object intercept(Invocation invocation) throws Throwable {
+      BufferedWrites.verifyScope(TransactionSynchronizationManager.isActualTransactionActive());
+      return invocation.proceed();
+    }
+  }
+
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String beanName) {
+    // A mock has no configuration.
+    if (bean instanceof SqlSessionFactory factory && factory.getConfiguration() != null) {
+      factory.getConfiguration().addInterceptor(new BatchVerifier());
+    }
+    return bean;
+  }
+}
