@@ -6,7 +6,6 @@ import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
-import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
@@ -17,12 +16,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +97,10 @@ public record TablePolicy(
     boolean mayHaveGlobalWriters =
         refusalReason == null || refusalReason.equals(TableMetadata.ROW_SECURITY_REASON);
     Declarations.Version declared = declarations.findVersion(table.name());
-    if (refusalReason == null && keyColumns.isEmpty() && declared != null) {
+    String counterProblem = findCounterProblem(table, declarations);
+    if (refusalReason == null && counterProblem != null) {
+      refusalReason = counterProblem;
+    } else if (refusalReason == null && keyColumns.isEmpty() && declared != null) {
       refusalReason = "it has no primary key and has a version column";
     } else if (refusalReason == null
         && !table.triggerNames().isEmpty()
@@ -113,7 +117,7 @@ public record TablePolicy(
     }
     Map<Integer, BigDecimal> lowerBounds = findBounds(table, declarations);
     Map<Integer, BigDecimal> checkedBounds =
-        findBounds(table, declarations.agreement().own().counters(), declarations.agreement());
+        findBounds(table, declarations.agreement().own().counters());
     lowerBounds.replaceAll((index, bound) -> bound.max(checkedBounds.getOrDefault(index, bound)));
     checkedBounds.putAll(lowerBounds);
     VersionColumn version = null;
@@ -306,31 +310,44 @@ public record TablePolicy(
               .formatted(table.name(), line.get()),
           "55000");
     }
-    return findBounds(table, declarations.counters(), declarations.agreement());
+    return findBounds(table, declarations.counters());
   }
 
-  /** Skips an unusable column of other instances, which refuse the table themselves. */
   private static Map<Integer, BigDecimal> findBounds(
-      TableMetadata table, List<Declarations.Counter> counters, Agreement agreement)
-      throws SQLException {
+      TableMetadata table, List<Declarations.Counter> counters) {
     Map<Integer, BigDecimal> lowerBounds = new HashMap<>();
     for (Declarations.Counter counter : counters) {
-      if (Declarations.matchesTable(counter.table(), table.name())) {
-        int columnIndex = findDeclaredColumn(table, counter.column());
-        String problem =
-            columnIndex < 0
-                ? "it does not exist"
-                : findAdditionProblem(table, table.columns().get(columnIndex));
-        if (problem != null && agreement.isAdopted(counter)) {
-          continue;
-        } else if (problem != null) {
-          throw SqlErrors.createRefusal(
-              "the reservable column " + table.name() + "." + counter.column() + ": " + problem);
-        }
-        lowerBounds.put(columnIndex, counter.lowerBound());
+      if (Declarations.matchesTable(counter.table(), table.name())
+          && findCounterProblem(table, counter) == null) {
+        lowerBounds.put(findDeclaredColumn(table, counter.column()), counter.lowerBound());
       }
     }
     return lowerBounds;
+  }
+
+  /** Skips an unusable column of other instances, which refuse the table themselves. */
+  private static @Nullable String findCounterProblem(
+      TableMetadata table, Declarations declarations) {
+    Agreement agreement = declarations.agreement();
+    return Stream.concat(declarations.counters().stream(), agreement.own().counters().stream())
+        .filter(counter -> Declarations.matchesTable(counter.table(), table.name()))
+        .filter(counter -> !agreement.isAdopted(counter))
+        .map(counter -> findCounterProblem(table, counter))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable String findCounterProblem(
+      TableMetadata table, Declarations.Counter counter) {
+    int columnIndex = findDeclaredColumn(table, counter.column());
+    String problem =
+        columnIndex < 0
+            ? "it does not exist"
+            : findAdditionProblem(table, table.columns().get(columnIndex));
+    return problem == null
+        ? null
+        : "of the reservable column " + table.name() + "." + counter.column() + ": " + problem;
   }
 
   private static Set<Integer> findRecordedColumns(

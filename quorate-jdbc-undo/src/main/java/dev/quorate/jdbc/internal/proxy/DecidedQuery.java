@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query until its result contains only decided writes. See
@@ -63,6 +64,9 @@ final class DecidedQuery {
   private int waitCount;
   private int runCount;
   private boolean isSlow;
+
+  /** The error of an earlier run whose writers have committed. */
+  private @Nullable String decidedFailureText;
 
   /** With {@code hasSideEffect}, the query can run again only after a rollback. */
   DecidedQuery(
@@ -155,12 +159,19 @@ final class DecidedQuery {
       boolean isDetached = false;
       boolean isSnapshotValid = false;
       long startNanos = System.nanoTime();
-      if (mayDetach && isFirstRun) {
-        isDetached = run.executeAndDetach(plan.getResultUsage());
-      } else if (needsOwnSnapshot(run)) {
-        isSnapshotValid = executeInOwnSnapshot(run, parameterKeys);
-      } else {
-        run.executeQuery();
+      try {
+        if (mayDetach && isFirstRun) {
+          isDetached = run.executeAndDetach(plan.getResultUsage());
+        } else if (needsOwnSnapshot(run)) {
+          isSnapshotValid = executeInOwnSnapshot(run, parameterKeys);
+        } else {
+          run.executeQuery();
+        }
+      } catch (SQLException failure) {
+        if (!wait.dependsOnRows(failure) || isFailureDecided(run, failure)) {
+          throw failure;
+        }
+        continue;
       }
       isSlow = System.nanoTime() - startNanos > MAX_PAUSED_RUN_TIME.toNanos();
       try {
@@ -175,18 +186,57 @@ final class DecidedQuery {
         } else if (fetch != previousFetch) {
           continue;
         }
-        runCount++;
         if (status != ReadStatus.UNDECIDED) {
           renewSnapshot();
         }
-        wait.prepareRepetition(run.getRead());
-        if (isPauseDue()) {
-          pauseWriters(run);
-        }
+        prepareRepetition(run);
       } catch (SQLException | RuntimeException failure) {
         run.abortQuery(failure);
         throw failure;
       }
+    }
+  }
+
+  private void prepareRepetition(QueryRun run) throws SQLException {
+    runCount++;
+    wait.prepareRepetition(run.getRead());
+    if (isPauseDue()) {
+      pauseWriters(run);
+    }
+  }
+
+  /**
+   * Returns whether committed rows have caused {@code failure}, and otherwise prepares another run.
+   * That also follows a wait, whose rollback ends what the error did to the transaction.
+   */
+  private boolean isFailureDecided(QueryRun run, SQLException failure) throws SQLException {
+    RecordedRead read = run.getRead();
+    Set<ReadKey> keys = parameterKeys.keys();
+    if (keys.isEmpty() || failure.toString().equals(decidedFailureText)) {
+      return true;
+    }
+    try {
+      read.addRelatedKeys(parameterKeys.debitKeys());
+      ReadStatus status = wait.checkKeys(read, keys);
+      if (status == ReadStatus.UNDECIDED && !canRestart()) {
+        status = wait.awaitWithConnection(read, keys, holdsLocks());
+      }
+      if (status == ReadStatus.VALID) {
+        return true;
+      } else if (!canRestart()) {
+        throw wait.createFailure(status);
+      }
+      rollBackRun(run);
+      if (status == ReadStatus.UNDECIDED && awaitAfterRollback(read, keys) == ReadStatus.VALID) {
+        decidedFailureText = failure.toString();
+      }
+      read.discardKeys();
+      prepareRepetition(run);
+      return false;
+    } catch (SQLException | RuntimeException validationFailure) {
+      validationFailure.addSuppressed(failure);
+      run.abortQuery(validationFailure);
+      throw validationFailure;
     }
   }
 
@@ -438,20 +488,9 @@ final class DecidedQuery {
                 ? canDeferReplay && (!isFirstStatement || waitCount > 2)
                 : waitCount > 1);
     BufferedRows rows = keepsRows && run.canCopyRows() ? run.copyRows() : null;
-    removeRun(run);
-    if (!connection.isAutoCommit()) {
-      transaction.suspendForReplay();
-    }
-    ReadStatus status;
-    if (holder.isPinned()) {
-      status = wait.awaitWithConnection(run.getRead(), run.getKeys().keys(), false);
-    } else {
-      holder.releaseSession();
-      status = wait.awaitWriters(run.getRead(), run.getKeys().keys());
-    }
-    if (status == ReadStatus.UNDECIDED) {
-      throw wait.createFailure(status);
-    } else if (status != ReadStatus.VALID || rows == null) {
+    rollBackRun(run);
+    ReadStatus status = awaitAfterRollback(run.getRead(), run.getKeys().keys());
+    if (status != ReadStatus.VALID || rows == null) {
       run.getRead().discardKeys();
       return false;
     }
@@ -460,6 +499,28 @@ final class DecidedQuery {
     }
     run.attachRows(rows);
     return true;
+  }
+
+  private void rollBackRun(QueryRun run) throws SQLException {
+    removeRun(run);
+    if (!connection.isAutoCommit()) {
+      transaction.suspendForReplay();
+    }
+  }
+
+  /** Returns VALID or STALE. It releases the connection unless the application depends on that. */
+  private ReadStatus awaitAfterRollback(RecordedRead read, Set<ReadKey> keys) throws SQLException {
+    ReadStatus status;
+    if (holder.isPinned()) {
+      status = wait.awaitWithConnection(read, keys, false);
+    } else {
+      holder.releaseSession();
+      status = wait.awaitWriters(read, keys);
+    }
+    if (status == ReadStatus.UNDECIDED) {
+      throw wait.createFailure(status);
+    }
+    return status;
   }
 
   private void discardRun(QueryRun run) throws SQLException {

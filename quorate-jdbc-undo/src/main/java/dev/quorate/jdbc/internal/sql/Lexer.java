@@ -95,6 +95,9 @@ final class Lexer {
         && syntax.hasFeature(Feature.ESCAPE_STRINGS)) {
       offset++;
       readQuoted(start, Token.Type.STRING, '\'', true);
+    } else if (sql.regionMatches(true, offset, "U&\"", 0, 3)
+        && syntax.hasFeature(Feature.ESCAPE_STRINGS)) {
+      throw SqlErrors.createRefusal("an identifier with Unicode escapes");
     } else if (first == '?') {
       readQuestionMark();
     } else if (":@$".indexOf(first) >= 0 && syntax.hasFeature(Feature.NAMED_PARAMETERS)) {

@@ -69,6 +69,11 @@ public final class QueryWait {
     return validateKeys(read, keys, Duration.ZERO);
   }
 
+  /** Returns whether {@code failure} of a query reveals its rows, and so needs a validation. */
+  public boolean dependsOnRows(SQLException failure) {
+    return FailedStep.dependsOnRows(failure, participant.sessions().getDialect());
+  }
+
   /** Like {@link #checkKeys}, for the open snapshot of the transaction. */
   public ReadStatus checkSnapshot(ReadPlan plan, QueryKeys keys) throws SQLException {
     RecordedRead read = RecordedRead.createForSnapshot(holder, plan);

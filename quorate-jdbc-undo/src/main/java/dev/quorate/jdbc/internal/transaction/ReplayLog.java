@@ -135,7 +135,8 @@ public final class ReplayLog {
 
   /** Forgets {@code step}, if it is the last one. The application has not received its result. */
   public void removeStep(Step step) {
-    if (!steps.isEmpty() && steps.get(steps.size() - 1).equals(step)) {
+    Step last = steps.isEmpty() ? null : steps.get(steps.size() - 1);
+    if (step.equals(last instanceof FailedStep failed ? failed.step() : last)) {
       removeLastStep();
     }
   }

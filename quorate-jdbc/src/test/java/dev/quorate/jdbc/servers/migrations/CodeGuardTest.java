@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers.migrations;
 import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static dev.quorate.jdbc.internal.product.Queries.queryStrings;
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -22,6 +23,7 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -223,6 +225,33 @@ class CodeGuardTest {
 
       wrapped.rollBack(transaction);
       assertThat(database.queryRows("SELECT 1 FROM side_effect WHERE is_called")).isEmpty();
+    }
+  }
+
+  @Test
+  void statementThatWaitsForTheReplacementOfTheEpochSucceeds() throws Exception {
+    try (WrappedDatabase wrapped = wrapDatabase("", 0);
+        Connection installer = wrapped.getDatabase().createDataSource("").getConnection()) {
+      ScratchDatabase database = wrapped.getDatabase();
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.runInTransaction(transaction, connection -> execute(connection, INSERT));
+      installer.setAutoCommit(false);
+      DdlGuard.installGuard(installer);
+      FutureTask<Boolean> write =
+          new FutureTask<>(
+              () -> {
+                wrapped.runInTransaction(transaction, connection -> execute(connection, INSERT));
+                return true;
+              });
+      new Thread(write).start();
+      String waiterSql =
+          "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'quorate_guard.epoch'::regclass";
+      createWait().until(() -> !database.queryRows(waiterSql).isEmpty());
+      installer.commit();
+      write.get();
+      transaction.commit();
+
+      assertThat(database.queryRows("SELECT count(*) FROM item")).containsExactly("3");
     }
   }
 

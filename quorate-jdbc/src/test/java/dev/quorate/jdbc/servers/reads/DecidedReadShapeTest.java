@@ -111,6 +111,21 @@ final class DecidedReadShapeTest extends UndecidedWriteTest {
   }
 
   @Test
+  void unicodeEscapedNameReturnsNoUndoneRow() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has such names");
+    createStock();
+    for (String name : List.of("U&\"stock\"", "u&\"st!006fck\" UESCAPE '!'")) {
+      runAfterUndo(
+          "UPDATE stock SET quantity = 7 WHERE id = 1",
+          Scope.LOCAL,
+          connection ->
+              assertThat(queryStrings(connection, "SELECT quantity FROM " + name))
+                  .isNotEmpty()
+                  .doesNotContain("7"));
+    }
+  }
+
+  @Test
   void waitDoesNotRepeatTheWriteOfAFunction() throws Exception {
     createStock();
     createVisitFunction();

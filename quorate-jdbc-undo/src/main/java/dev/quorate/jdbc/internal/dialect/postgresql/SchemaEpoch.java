@@ -130,9 +130,12 @@ public final class SchemaEpoch {
         : "(quorate_guard.has_epoch('" + epoch + "') OR " + checkSql + ")";
   }
 
-  /** Returns whether a statement has failed because the DDL guard was removed. */
+  /**
+   * Returns whether a statement has failed because the DDL guard was removed or replaced. One that
+   * has waited for the dropped sequence gets XX000.
+   */
   static boolean isMissing(SQLException failure) {
-    return List.of("3F000", "42883", "42P01", "42501")
+    return List.of("3F000", "42883", "42P01", "42501", "XX000")
             .contains(String.valueOf(failure.getSQLState()))
         && String.valueOf(failure.getMessage()).contains("quorate_guard");
   }
