@@ -12,4 +12,4 @@
 
 **Cost.** Two round trips for each such setting, and up to two catalog queries in a branch that has written.
 
-**Open.** PostgreSQL cannot fire only some of a trigger's events, so earlier triggers get a setting that follows a write. Settings of the session and MySQL's user variables are still shared by open connections in Java; no fix was attempted.
+**Open.** PostgreSQL cannot fire only some of a trigger's events, so earlier triggers get a setting that follows a write.

@@ -6,8 +6,8 @@
 
 **Cause.** The branch ignored the flag.
 
-**Fix.** A recognized write fails with SQLSTATE 25006. On PostgreSQL, an unknown routine runs in a read-only subtransaction. MySQL cannot change an open transaction's access mode, so a routine can still write there.
+**Fix.** A recognized write fails with SQLSTATE 25006. On PostgreSQL, an unknown routine runs in a read-only subtransaction. MySQL cannot change an open transaction's access mode, so the local commit compares the session's `Com_` counters of writing statements with those before the first routine. A check directly after the statement would break a streamed result and `FOUND_ROWS()`, so autocommit mode has none.
 
-**Tests.** `SessionConformanceTest#readOnlyTransactionCannotWrite`, `PreparedBranchTest#functionCannotWriteInReadOnlyTransaction`.
+**Tests.** `SessionConformanceTest#readOnlyTransactionCannotWrite`, `PreparedBranchTest#functionCannotWriteInReadOnlyTransaction`, `HiddenEffectTest#routineCannotWriteInReadOnlyTransactionOfMysql`.
 
-**Cost.** Two round trips for each such routine on PostgreSQL.
+**Cost.** Two round trips for each such routine on PostgreSQL, and two for each such local transaction on MySQL.

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class BranchSession {
   final Connection connection;
   final SessionSettings settings;
+  final SessionValues values;
 
   /** Those of all its statements. */
   final Set<String> routineNames = new HashSet<>(0);
@@ -41,6 +42,7 @@ final class BranchSession {
     this.database = database;
     this.connection = connection;
     settings = new SessionSettings(connection, database.dialect);
+    values = new SessionValues(connection, database.dialect);
   }
 
   boolean isBegun() {
@@ -72,6 +74,9 @@ final class BranchSession {
       database.dialect.rollBackBranch(connection, transactionId);
       isBegun = false;
       settings.recordRollback();
+      if (database.dialect.abortsOnFailure()) {
+        values.clearValues();
+      }
     }
     if (needsReset) {
       needsReset = false;

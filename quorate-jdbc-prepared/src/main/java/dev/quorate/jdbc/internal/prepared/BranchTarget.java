@@ -238,7 +238,10 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       lostUpdates.forgetRows(0);
     }
     if (owner != null && !owner.isAutoCommit && !name.isEmpty()) {
-      owner.localSettings.recordChange(getConnection(), name, isLocal);
+      owner.localSettings.recordChange(database.dialect, getConnection(), name, isLocal);
+    }
+    if (!isLocal && !name.isEmpty()) {
+      getSession().values.recordChange(name);
     }
   }
 
@@ -441,6 +444,11 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
         throw SqlStates.createRefusal(
             "reading the generated key or the diagnostics of a statement after another connection has used the prepared branch. Use getGeneratedKeys, or run both statements in one local transaction");
       }
+      if (getSession().values.switchUser(transaction.connection)) {
+        lostUpdates.forgetRows(0);
+        getSession().settings.recordRollback();
+        getSession().settings.applySettings(transaction.connection.getSettings());
+      }
       boolean hasFiredTriggers = tryFireEarlierTriggers(transaction, effects);
       if (hasFiredTriggers || !transaction.equals(owner)) {
         startTransaction(transaction, effects);
@@ -490,7 +498,7 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
       if (transaction.access.mayWrite()) {
         LocalSettings.fireDeferredTriggers(getConnection());
       }
-      transaction.localSettings.restoreSettings(getConnection());
+      transaction.localSettings.restoreSettings();
       getSession().settings.recordRollback();
     } catch (SQLException failure) {
       failBranch("a local commit failed with SQLSTATE " + failure.getSQLState());
@@ -547,6 +555,11 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
     if (isReadOnly && effects.access() == Access.UNKNOWN && statement != null) {
       transaction.access = transaction.access.selectMax(Access.LOCK);
       transaction.ownAccess = transaction.ownAccess.selectMax(Access.LOCK);
+      if (transaction.initialWriteCount < 0
+          && !transaction.isAutoCommit
+          && !effects.readsDiagnostics()) {
+        transaction.initialWriteCount = database.dialect.countWrites(getConnection());
+      }
       return database.dialect.runReadOnly(getConnection(), execution);
     }
     transaction.access = transaction.access.selectMax(effects.access());
@@ -595,6 +608,11 @@ final class BranchTarget implements Target, OpenBranches.OpenBranch {
   private void checkCommit(LocalTransaction transaction) throws SQLException {
     if (transaction.hasFailedStatement && database.dialect.abortsOnFailure()) {
       Queries.executeSql(getConnection(), "SELECT 1");
+    }
+    if (transaction.initialWriteCount >= 0
+        && database.dialect.countWrites(getConnection()) > transaction.initialWriteCount) {
+      throw new SQLNonTransientException(
+          "A routine has written in a read-only local transaction, which is rolled back", "25006");
     }
     if (transaction.hasPartialWrite) {
       throw BranchErrors.createRollback(

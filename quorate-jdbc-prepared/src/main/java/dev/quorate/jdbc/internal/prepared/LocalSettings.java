@@ -2,23 +2,16 @@ package dev.quorate.jdbc.internal.prepared;
 
 import dev.quorate.jdbc.internal.product.Queries;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The values that {@code SET LOCAL} has replaced in one local transaction of a PostgreSQL branch.
  * The server would restore them only at the end of the branch.
  */
 final class LocalSettings {
-  private static final String RESTORE_SQL =
-      "SELECT pg_catalog.set_config(name, setting, true)"
-          + " FROM (SELECT CAST(? AS text), CAST(? AS text)) AS saved (name, setting)"
-          + " WHERE pg_catalog.current_setting(name, true) IS DISTINCT FROM setting";
-
   /**
    * Returns no row unless the branch has locked a table that has a deferrable trigger. The row has
    * the statement that makes the other constraints immediate again, as no single command does.
@@ -41,7 +34,7 @@ final class LocalSettings {
       LIMIT 1
       """;
 
-  private record Setting(String name, @Nullable String value) {}
+  private record Setting(String name, SessionValues.SavedValue value) {}
 
   /** The latest is first, because an earlier change may have been to the role. */
   private final Deque<Setting> settings = new ArrayDeque<>(0);
@@ -68,29 +61,20 @@ final class LocalSettings {
   }
 
   /** Precedes a change of {@code settingName}. One that is not local outlasts the commit. */
-  void recordChange(Connection connection, String settingName, boolean isLocal)
+  void recordChange(
+      PreparedDialect dialect, Connection connection, String settingName, boolean isLocal)
       throws SQLException {
     String name = settingName.toLowerCase(Locale.ROOT);
     if (!isLocal) {
       settings.removeIf(each -> each.name().equals(name));
     } else if (settings.stream().noneMatch(each -> each.name().equals(name))) {
-      settings.addFirst(
-          Queries.queryRows(
-                  connection,
-                  "SELECT pg_catalog.current_setting(?, true)",
-                  row -> new Setting(name, row.getString(1)),
-                  name)
-              .get(0));
+      settings.addFirst(new Setting(name, dialect.saveValue(connection, name, /* copyIndex= */ 0)));
     }
   }
 
-  void restoreSettings(Connection connection) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(RESTORE_SQL)) {
-      for (Setting setting : settings) {
-        statement.setString(1, setting.name());
-        statement.setString(2, setting.value());
-        statement.execute();
-      }
+  void restoreSettings() throws SQLException {
+    for (Setting setting : settings) {
+      setting.value().restoreValue();
     }
   }
 }

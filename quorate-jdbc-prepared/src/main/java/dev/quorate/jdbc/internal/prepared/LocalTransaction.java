@@ -33,6 +33,9 @@ final class LocalTransaction {
   /** That of its latest statement. */
   @Nullable Thread thread;
 
+  /** If it is read-only, {@link PreparedDialect#countWrites} before its first routine, or -1. */
+  long initialWriteCount = -1;
+
   boolean hasFailedStatement;
 
   /** Whether a batch, a script or a routine has failed, and may have left some of its writes. */

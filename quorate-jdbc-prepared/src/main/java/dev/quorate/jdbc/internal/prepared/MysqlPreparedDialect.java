@@ -231,6 +231,26 @@ final class MysqlPreparedDialect implements PreparedDialect {
     return StatementScanner.scanSql(sql, /* isPostgresql= */ false);
   }
 
+  /** The copy is another variable, which keeps the type and the collation. */
+  @Override
+  public SessionValues.SavedValue saveValue(Connection connection, String name, int copyIndex)
+      throws SQLException {
+    String variable = "@" + core.quoteIdentifier(name);
+    String copy = "@quorate_copy_" + copyIndex;
+    Queries.executeSql(connection, "SET " + copy + " = " + variable);
+    return () -> Queries.executeSql(connection, "SET " + variable + " = " + copy);
+  }
+
+  /** These counters include the statements of routines. */
+  @Override
+  public long countWrites(Connection connection) throws SQLException {
+    String sql =
+        "SHOW SESSION STATUS WHERE Variable_name IN ('Com_insert', 'Com_insert_select', 'Com_replace', 'Com_replace_select', 'Com_update', 'Com_update_multi', 'Com_delete', 'Com_delete_multi')";
+    return Queries.queryRows(connection, sql, row -> row.getLong(2)).stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
   /** No built-in function writes. See {@link EngineCheck} for the choice of {@code SHOW}. */
   @Override
   public boolean hasWritingRoutine(Connection connection, Set<String> names) throws SQLException {

@@ -92,6 +92,11 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
           + " WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'transactionid'"
           + " AND pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL";
 
+  private static final String RESTORE_SETTING_SQL =
+      "SELECT pg_catalog.concat(pg_catalog.set_config(name, setting, true))"
+          + " FROM (SELECT CAST(? AS text), CAST(CAST(? AS text) AS json) ->> 0) AS saved (name, setting)"
+          + " WHERE pg_catalog.current_setting(name, true) IS DISTINCT FROM setting";
+
   private static final String PHASE_TWO_SETTINGS_SQL =
       """
       SELECT set_config('lock_timeout', ?, false), set_config('idle_session_timeout', ?, false),
@@ -300,6 +305,16 @@ final class PostgresqlPreparedDialect implements PreparedDialect {
         statement.execute();
       }
     };
+  }
+
+  /** The restored value lasts until the end of the branch, so it cannot stay in the pool. */
+  @Override
+  public SessionValues.SavedValue saveValue(Connection connection, String name, int copyIndex)
+      throws SQLException {
+    // Its text is in JSON, so that NULL differs from every value.
+    String sql = "SELECT pg_catalog.json_build_array(pg_catalog.current_setting(?, true))";
+    String json = Queries.queryString(connection, sql, name);
+    return () -> Queries.queryStrings(connection, RESTORE_SETTING_SQL, name, json);
   }
 
   /** A view that a trigger makes updatable may have no rows to lock. */

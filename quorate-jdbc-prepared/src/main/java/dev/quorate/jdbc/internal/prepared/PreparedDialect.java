@@ -125,6 +125,19 @@ interface PreparedDialect {
     return () -> connection.setSchema(schema);
   }
 
+  /**
+   * Copies a setting of PostgreSQL, or a user variable of MySQL.
+   *
+   * @param copyIndex differs between the copies of one branch that are in use together
+   */
+  SessionValues.SavedValue saveValue(Connection connection, String name, int copyIndex)
+      throws SQLException;
+
+  /** Counts the session's writing statements, where {@link #runReadOnly} cannot refuse them. */
+  default long countWrites(Connection connection) throws SQLException {
+    return 0;
+  }
+
   /** Returns the clause that locks a row as an update does, or "" if the table may refuse it. */
   default String findLockClause(Connection connection, String tableSql) throws SQLException {
     return " FOR UPDATE";

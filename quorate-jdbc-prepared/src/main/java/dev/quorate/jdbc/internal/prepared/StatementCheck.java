@@ -56,6 +56,9 @@ final class StatementCheck {
     lastQuery = isQuery ? executions.get(0) : null;
     lastPosition = branch.lostUpdates.getPosition();
     branch.checkLostUpdates(sql, effects, executions);
+    if (effects.readsDiagnostics()) {
+      return; // Copying a value would replace them.
+    }
     for (StatementEffects.SettingChange change : effects.settingChanges()) {
       DriverCall setter = parameters.get(change.parameterIndex());
       branch.recordSettingChange(

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param ownAccess its access if none of {@code routineNames} has an effect
  * @param routineNames those of the unknown routines that it calls, without their schemas
  * @param writtenTables on MySQL, the quoted name of each statement's only target
- * @param settingChanges on PostgreSQL, in the order of the text
+ * @param settingChanges PostgreSQL's settings or MySQL's user variables, in the order of the text
  */
 record StatementEffects(
     Access access,
@@ -30,7 +30,7 @@ record StatementEffects(
     List<SettingChange> settingChanges) {
 
   /**
-   * A {@code SET}, {@code RESET} or {@code set_config}.
+   * A {@code SET}, a {@code RESET}, a {@code set_config} or an assignment.
    *
    * @param name empty if it is the parameter at {@code parameterIndex}, or computed in SQL
    * @param isLocal whether it ends with its transaction
@@ -78,7 +78,7 @@ record StatementEffects(
         ownAccess.selectMax(other.ownAccess),
         combineSets(routineNames, other.routineNames),
         combineSets(writtenTables, other.writtenTables),
-        Stream.concat(settingChanges.stream(), other.settingChanges.stream()).toList());
+        Stream.concat(settingChanges.stream(), other.settingChanges.stream()).distinct().toList());
   }
 
   private static Set<String> combineSets(Set<String> first, Set<String> second) {

@@ -245,6 +245,9 @@ final class StatementScanner {
         inspectQueryToken(index, keyword);
       }
       changesSession |= !isPostgresql && token.equals(":") && getToken(index + 1).equals("=");
+      if (!isPostgresql && token.equals("@")) {
+        inspectVariable(index, keyword);
+      }
       readsDiagnostics |=
           ((keyword.equals("show") || keyword.equals("get")) && DIAGNOSTIC_KEYWORDS.contains(token))
               || (token.equals("warning_count") && getToken(index - 1).equals("@"));
@@ -283,10 +286,23 @@ final class StatementScanner {
     return "`" + texts.get(index).replace("`", "``") + "`";
   }
 
+  /** Records the assignment of a user variable. A system variable has two signs. */
+  private void inspectVariable(int signIndex, String keyword) {
+    String previous = getToken(signIndex - 1);
+    String operator = getToken(signIndex + 2);
+    boolean isAssigned =
+        operator.equals(":")
+            || (keyword.equals("set") && operator.equals("="))
+            || (keyword.equals("select") && previous.equals("into"));
+    if (isAssigned && !previous.equals("@") && signIndex + 1 < texts.size()) {
+      settingChanges.add(new SettingChange(texts.get(signIndex + 1), 0, /* isLocal= */ false));
+    }
+  }
+
   private void recordSetCommand() {
     boolean isLocal = getToken(1).equals("local");
     int index = isLocal || getToken(1).equals("session") ? 2 : 1;
-    if (index < texts.size()) {
+    if (index < texts.size() && !Set.of("constraints", "transaction").contains(getToken(index))) {
       StringBuilder name = new StringBuilder(texts.get(index));
       for (; getToken(index + 1).equals(".") && index + 2 < texts.size(); index += 2) {
         name.append('.').append(texts.get(index + 2));

@@ -130,6 +130,34 @@ final class SessionConformanceTest extends ConformanceTest {
     assertQuantities("9", "20");
   }
 
+  @Test
+  void openConnectionsHaveTheirOwnSessionValues() throws Exception {
+    String assignment = chooseSql("SET shop.owner = ", "SET @owner = ");
+    String querySql =
+        chooseSql(
+            "SELECT concat(current_setting('shop.owner', true))", "SELECT ifnull(@owner, '')");
+    runInScope(
+        /* isGlobal= */ true,
+        first -> {
+          executeSql(first, assignment + "'a'");
+          runOnConnection(
+              second -> {
+                second.setAutoCommit(false);
+                assertThat(queryString(second, querySql)).isEmpty();
+                second.rollback();
+                executeAll(second, assignment + "'b'", DEBIT_SQL);
+                second.commit();
+                assertThat(queryString(first, querySql)).isEqualTo("a");
+                assertThat(queryString(second, querySql)).isEqualTo("b");
+                executeSql(second, assignment + "''");
+                second.commit();
+              });
+          assertThat(queryString(first, querySql)).isEqualTo("a");
+          executeSql(first, assignment + "''");
+        });
+    assertQuantities("9", "20");
+  }
+
   private void selectSchema(Connection connection, String name) throws SQLException {
     if (engine.isMysql()) {
       connection.setCatalog(name);

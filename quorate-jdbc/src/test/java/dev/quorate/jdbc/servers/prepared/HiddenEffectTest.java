@@ -149,17 +149,44 @@ class HiddenEffectTest extends PreparedEngineTest {
   }
 
   @Test
+  void routineCannotWriteInReadOnlyTransactionOfMysql() throws Exception {
+    assumeTrue(engine.isMysql());
+    database.execute("CREATE PROCEDURE debit_stock() " + DEBIT_SQL);
+    try (GlobalTransaction transaction = instance.beginTransaction()) {
+      instance.execute(transaction.getContext(), OTHER_DEBIT_SQL);
+      instance.runBound(
+          transaction.getContext(),
+          connection -> {
+            connection.setReadOnly(true);
+            connection.setAutoCommit(false);
+            executeSql(connection, "SELECT ascii('a')");
+            connection.commit();
+            executeSql(connection, "CALL debit_stock()");
+            assertThatThrownBy(connection::commit).hasMessageContaining("read-only");
+          });
+      transaction.commit();
+    }
+    assertThat(readQuantities()).containsExactly("10", "19");
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void openConnectionsDoNotShareSessionValues() throws Exception {
+  void openConnectionsDoNotShareSystemVariablesOrComputedSettings() throws Exception {
     try (GlobalTransaction transaction = instance.beginTransaction()) {
       instance.runBound(
           transaction.getContext(),
           first -> {
             try (Connection second = instance.dataSource.getConnection()) {
-              executeSql(first, chooseSql("SET shop.tenant = 'a'", "SET @tenant = 'a'"));
-              executeSql(second, chooseSql("SET shop.tenant = 'b'", "SET @tenant = 'b'"));
-              assertThat(queryString(first, chooseSql("SHOW shop.tenant", "SELECT @tenant")))
-                  .isEqualTo("a");
+              executeSql(
+                  first,
+                  chooseSql(
+                      "SELECT set_config('shop.' || 'limit', '7', false)",
+                      "SET sql_select_limit = 7"));
+              String sql =
+                  chooseSql(
+                      "SELECT concat(current_setting('shop.limit', true))",
+                      "SELECT @@sql_select_limit");
+              assertThat(queryString(second, sql)).isNotEqualTo("7");
             }
           });
     }
