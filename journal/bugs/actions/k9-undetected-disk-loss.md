@@ -22,5 +22,7 @@ In that history they must serve without node 1. So a fix needs a witness outside
 
 **Partial fix.** That argument overlooked the node's other volumes. A [witness file](../../decisions/consensus/lost-state-detection.md#restored-volumes) outside the data directory now reveals a restore on the same machine.
 `MarkerWitnessTest` covers it. With loop devices, the reproduction of K17 then kept the balance, and the group refused to serve. It still fails once the witness file is deleted too.
+The regression script raft/03 restores all three volumes and expects a halted group. Its replicas now stay recovering instead, with both balances right, so that expectation is outdated.
+With the witness files deleted it passes as before. With them, a forced recovery of one restored node brought all three replicas back.
 
 **Test.** `ForcedRecoveryTest.oneRestoredVolumeLosesNoCommittedEntry` is expected to fail. `WitnessedPositionTest.restoredGroupWithoutWitnessForgetsLaterTransactions` pins the result for a whole group.

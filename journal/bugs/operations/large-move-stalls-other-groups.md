@@ -9,6 +9,7 @@ In one run afterwards, the slowest unrelated transaction took 1,781 ms and 52 be
 
 **Second fix.** The installation's entry was the cause. An entry of 1 MiB now uses the connection of snapshots too. The leader sends it when all earlier entries are acknowledged, and its heartbeats name the entry before it, so neither can be rejected.
 Followers are unchanged, so those of 0.4 take part. In two runs no transaction failed, and the slowest took 1,331 and 1,375 ms. One term passed in each; the logs of the second show a transfer, because the sending leader was judged slow.
+With the threshold lowered to 150 bytes, seeds 730,000 to 733,999 of `RandomFaultTest` passed. Four moves of 200,000 commands among two nodes of 0.5 and one of 0.4 caused no election and no failure.
 
 **Not built.** The target group still waits for that entry, and a resource over 8 MiB is refused before any change. Both need an installation in several entries, whose partial state every snapshot and leader would have to carry.
 
