@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds the current generation of a database's cached definitions. Thread-safe. */
 public final class Catalog {
   /** Without a schema version, bounds the age of what no write verifies, such as privileges. */
-  private static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+  public static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final long REFRESH_AGE_NANOS = MAX_AGE_NANOS * 3 / 4;
 

@@ -1,5 +1,10 @@
 package dev.quorate.jdbc.internal.migration;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Executors;
+import dev.quorate.jdbc.internal.catalog.Catalog;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -25,6 +30,11 @@ import javax.sql.DataSource;
 
 /** Runs a migration with connections of its own while no global transaction has written. */
 public final class OutsideMigration {
+  private static final long HEARTBEAT_INTERVAL_MS = 500;
+
+  /** Every instance has renewed its definitions by then, with a margin for a planned query. */
+  private static final long DEFINITION_EXPIRY_NANOS = Catalog.MAX_AGE_NANOS * 11 / 10;
+
   private final Connection lockConnection;
   private final Dialect dialect;
   private final UndoFence fence;
@@ -112,33 +122,64 @@ public final class OutsideMigration {
   }
 
   private void runFenced(MigrationGuard guard, BooleanSupplier migration) throws SQLException {
+    TableIdentities identities = TableIdentities.readIdentities(fence.database(), dialect);
     // After an interrupted run, any statement can be one of its program.
     boolean mayStillRun = fence.exists();
     Set<String> unrelatedIds = mayStillRun ? Set.of() : runningStatements.listStatements().keySet();
     fence.addFence();
+    ScheduledExecutorService heartbeats = Executors.newSingleThreadScheduledExecutor();
+    boolean hasKeptFence;
     try {
       guard.awaitCurrentWriters();
+      var unused =
+          heartbeats.scheduleWithFixedDelay(
+              this::sendHeartbeat, HEARTBEAT_INTERVAL_MS, HEARTBEAT_INTERVAL_MS, MILLISECONDS);
       boolean hasSucceeded = migration.getAsBoolean();
       mayStillRun = true;
-      awaitStatements(unrelatedIds, /* includesQueries= */ !hasSucceeded);
+      hasKeptFence = awaitEffects(unrelatedIds, /* includesQueries= */ !hasSucceeded, identities);
       mayStillRun = false;
     } catch (CancellationException cancellation) {
       mayStillRun = true;
       throw cancellation;
     } finally {
+      heartbeats.shutdown();
       if (!mayStillRun) {
         removeFence();
       }
     }
+    if (!hasKeptFence) {
+      throw new SQLException(
+          "Global writes may have committed during the migration, because its lock was lost and another run has removed %s. Check the rows that it has copied"
+              .formatted(UndoFence.NAME),
+          "55000");
+    }
     hasFinished = true;
   }
 
-  private void awaitStatements(Set<String> unrelatedIds, boolean includesQueries)
+  /** Keeps a server or a proxy from closing the idle session, whose lock excludes other runs. */
+  private void sendHeartbeat() {
+    try {
+      var unused = lockConnection.isValid(/* timeout= */ 0); // A timeout would end the session.
+    } catch (SQLException failure) {
+      throw new IllegalStateException(failure); // That only ends the heartbeats.
+    }
+  }
+
+  /** Waits until global writes are safe again, and returns whether the fence or the lock has lasted. */
+  private boolean awaitEffects(
+      Set<String> unrelatedIds, boolean includesQueries, TableIdentities formerIdentities)
       throws SQLException {
     try {
       runningStatements.awaitStatements(unrelatedIds, includesQueries, timeout);
+      if (formerIdentities.hasChangedIn(TableIdentities.readIdentities(fence.database(), dialect))) {
+        NANOSECONDS.sleep(DEFINITION_EXPIRY_NANOS);
+      }
+      return fence.exists() || lockConnection.isValid(/* timeout= */ 0);
     } catch (SQLException failure) {
       throw createReleaseFailure(failure);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw createReleaseFailure(new SQLException("It was interrupted", "HY008", interruption));
     }
   }
 

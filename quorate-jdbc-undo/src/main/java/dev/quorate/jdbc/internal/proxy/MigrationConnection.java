@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import java.util.Set;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.quorate.jdbc.internal.core.CatalogReader;
@@ -54,6 +56,10 @@ public final class MigrationConnection extends JdbcProxy {
   private final @Nullable DataSource recordPool;
 
   private final Dialect dialect;
+
+  /** The home schemas of the resources for which this connection is wrapped too. */
+  private final Set<String> guardedSchemas;
+
   private final Duration timeout;
   private final int formatVersion;
 
@@ -80,8 +86,10 @@ public final class MigrationConnection extends JdbcProxy {
       @Nullable DataSource recordPool,
       Connection delegate,
       Dialect dialect,
+      Set<String> guardedSchemas,
       Duration timeout,
       int formatVersion) {
+    this.guardedSchemas = guardedSchemas;
     this.formatVersion = formatVersion;
     this.pool = pool;
     this.recordPool = recordPool;
@@ -125,7 +133,7 @@ public final class MigrationConnection extends JdbcProxy {
   public static Connection wrapConnection(
       DataSource pool, Connection connection, Dialect dialect, Duration timeout, int formatVersion)
       throws SQLException {
-    return wrapConnection(pool, null, connection, dialect, timeout, formatVersion);
+    return wrapConnection(pool, null, connection, dialect, Set.of(), timeout, formatVersion);
   }
 
   static Connection wrapConnection(
@@ -133,11 +141,12 @@ public final class MigrationConnection extends JdbcProxy {
       @Nullable DataSource recordPool,
       Connection connection,
       Dialect dialect,
+      Set<String> guardedSchemas,
       Duration timeout,
       int formatVersion)
       throws SQLException {
     MigrationConnection migration =
-        new MigrationConnection(pool, recordPool, connection, dialect, timeout, formatVersion);
+        new MigrationConnection(pool, recordPool, connection, dialect, guardedSchemas, timeout, formatVersion);
     // A snapshot from before a guard could show a write that has been undone since.
     int level = connection.getTransactionIsolation();
     if (dialect.getSingleWriter().isEmpty() && level != Connection.TRANSACTION_READ_COMMITTED) {
@@ -268,8 +277,14 @@ public final class MigrationConnection extends JdbcProxy {
   }
 
   private MigrationEffects resolveEffects(List<String> statements) throws SQLException {
-    return CatalogEffects.resolveEffects(
-        delegate, dialect, MigrationEffects.findEffects(statements, dialect.getSyntax()));
+    MigrationEffects effects = MigrationEffects.findEffects(statements, dialect.getSyntax());
+    for (String sql : statements) {
+      // The lock would block the undos for which a later statement waits.
+      for (RelationName table : MigrationEffects.listLockedTables(sql, dialect.getSyntax())) {
+        effects = effects.addDefinitionChange(table);
+      }
+    }
+    return CatalogEffects.resolveEffects(delegate, dialect, effects);
   }
 
   private @Nullable String findNonCreatingSql(String text) throws SQLException {
@@ -326,15 +341,18 @@ public final class MigrationConnection extends JdbcProxy {
       List<String> statements, MigrationEffects effects, MigrationGuard.GuardedStatement statement)
       throws SQLException {
     boolean isInTransaction = hasBegunWithSql || !delegate.getAutoCommit();
+    boolean takesFirstLocks =
+        !holdsTableLocks && statements.size() == 1 && hasVerb(statements.get(0), "LOCK");
     boolean controlsLocks = false;
     for (String sql : statements) {
       controlsLocks |= recordControl(sql);
     }
+    boolean isUnderTableLocks = holdsTableLocks && !takesFirstLocks;
     boolean needsGuard =
         effects.kind() != MigrationEffects.Kind.NONE || mayWrite(statements, effects);
     // A query on the delegate would replace the values that the statement reads.
     boolean readsDiagnostics = readsDiagnostics(statements);
-    if (needsGuard && hasDroppedObject && !holdsTableLocks && !hasUndoTable(readsDiagnostics)) {
+    if (needsGuard && hasDroppedObject && !isUnderTableLocks && !hasUndoTable(readsDiagnostics)) {
       statement.runStatement(); // No branch can commit.
       return;
     }
@@ -354,7 +372,7 @@ public final class MigrationConnection extends JdbcProxy {
             timeout);
     isRestartable &= guard.isEmpty() || !isInTransaction;
     guard.awaitCurrentWriters();
-    if (holdsTableLocks || guard.isEmpty()) {
+    if (isUnderTableLocks || guard.isEmpty()) {
       statement.runStatement();
     } else if (dialect.getConstraintControl() == ConstraintControl.MYSQL) {
       try (Connection other = requireNonNullElse(recordPool, pool).getConnection()) {
@@ -380,7 +398,7 @@ public final class MigrationConnection extends JdbcProxy {
         this::readRecords,
         effects,
         guardTimeout,
-        formatVersion);
+        formatVersion).omitResources(guardedSchemas);
   }
 
   /** DDL only stores its calls, unless it creates a table from a query. */

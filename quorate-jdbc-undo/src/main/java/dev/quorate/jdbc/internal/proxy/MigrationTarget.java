@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import java.util.Set;
 import static dev.quorate.jdbc.internal.proxy.MigrationConnection.queryPool;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -72,7 +73,7 @@ public final class MigrationTarget {
     for (Resource resource : resourcesBySchema.values()) {
       connection =
           MigrationConnection.wrapConnection(
-              source, resource.recordPool, connection, resource.dialect, timeout, formatVersion);
+              source, resource.recordPool, connection, resource.dialect, Set.copyOf(resourcesBySchema.keySet()), timeout, formatVersion);
     }
     return connection;
   }

@@ -163,6 +163,19 @@ public record MigrationEffects(
         hazards.size() == 1 ? hazards.iterator().next() : UndoHazard.ANY_CHANGE);
   }
 
+  /** Returns the tables of a LOCK statement, and nothing for any other. */
+  public static List<RelationName> listLockedTables(String sql, SqlSyntax syntax)
+      throws SQLException {
+    List<RelationName> names = new ArrayList<>(0);
+    if (findVerb(sql, syntax).equals("LOCK")) {
+      Tokens tokens = Lexer.tokenize(sql, syntax);
+      for (Tokens name : tokens.sliceFrom(tokens.isKeyword(1, "TABLE", "TABLES") ? 2 : 1).splitList()) {
+        addName(names, name, 0);
+      }
+    }
+    return names;
+  }
+
   /** Returns the first word of {@code sql} in upper case, or an empty text. */
   public static String findVerb(String sql, SqlSyntax syntax) {
     try {
@@ -180,6 +193,7 @@ public record MigrationEffects(
       Tokens tokens = Lexer.tokenize(sql, syntax);
       if (tokens.isKeyword(0, "DO", "CALL", "EXECUTE", "LOAD", "REFRESH")
           || tokens.isSymbol(0, "{")
+          || explainsCopy(tokens)
           || Scripts.isAnonymousBlock(tokens)) {
         return UNKNOWN;
       } else if (tokens.isKeyword(0, "CREATE", "ALTER", "DROP", "RENAME")) {
@@ -210,6 +224,17 @@ public record MigrationEffects(
     } catch (SQLException unsupported) {
       return UNKNOWN;
     }
+  }
+
+  /** Returns whether EXPLAIN ANALYZE may run a statement that creates a table from a query. */
+  private static boolean explainsCopy(Tokens tokens) {
+    return tokens.isKeyword(0, "EXPLAIN")
+        && tokens.containsMatch(index -> tokens.isKeyword(index, "ANALYZE", "ANALYSE"))
+        && tokens.containsMatch(
+            index ->
+                tokens.isKeyword(index, "CREATE", "EXECUTE", "REFRESH")
+                    || (tokens.isKeyword(index, "INTO")
+                        && !tokens.isKeyword(index - 1, "INSERT", "MERGE")));
   }
 
   private MigrationEffects narrowHazard(Tokens tokens) throws SQLException {

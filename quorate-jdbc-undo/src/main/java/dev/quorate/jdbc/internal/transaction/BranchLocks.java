@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.undo.HazardousChanges;
 import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
@@ -404,14 +405,19 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   /** Learns the tables of the records that other calls and instances have for the transaction. */
   void loadEarlierTables(Connection connection) throws SQLException {
-    contextReads
-        .getEarlierBranches()
-        .addTables(undoTable.readRecordedTables(connection, getTransactionId()));
+    undoTable.visitRecords(
+        connection, getTransactionId(), contextReads.getEarlierBranches()::addRecord);
   }
 
   /** Returns the keys that must be free when this branch commits an undo of {@code tables}. */
   MigrationKeys createMigrationKeys(Dialect dialect, Set<TableName> tables) {
     return contextReads.getEarlierBranches().createMigrationKeys(dialect, tables);
+  }
+
+  /** Adds the keys of the seeds that would not wait for the earlier branches, but for this one. */
+  void addSeedKeys(MigrationKeys keys, Session session) {
+    HazardousChanges.addSeedKeys(
+        keys, session, undoRecord, contextReads.getEarlierBranches().listUpdatedTables());
   }
 
   void writeUndoRecord(Session session, CommitPreconditions preconditions) throws SQLException {
@@ -440,7 +446,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
       contextReads
           .getEarlierBranches()
           .addBranch(branch.getBranchId(), grantNanosByKey, held.getMarks());
-      contextReads.getEarlierBranches().addTables(undoRecord.listTables());
+      contextReads.getEarlierBranches().addRecord(undoRecord);
       contextReads.recordWrites(held);
     }
     branch.vote(vote);

@@ -128,6 +128,7 @@ final class DatabaseCommit {
     if (branch != null && dialect.getSingleWriter().isEmpty()) {
       recordedTables = branch.getUndoRecord().listTables();
       migrationKeys = branch.createMigrationKeys(dialect, recordedTables);
+      branch.addSeedKeys(migrationKeys, holder.getSession());
       if (dialect.getConstraintControl() == ConstraintControl.POSTGRESQL) {
         HazardousChanges.addUniqueValueKeys(
             migrationKeys, holder.getSession(), branch.getUndoRecord());

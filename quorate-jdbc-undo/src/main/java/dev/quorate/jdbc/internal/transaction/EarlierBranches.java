@@ -1,5 +1,9 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.undo.HazardousChanges;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.jdbc.internal.undo.Change;
+import java.util.List;
 import dev.quorate.client.Mark;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.collection.CompactSet;
@@ -20,6 +24,7 @@ final class EarlierBranches {
   private final Map<LockKey, Long> grantNanosByKey = new HashMap<>(2);
   private final Set<Mark> marks = new CompactSet<>();
   private final Set<TableName> tables = new CompactSet<>();
+  private final Set<TableName> keyChangeTables = new CompactSet<>();
   private OptionalLong firstBranchId = OptionalLong.empty();
 
   synchronized void addBranch(long branchId, Map<LockKey, Long> grantTimes, Set<Mark> branchMarks) {
@@ -45,8 +50,25 @@ final class EarlierBranches {
     return isCovered ? firstBranchId : OptionalLong.empty();
   }
 
-  synchronized void addTables(Set<TableName> recordedTables) {
-    tables.addAll(recordedTables);
+  synchronized void addRecord(UndoRecord record) {
+    for (List<Change> statement : record.statements()) {
+      for (Change change : statement) {
+        tables.add(change.layout().table());
+        if (HazardousChanges.insertsOrDeletesRow(change)) {
+          keyChangeTables.add(change.layout().table());
+        }
+      }
+    }
+  }
+
+  /** Returns the tables that their records name, and whose seed may not wait for those records. */
+  synchronized Set<TableName> listUpdatedTables() {
+    if (tables.size() == keyChangeTables.size()) {
+      return Set.of();
+    }
+    Set<TableName> updatedTables = new CompactSet<>(tables);
+    updatedTables.removeAll(keyChangeTables);
+    return updatedTables;
   }
 
   synchronized boolean hasTable(TableName table) {

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.undo;
 
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.session.Session;
@@ -24,12 +25,8 @@ public final class HazardousChanges {
   public static void addUniqueValueKeys(MigrationKeys keys, Session session, UndoRecord record) {
     for (TableMetadata table :
         session.getWrittenTables().listDefinitions(HazardousChanges::mayHaveUnfinishedIndex)) {
-      for (Change change : record.listChanges(Change.class)) {
-        if (change.layout().table().equals(table.name())
-            && isHazard(UndoHazard.REMOVED_UNIQUE_VALUE, change, table)) {
-          keys.addRestoreKey(table.name());
-          break;
-        }
+      if (hasHazard(UndoHazard.REMOVED_UNIQUE_VALUE, record, table)) {
+        keys.addRestoreKey(table.name());
       }
     }
   }
@@ -39,6 +36,29 @@ public final class HazardousChanges {
     List<Change.OrphanedValue> orphans = record.listChanges(Change.OrphanedValue.class);
     orphans.forEach(orphan -> keys.addRestoreKey(orphan.layout().table()));
     return !orphans.isEmpty();
+  }
+
+  /** Adds the seed keys of those {@code tables} in which {@code record} changes a key. */
+  public static void addSeedKeys(
+      MigrationKeys keys, Session session, UndoRecord record, Set<TableName> tables) {
+    for (TableMetadata table :
+        session.getWrittenTables().listDefinitions(each -> tables.contains(each.name()))) {
+      if (hasHazard(UndoHazard.KEY_CHANGE, record, table)) {
+        keys.addSeedKey(session.getDialect().getHomeSchema(), table.name());
+      }
+    }
+  }
+
+  /** Returns whether a seed waits for {@code change}, whatever keys its table has. */
+  public static boolean insertsOrDeletesRow(Change change) {
+    return change instanceof Change.RowChange row && (row.before() == null || row.after() == null);
+  }
+
+  private static boolean hasHazard(UndoHazard hazard, UndoRecord record, TableMetadata table) {
+    return record.listChanges(Change.class).stream()
+        .anyMatch(
+            change ->
+                change.layout().table().equals(table.name()) && isHazard(hazard, change, table));
   }
 
   /** {@code table} is the current definition of the table of {@code change}. */

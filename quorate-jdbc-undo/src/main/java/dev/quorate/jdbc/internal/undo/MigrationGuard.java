@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.undo;
 
+import dev.quorate.jdbc.internal.sql.SqlEffects;
+import dev.quorate.jdbc.internal.dialect.SqlBody;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.core.CatalogReader;
@@ -79,6 +81,10 @@ public final class MigrationGuard {
   private final Kind kind;
   private final boolean buildsUniqueIndex;
   private final Map<TableName, TableMetadata> tables = new HashMap<>();
+
+  /** Those schemas of {@link #tables} in which another resource keeps its undo records. */
+  private final Set<String> otherHomeSchemas = new HashSet<>();
+
   private boolean mayConcernAnyTable;
   private UndoHazard hazard;
 
@@ -176,6 +182,12 @@ public final class MigrationGuard {
     return effects.relations().isEmpty() && listUnknownFunctions(dialect, effects.calls()).isEmpty()
         ? effects
         : MigrationEffects.UNKNOWN;
+  }
+
+  /** Leaves the resources in {@code homeSchemas} to their own guards, whose locks would conflict. */
+  public MigrationGuard omitResources(Set<String> homeSchemas) {
+    otherHomeSchemas.removeAll(homeSchemas);
+    return this;
   }
 
   private boolean hasTimedOut() {
@@ -306,6 +318,7 @@ public final class MigrationGuard {
     return formatVersion >= FormatVersions.V4
         && dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
         && tables.size() == 1
+        && otherHomeSchemas.isEmpty()
         && (hazard == UndoHazard.REMOVED_ORPHAN
             || Dialects.findProvider(connection.getMetaData())
                 .getServerInspector()
@@ -342,7 +355,18 @@ public final class MigrationGuard {
 
   private MigrationKeys createKeys(boolean locksAnyTable) {
     if (!usesRestoreKey()) {
-      return new MigrationKeys(dialect, locksAnyTable ? Set.of() : tables.keySet(), locksAnyTable);
+      MigrationKeys keys = new MigrationKeys(dialect, Set.of(), locksAnyTable);
+      for (TableName table : tables.keySet()) {
+        boolean isOtherResource = otherHomeSchemas.contains(table.schema());
+        String homeSchema = isOtherResource ? table.schema() : dialect.getHomeSchema();
+        if (isOtherResource || !locksAnyTable) {
+          keys.addTableKey(homeSchema, table);
+          if (hazard == UndoHazard.KEY_CHANGE) {
+            keys.addSeedKey(homeSchema, table);
+          }
+        }
+      }
+      return keys;
     }
     MigrationKeys keys = MigrationKeys.createEmpty(dialect);
     tables.keySet().forEach(keys::addRestoreKey);
@@ -451,8 +475,33 @@ public final class MigrationGuard {
     if (table.refusalReason() == null) {
       tables.put(table.name(), table);
       boolean mayCascade = !table.foreignKeys().isEmpty() && hazard != UndoHazard.KEY_CHANGE;
-      mayConcernAnyTable |= kind == Kind.DATA && (mayCascade || !table.triggerNames().isEmpty());
+      mayConcernAnyTable |=
+          kind == Kind.DATA
+              && (mayCascade || !table.triggerNames().isEmpty() || hasReadingDefault(table));
+      if (!dialect.hasSingleWriter()
+          && !name.schema().equals(dialect.getHomeSchema())
+          && dialect
+              .resolveTable(
+                  connection,
+                  new Identifier(name.schema(), true),
+                  new Identifier(UndoTable.NAME, true))
+              .isPresent()) {
+        otherHomeSchemas.add(name.schema());
+      }
     }
+  }
+
+  /** Returns whether the function of a default or a constraint may read a table. */
+  private boolean hasReadingDefault(TableMetadata table) throws SQLException {
+    for (SqlBody body : table.readDefinition().otherWriteBodies()) {
+      SqlEffects effects = SqlEffects.findStaticEffects(body, dialect.getSyntax());
+      if (effects == null
+          || !effects.readRelations().isEmpty()
+          || callsStoredFunction(effects.calls())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A name that one product reserves is an ordinary one in the others. */
@@ -500,19 +549,28 @@ public final class MigrationGuard {
   }
 
   private Set<Long> readWriters(Connection reader, boolean includesAnyTable) throws SQLException {
+    Set<Long> transactionIds = readSchemaWriters(reader, dialect.getHomeSchema(), includesAnyTable);
+    for (String schema : otherHomeSchemas) {
+      transactionIds.addAll(readSchemaWriters(reader, schema, /* includesAnyTable= */ false));
+    }
+    return transactionIds;
+  }
+
+  private Set<Long> readSchemaWriters(Connection reader, String homeSchema, boolean includesAnyTable)
+      throws SQLException {
     Set<Long> transactionIds = new HashSet<>();
     Queries.queryRows(
         reader,
         "SELECT transaction_id, payload FROM %s WHERE payload IS NOT NULL"
-            .formatted(dialect.quoteTable(new TableName(dialect.getHomeSchema(), UndoTable.NAME))),
+            .formatted(dialect.quoteTable(new TableName(homeSchema, UndoTable.NAME))),
         row ->
-            (includesAnyTable || hasHazard(row.getBytes(2))) && transactionIds.add(row.getLong(1)));
+            (includesAnyTable || hasHazard(row.getBytes(2), homeSchema)) && transactionIds.add(row.getLong(1)));
     return transactionIds;
   }
 
-  private boolean hasHazard(byte[] payload) throws SQLException {
+  private boolean hasHazard(byte[] payload, String homeSchema) throws SQLException {
     for (Change change :
-        UndoEncoding.decodeInHomeSchema(payload, dialect.getHomeSchema())
+        UndoEncoding.decodeInHomeSchema(payload, homeSchema)
             .listChanges(Change.class)) {
       TableMetadata table = tables.get(change.layout().table());
       if (table != null && HazardousChanges.isHazard(hazard, change, table)) {

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.undo;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import dev.quorate.jdbc.internal.core.CheckpointTable;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -32,6 +34,7 @@ public final class MigrationKeys {
 
   private final Dialect dialect;
   private final SortedSet<Long> keys = new TreeSet<>();
+  private final List<String> otherHomeSchemas = new ArrayList<>(0);
 
   /** {@code includesAnyTable} adds the key that stands for all tables of the resource. */
   public MigrationKeys(Dialect dialect, Collection<TableName> tables, boolean includesAnyTable) {
@@ -74,6 +77,29 @@ public final class MigrationKeys {
                 new TableName(table.schema(), table.name() + "/restore"))));
   }
 
+  /**
+   * Adds the key that a seed of {@code table} holds too. A branch checks it if it omits the table's
+   * own key, and is the first of its transaction to make a change for which a seed waits.
+   */
+  void addSeedKey(String homeSchema, TableName table) {
+    addTableKey(homeSchema, new TableName(table.schema(), table.name() + "/seed"));
+  }
+
+  /** Adds the key of {@code table} for the branches of the resource in {@code homeSchema}. */
+  void addTableKey(String homeSchema, TableName table) {
+    keys.add(getKey(new Subject(homeSchema, table)));
+    if (!homeSchema.equals(dialect.getHomeSchema()) && !otherHomeSchemas.contains(homeSchema)) {
+      otherHomeSchemas.add(homeSchema);
+    }
+  }
+
+  /** Returns those of the resources whose branches check a key. */
+  List<String> listCheckpointTables() {
+    return Stream.concat(Stream.of(dialect.getHomeSchema()), otherHomeSchemas.stream())
+        .map(schema -> dialect.quoteTable(new TableName(schema, CheckpointTable.NAME)))
+        .toList();
+  }
+
   public void addKeys(MigrationKeys other) {
     keys.addAll(other.keys);
   }
@@ -109,7 +135,7 @@ public final class MigrationKeys {
     return keys.stream().map(format::formatted).collect(Collectors.joining(separator));
   }
 
-  String formatCheckpointTable() {
+  private String formatCheckpointTable() {
     return dialect.quoteTable(new TableName(dialect.getHomeSchema(), CheckpointTable.NAME));
   }
 

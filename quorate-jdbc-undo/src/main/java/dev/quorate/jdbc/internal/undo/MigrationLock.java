@@ -122,8 +122,10 @@ final class MigrationLock {
     String timeoutS = Queries.queryString(connection, "SELECT @@lock_wait_timeout");
     Queries.executeSql(connection, "SET lock_wait_timeout = 1");
     try {
-      lockCheckpointTable();
-      Queries.executeSql(connection, "UNLOCK TABLES");
+      for (String tableSql : keys.listCheckpointTables()) {
+        lockCheckpointTable(tableSql);
+        Queries.executeSql(connection, "UNLOCK TABLES");
+      }
     } catch (SQLException failure) {
       // Without the table, no branch passes its check of the keys.
       if (!"42S02".equals(failure.getSQLState())) {
@@ -139,8 +141,8 @@ final class MigrationLock {
    * A READ lock does not wait for readers such as a backup, but overlapping branches of other
    * tables can starve it. A WRITE lock has priority over them.
    */
-  private void lockCheckpointTable() throws SQLException {
-    String sql = "LOCK TABLES " + keys.formatCheckpointTable();
+  private void lockCheckpointTable(String tableSql) throws SQLException {
+    String sql = "LOCK TABLES " + tableSql;
     try {
       Queries.executeSql(connection, sql + " READ");
     } catch (SQLException failure) {

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.undo;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
@@ -189,21 +190,17 @@ public final class UndoTable {
     return migrationPolls;
   }
 
-  /** Returns the tables that the records of a transaction name. */
-  public Set<TableName> readRecordedTables(Connection connection, long transactionId)
+  /** Passes each record of a transaction to {@code visitor}. */
+  public void visitRecords(Connection connection, long transactionId, Consumer<UndoRecord> visitor)
       throws SQLException {
-    Set<TableName> tables = new HashSet<>();
     try (PreparedStatement statement = connection.prepareStatement(selectRecordsSql)) {
       statement.setLong(1, transactionId);
       try (ResultSet rows = statement.executeQuery()) {
         while (rows.next()) {
-          tables.addAll(
-              UndoEncoding.decodeInHomeSchema(rows.getBytes(1), dialect.getHomeSchema())
-                  .listTables());
+          visitor.accept(UndoEncoding.decodeInHomeSchema(rows.getBytes(1), dialect.getHomeSchema()));
         }
       }
     }
-    return tables;
   }
 
   private BoundSql composeInsert(

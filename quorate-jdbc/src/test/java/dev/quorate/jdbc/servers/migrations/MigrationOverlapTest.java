@@ -516,7 +516,7 @@ final class MigrationOverlapTest {
     return wrapped.executeAsync(transaction, UPDATE_SQL).thenRun(transaction::rollback);
   }
 
-  private static Connection openMigrationConnection(WrappedDatabase wrapped, Duration timeout)
+  static Connection openMigrationConnection(WrappedDatabase wrapped, Duration timeout)
       throws SQLException {
     DataSource pool = wrapped.getDatabase().createDataSource("");
     return MigrationConnection.wrapConnection(
@@ -524,7 +524,7 @@ final class MigrationOverlapTest {
   }
 
   /** Runs {@code statement} instead of {@code sql}, under the guard of {@code sql}. */
-  private static void runGuarded(
+  static void runGuarded(
       WrappedDatabase wrapped,
       String sql,
       Duration timeout,

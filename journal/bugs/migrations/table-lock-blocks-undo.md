@@ -1,0 +1,11 @@
+# A script that locked its table always failed under load
+
+**Found by** a model that tested the real system. Release 0.4 has it too.
+
+**Cause.** `LOCK` waited for no writer. The next guarded statement waited for writers whose undos that lock blocked. `mysqldump` writes such scripts.
+
+**Fix.** On a migration's connection, `LOCK` is guarded like DDL on its tables. An application's own `LOCK` is unchanged.
+
+**Test.** `MigrationRaceTest#tableLockWaitsForWriters`.
+
+**Cost.** A migration's `LOCK` waits for the undecided writers of its tables.
