@@ -7,6 +7,6 @@
 **Cause.** `unwrap` returns the driver's connection, whose statements the wrapper never sees.
 
 **Options, on paper only.** Refusing the unwrap breaks every bulk import, and `PGConnection` also serves notifications and large objects. A wait at the unwrap knows no table, and misses later writers.
-A fix needs proxies of pgJDBC's internal `BaseConnection` and `QueryExecutor`, so that it can validate at the end of each copy, and a buffer for an export. It was not attempted.
+`GuardedCopy` already intercepts each copy of a migration. Its guard would be exact here too, but stops the table's global writes for a whole import. A validation at the end of the copy avoids that, and needs a buffer for an export. Neither was attempted.
 
 **Test.** `UnwrappedCopyTest`, which is expected to fail.

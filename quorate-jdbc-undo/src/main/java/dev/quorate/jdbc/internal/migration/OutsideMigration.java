@@ -1,13 +1,11 @@
 package dev.quorate.jdbc.internal.migration;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
-import dev.quorate.jdbc.internal.catalog.Catalog;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.core.CatalogReader;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
@@ -25,6 +23,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import javax.sql.DataSource;
 
@@ -165,13 +165,16 @@ public final class OutsideMigration {
     }
   }
 
-  /** Waits until global writes are safe again, and returns whether the fence or the lock has lasted. */
+  /**
+   * Waits until global writes are safe again, and returns whether the fence or the lock has lasted.
+   */
   private boolean awaitEffects(
       Set<String> unrelatedIds, boolean includesQueries, TableIdentities formerIdentities)
       throws SQLException {
     try {
       runningStatements.awaitStatements(unrelatedIds, includesQueries, timeout);
-      if (formerIdentities.hasChangedIn(TableIdentities.readIdentities(fence.database(), dialect))) {
+      if (formerIdentities.hasChangedIn(
+          TableIdentities.readIdentities(fence.database(), dialect))) {
         NANOSECONDS.sleep(DEFINITION_EXPIRY_NANOS);
       }
       return fence.exists() || lockConnection.isValid(/* timeout= */ 0);

@@ -67,7 +67,10 @@ record TableIdentities(Map<TableName, String> identities) {
     return identities.entrySet().stream()
         .anyMatch(
             entry ->
-                !later.identities.getOrDefault(entry.getKey(), entry.getValue()).equals(entry.getValue()));
+                !later
+                    .identities
+                    .getOrDefault(entry.getKey(), entry.getValue())
+                    .equals(entry.getValue()));
   }
 
   private static List<String> listSchemas(Connection connection, Dialect dialect)
@@ -92,6 +95,9 @@ record TableIdentities(Map<TableName, String> identities) {
         connection,
         sql,
         row -> Map.entry(new TableName(row.getString(1), row.getString(2)), row.getString(3)),
-        sql.chars().filter(symbol -> symbol == '?').mapToObj(symbol -> schema).toArray(String[]::new));
+        sql.chars()
+            .filter(symbol -> symbol == '?')
+            .mapToObj(symbol -> schema)
+            .toArray(String[]::new));
   }
 }

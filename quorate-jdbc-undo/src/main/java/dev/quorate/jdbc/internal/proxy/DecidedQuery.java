@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,8 @@ final class DecidedQuery {
    * The snapshot of a slower query is validated first, so that its pause need not cover its run.
    */
   private static final Duration MAX_PAUSED_RUN_TIME = Duration.ofMillis(100);
+
+  private static final Pattern ASSIGNMENT = Pattern.compile("(?is)\\s*+(?:/\\*.*?\\*/\\s*)?SET\\b");
 
   private final LogicalConnection connection;
   private final SessionHolder holder;
@@ -547,11 +550,12 @@ final class DecidedQuery {
     return !connection.isAutoCommit() && !holder.hasStatementSnapshots();
   }
 
-  /** InnoDB's queries take shared locks in a SERIALIZABLE transaction. */
+  /** InnoDB's queries take shared locks in a SERIALIZABLE transaction, and inside SET. */
   private boolean holdsLocks() {
     return !connection.isAutoCommit()
         && (!transaction.isReadOnly()
-            || (holder.getIsolationLevel() == Connection.TRANSACTION_SERIALIZABLE
-                && connection.getParticipant().sessions().getDialect().locksBeyondSnapshot()));
+            || (locksBeyondSnapshot()
+                && (holder.getIsolationLevel() == Connection.TRANSACTION_SERIALIZABLE
+                    || ASSIGNMENT.matcher(command.sql()).lookingAt())));
   }
 }

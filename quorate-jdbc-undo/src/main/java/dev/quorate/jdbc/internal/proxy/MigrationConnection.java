@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import java.util.Set;
-import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.quorate.jdbc.internal.core.CatalogReader;
@@ -11,6 +9,7 @@ import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.product.FailureKind;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.sql.QueryStructure;
 import dev.quorate.jdbc.internal.sql.Scripts;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +44,8 @@ public final class MigrationConnection extends JdbcProxy {
 
   /** The writers that a statement still awaits after this may be blocked by earlier DDL. */
   private static final Duration DDL_REPLAY_DELAY = Duration.ofSeconds(1);
+
+  private static final Pattern ISOLATION = Pattern.compile("(?i)ISOLATION");
 
   private static final Pattern DIAGNOSTIC_CALL =
       Pattern.compile(
@@ -146,7 +148,8 @@ public final class MigrationConnection extends JdbcProxy {
       int formatVersion)
       throws SQLException {
     MigrationConnection migration =
-        new MigrationConnection(pool, recordPool, connection, dialect, guardedSchemas, timeout, formatVersion);
+        new MigrationConnection(
+            pool, recordPool, connection, dialect, guardedSchemas, timeout, formatVersion);
     // A snapshot from before a guard could show a write that has been undone since.
     int level = connection.getTransactionIsolation();
     if (dialect.getSingleWriter().isEmpty() && level != Connection.TRANSACTION_READ_COMMITTED) {
@@ -191,6 +194,8 @@ public final class MigrationConnection extends JdbcProxy {
     if (method.getName().equals("close")) {
       closeDelegate();
       return null;
+    } else if (method.getName().equals("setTransactionIsolation") && !dialect.hasSingleWriter()) {
+      return null; // See wrapConnection.
     } else if (method.getName().matches("commit|rollback|releaseSavepoint|set.*")) {
       ddlLog = null;
     }
@@ -272,7 +277,36 @@ public final class MigrationConnection extends JdbcProxy {
     }
     if (isReplayable && log != null) {
       log.addStatements(statements);
-      ddlLog = log;
+      if (hasBecomeHazardous(statements, effects)) {
+        replayDdl(log, List.of());
+      } else {
+        ddlLog = log;
+      }
+    }
+    if (statements.stream()
+        .anyMatch(sql -> ISOLATION.matcher(sql).find() && hasVerb(sql, "SET", "BEGIN", "START"))) {
+      restoreReadCommitted();
+    }
+  }
+
+  /** A branch can commit a large value while a new index waits for its table lock. */
+  private boolean hasBecomeHazardous(List<String> statements, MigrationEffects formerEffects)
+      throws SQLException {
+    return formerEffects.kind() == MigrationEffects.Kind.NONE
+        && formerEffects.additions().stream().anyMatch(each -> !each.indexedColumns().isEmpty())
+        && resolveEffects(statements).kind() != MigrationEffects.Kind.NONE;
+  }
+
+  /** Follows a change of the isolation level, for the same reason as in {@link #wrapConnection}. */
+  private void restoreReadCommitted() throws SQLException {
+    String modeSql = "TRANSACTION ISOLATION LEVEL READ COMMITTED";
+    if (dialect.getConstraintControl() == ConstraintControl.MYSQL) {
+      Queries.executeSql(delegate, "SET SESSION " + modeSql);
+    } else if (dialect.getConstraintControl() == ConstraintControl.POSTGRESQL) {
+      Queries.executeSql(delegate, "SET SESSION CHARACTERISTICS AS " + modeSql);
+      if (hasBegunWithSql || !delegate.getAutoCommit()) {
+        Queries.executeSql(delegate, "SET " + modeSql);
+      }
     }
   }
 
@@ -392,13 +426,14 @@ public final class MigrationConnection extends JdbcProxy {
   private MigrationGuard createGuard(MigrationEffects effects, Duration guardTimeout)
       throws SQLException {
     return new MigrationGuard(
-        delegate,
-        requireNonNullElse(recordPool, pool),
-        dialect,
-        this::readRecords,
-        effects,
-        guardTimeout,
-        formatVersion).omitResources(guardedSchemas);
+            delegate,
+            requireNonNullElse(recordPool, pool),
+            dialect,
+            this::readRecords,
+            effects,
+            guardTimeout,
+            formatVersion)
+        .omitResources(guardedSchemas);
   }
 
   /** DDL only stores its calls, unless it creates a table from a query. */

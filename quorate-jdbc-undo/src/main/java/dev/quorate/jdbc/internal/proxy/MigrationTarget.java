@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import java.util.Set;
 import static dev.quorate.jdbc.internal.proxy.MigrationConnection.queryPool;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -13,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,13 @@ public final class MigrationTarget {
     for (Resource resource : resourcesBySchema.values()) {
       connection =
           MigrationConnection.wrapConnection(
-              source, resource.recordPool, connection, resource.dialect, Set.copyOf(resourcesBySchema.keySet()), timeout, formatVersion);
+              source,
+              resource.recordPool,
+              connection,
+              resource.dialect,
+              Set.copyOf(resourcesBySchema.keySet()),
+              timeout,
+              formatVersion);
     }
     return connection;
   }

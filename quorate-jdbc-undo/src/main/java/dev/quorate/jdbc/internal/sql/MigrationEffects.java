@@ -169,7 +169,8 @@ public record MigrationEffects(
     List<RelationName> names = new ArrayList<>(0);
     if (findVerb(sql, syntax).equals("LOCK")) {
       Tokens tokens = Lexer.tokenize(sql, syntax);
-      for (Tokens name : tokens.sliceFrom(tokens.isKeyword(1, "TABLE", "TABLES") ? 2 : 1).splitList()) {
+      for (Tokens name :
+          tokens.sliceFrom(tokens.isKeyword(1, "TABLE", "TABLES") ? 2 : 1).splitList()) {
         addName(names, name, 0);
       }
     }

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import dev.quorate.jdbc.internal.undo.HazardousChanges;
 import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
@@ -31,6 +30,7 @@ import dev.quorate.jdbc.internal.product.Identifier;
 import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.internal.undo.HazardousChanges;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import dev.quorate.jdbc.internal.undo.SchemaOwners;

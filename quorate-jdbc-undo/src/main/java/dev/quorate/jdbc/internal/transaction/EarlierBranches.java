@@ -1,17 +1,17 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import dev.quorate.jdbc.internal.undo.HazardousChanges;
-import dev.quorate.jdbc.internal.undo.UndoRecord;
-import dev.quorate.jdbc.internal.undo.Change;
-import java.util.List;
 import dev.quorate.client.Mark;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.collection.CompactSet;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.product.TableName;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.undo.HazardousChanges;
 import dev.quorate.jdbc.internal.undo.MigrationKeys;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.protocol.LockKey;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.internal.undo;
 
-import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.UndoHazard;
 import java.util.HashSet;

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.undo;
 
-import dev.quorate.jdbc.internal.sql.SqlEffects;
-import dev.quorate.jdbc.internal.dialect.SqlBody;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.core.CatalogReader;
@@ -9,6 +7,7 @@ import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.product.Identifier;
@@ -19,6 +18,7 @@ import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.sql.MigrationEffects.Kind;
+import dev.quorate.jdbc.internal.sql.SqlEffects;
 import dev.quorate.jdbc.internal.sql.UndoHazard;
 import dev.quorate.jdbc.internal.undo.MigrationLock.Scope;
 import dev.quorate.protocol.FormatVersions;
@@ -184,7 +184,9 @@ public final class MigrationGuard {
         : MigrationEffects.UNKNOWN;
   }
 
-  /** Leaves the resources in {@code homeSchemas} to their own guards, whose locks would conflict. */
+  /**
+   * Leaves the resources in {@code homeSchemas} to their own guards, whose locks would conflict.
+   */
   public MigrationGuard omitResources(Set<String> homeSchemas) {
     otherHomeSchemas.removeAll(homeSchemas);
     return this;
@@ -556,22 +558,22 @@ public final class MigrationGuard {
     return transactionIds;
   }
 
-  private Set<Long> readSchemaWriters(Connection reader, String homeSchema, boolean includesAnyTable)
-      throws SQLException {
+  private Set<Long> readSchemaWriters(
+      Connection reader, String homeSchema, boolean includesAnyTable) throws SQLException {
     Set<Long> transactionIds = new HashSet<>();
     Queries.queryRows(
         reader,
         "SELECT transaction_id, payload FROM %s WHERE payload IS NOT NULL"
             .formatted(dialect.quoteTable(new TableName(homeSchema, UndoTable.NAME))),
         row ->
-            (includesAnyTable || hasHazard(row.getBytes(2), homeSchema)) && transactionIds.add(row.getLong(1)));
+            (includesAnyTable || hasHazard(row.getBytes(2), homeSchema))
+                && transactionIds.add(row.getLong(1)));
     return transactionIds;
   }
 
   private boolean hasHazard(byte[] payload, String homeSchema) throws SQLException {
     for (Change change :
-        UndoEncoding.decodeInHomeSchema(payload, homeSchema)
-            .listChanges(Change.class)) {
+        UndoEncoding.decodeInHomeSchema(payload, homeSchema).listChanges(Change.class)) {
       TableMetadata table = tables.get(change.layout().table());
       if (table != null && HazardousChanges.isHazard(hazard, change, table)) {
         return true;

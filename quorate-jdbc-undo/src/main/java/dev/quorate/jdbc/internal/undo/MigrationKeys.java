@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.undo;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import dev.quorate.jdbc.internal.core.CheckpointTable;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -10,6 +8,7 @@ import dev.quorate.jdbc.internal.product.TableName;
 import dev.quorate.protocol.Digests;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.undo;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -197,7 +197,8 @@ public final class UndoTable {
       statement.setLong(1, transactionId);
       try (ResultSet rows = statement.executeQuery()) {
         while (rows.next()) {
-          visitor.accept(UndoEncoding.decodeInHomeSchema(rows.getBytes(1), dialect.getHomeSchema()));
+          visitor.accept(
+              UndoEncoding.decodeInHomeSchema(rows.getBytes(1), dialect.getHomeSchema()));
         }
       }
     }

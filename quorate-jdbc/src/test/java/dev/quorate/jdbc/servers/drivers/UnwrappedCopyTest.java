@@ -34,7 +34,8 @@ final class UnwrappedCopyTest extends EngineTest {
     try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
       PGConnection driverConnection = connection.unwrap(PGConnection.class);
       var unused =
-          catchThrowable(() -> driverConnection.getCopyAPI().copyOut("COPY stock TO STDOUT", output));
+          catchThrowable(
+              () -> driverConnection.getCopyAPI().copyOut("COPY stock TO STDOUT", output));
     }
     wrapped.rollBack(transaction);
 

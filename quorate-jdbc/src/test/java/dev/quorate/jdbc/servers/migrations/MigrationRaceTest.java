@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.servers.migrations;
 
-import java.util.Arrays;
 import static dev.quorate.jdbc.internal.product.Queries.executeSql;
 import static dev.quorate.jdbc.internal.product.Queries.queryString;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
@@ -18,9 +17,13 @@ import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.EngineTest;
 import dev.quorate.jdbc.servers.TestCluster;
 import dev.quorate.jdbc.servers.WrappedDatabase;
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
@@ -122,6 +125,62 @@ final class MigrationRaceTest extends EngineTest {
     wrapped.rollBack(transaction);
   }
 
+  @Test
+  void migrationReadsNoSnapshotFromBeforeItsWait() throws Exception {
+    assumeTrue(engine != Engine.SQLITE, "SQLite has no isolation levels");
+    String level = "ISOLATION LEVEL REPEATABLE READ";
+    List<ConnectionAction> settings =
+        List.of(
+            connection ->
+                connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ),
+            connection ->
+                executeSql(
+                    connection,
+                    chooseSql("SET SESSION CHARACTERISTICS AS", "SET SESSION")
+                        + " TRANSACTION "
+                        + level),
+            connection -> executeSql(connection, chooseSql("BEGIN ", "SET TRANSACTION ") + level));
+    for (ConnectionAction setting : settings) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, UPDATE_SQL);
+      try (Connection connection =
+          MigrationOverlapTest.openMigrationConnection(wrapped, TestCluster.TIMEOUT)) {
+        setting.runAction(connection);
+        connection.setAutoCommit(false);
+        executeSql(connection, "SELECT count(*) FROM quorate_resource");
+
+        wrapped.rollBack(transaction);
+
+        assertThat(queryString(connection, QUERY_SQL)).isEqualTo("10");
+      }
+    }
+  }
+
+  @Test
+  void plainIndexWaitsForALargeValueThatCommitsBeforeItsLock() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL limits an index entry");
+    database.execute(
+        "CREATE TABLE review (id INT PRIMARY KEY, note TEXT)",
+        "INSERT INTO review SELECT 1, string_agg(md5(n::text), '') FROM generate_series(1, 120) n");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    FutureTask<Throwable> migration =
+        new FutureTask<>(() -> catchThrowable(() -> runScript("CREATE INDEX ON review (note)")));
+    String waiterSql = "SELECT 1 FROM pg_locks WHERE relation = 'review'::regclass AND NOT granted";
+
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          executeSql(connection, "UPDATE review SET note = 'short' WHERE id = 1");
+          new Thread(migration).start();
+          createWait().until(() -> !database.queryRows(waiterSql).isEmpty());
+          connection.commit();
+        });
+
+    assertThat(migration.get()).isNotNull().hasMessageContaining("could invalidate the undo");
+    wrapped.rollBack(transaction);
+  }
+
   /** Its lock would block their undos, and a later statement would wait for those. */
   @Test
   void tableLockWaitsForWriters() throws Exception {
@@ -140,7 +199,10 @@ final class MigrationRaceTest extends EngineTest {
 
   @Test
   void queryWithACachedKeyReturnsNoUndoneValue() throws Exception {
-    assertQueryWaitsAfter(() -> runMigration(database.createDataSource(""), () -> database.execute(KEY_CHANGE_STATEMENTS)));
+    assertQueryWaitsAfter(
+        () ->
+            runMigration(
+                database.createDataSource(""), () -> database.execute(KEY_CHANGE_STATEMENTS)));
   }
 
   @Test
@@ -181,13 +243,13 @@ final class MigrationRaceTest extends EngineTest {
 
     runMigration(
         source,
-                    () -> {
-                      try (Connection idle = source.getConnection()) {
-                        String idleSql = " AND pid = " + queryString(idle, "SELECT pg_backend_pid()");
-                        createWait().until(() -> database.queryRows(sessionsSql + idleSql).isEmpty());
-                      }
-                      assertThat(database.queryRows(sessionsSql)).isNotEmpty();
-                    });
+        () -> {
+          try (Connection idle = source.getConnection()) {
+            String idleSql = " AND pid = " + queryString(idle, "SELECT pg_backend_pid()");
+            createWait().until(() -> database.queryRows(sessionsSql + idleSql).isEmpty());
+          }
+          assertThat(database.queryRows(sessionsSql)).isNotEmpty();
+        });
   }
 
   private void assertQueryWaitsAfter(ThrowingCallable migration) throws Exception {
@@ -225,9 +287,7 @@ final class MigrationRaceTest extends EngineTest {
 
   private static void runMigration(DataSource source, ThrowingCallable program) throws Exception {
     OutsideMigration.runMigration(
-        source,
-        TestCluster.TIMEOUT,
-        () -> assertThatCode(program).doesNotThrowAnyException());
+        source, TestCluster.TIMEOUT, () -> assertThatCode(program).doesNotThrowAnyException());
   }
 
   /** Runs {@code statement} instead of {@code sql}, under a guard that waits for no writer. */
