@@ -425,6 +425,51 @@ class EarlyResponseTest {
           () -> request.getRequestDispatcher("/confirmation").forward(request, response));
     }
 
+    @GetMapping("/bodiless-forward/{fails}")
+    void forwardWithoutBody(
+        @PathVariable boolean fails, HttpServletRequest request, HttpServletResponse response)
+        throws Exception {
+      try {
+        transactions.runGlobal(
+            () -> {
+              request.getRequestDispatcher("/created").forward(request, response);
+              if (fails) {
+                throw new Transactions.IntendedFailure();
+              }
+            });
+      } catch (Transactions.IntendedFailure failure) {
+        response.setStatus(HttpServletResponse.SC_PAYMENT_REQUIRED);
+        response.getOutputStream().print("declined");
+      }
+    }
+
+    @GetMapping("/created")
+    void setCreatedStatus(HttpServletResponse response) {
+      response.setStatus(HttpServletResponse.SC_CREATED);
+    }
+
+    @GetMapping("/include/{isInTransaction}")
+    void includeFragment(
+        @PathVariable boolean isInTransaction,
+        HttpServletRequest request,
+        HttpServletResponse response)
+        throws Exception {
+      Transactions.Work include =
+          () -> request.getRequestDispatcher("/fragment").include(request, response);
+      if (isInTransaction) {
+        transactions.runGlobal(include);
+      } else {
+        include.run();
+      }
+      response.getOutputStream().print(" tail");
+    }
+
+    @GetMapping("/fragment")
+    void writeFragment(HttpServletResponse response) throws Exception {
+      transactions.runGlobal(() -> response.getOutputStream().print("fragment"));
+      response.setStatus(HttpServletResponse.SC_NOT_FOUND); // An include ignores it.
+    }
+
     @GetMapping("/confirmation")
     String getConfirmation() {
       return BODY;
@@ -810,6 +855,25 @@ class EarlyResponseTest {
     assertThat(
             HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body())
         .isEqualTo(BODY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/bodiless-forward/false, 201, ''",
+    "/bodiless-forward/true, 402, declined",
+    "/include/false, 200, fragment tail",
+    "/include/true, 200, fragment tail"
+  })
+  void responseOfDispatchFollowsTheOutcome(String path, int expectedStatus, String expectedBody)
+      throws Exception {
+    URI url = URI.create(Applications.getBaseUrl(application) + path);
+
+    HttpResponse<String> response =
+        HttpClient.newHttpClient()
+            .send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.body()).isEqualTo(expectedBody);
   }
 
   private static void sendMessages(int messageCount) {

@@ -3,6 +3,7 @@ package dev.quorate.spring.http;
 import dev.quorate.spring.internal.context.DecisionListeners;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletResponse;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -29,6 +31,9 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("MissingOverride") // Servlet 6.1 added overloads of sendRedirect.
 final class InitiatorResponse extends HttpServletResponseWrapper {
   private static final Logger LOGGER = LoggerFactory.getLogger(InitiatorResponse.class);
+
+  /** Those of Tomcat 10 and 11. */
+  private static final Set<String> FORWARD_METHOD_NAMES = Set.of("doForward", "forward");
 
   private final Lock lock = new ReentrantLock();
   private final Thread requestThread = Thread.currentThread();
@@ -69,6 +74,18 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     this.headers = headers;
   }
 
+  /**
+   * After a forward, Tomcat unwraps the response and sends it. Inside a transaction it must close
+   * this response instead, which is deferred. An include must still see all wrappers.
+   */
+  @Override
+  public ServletResponse getResponse() {
+    HttpServletResponse response = (HttpServletResponse) super.getResponse();
+    return isAwaitingDecision() && isCalledByForward()
+        ? ParticipantResponse.hideFromTomcat(response)
+        : response;
+  }
+
   @Override
   public ServletOutputStream getOutputStream() throws IOException {
     return new BodyStream(super.getOutputStream());
@@ -76,6 +93,9 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
 
   @Override
   public PrintWriter getWriter() throws IOException {
+    if (isAwaitingDecision() && isCalledByForward()) {
+      return new PrintWriter(new ClosingWriter());
+    }
     PrintWriter target = super.getWriter();
     return new PrintWriter(new BodyWriter(target)) {
       @Override
@@ -84,6 +104,31 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
         return super.checkError() || (isCommitted() && target.checkError());
       }
     };
+  }
+
+  private boolean isAwaitingDecision() {
+    lock.lock();
+    try {
+      return deferredOutputs != null || !DecisionListeners.listUndecided().isEmpty();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns whether the nearest caller that is no response is Tomcat's forward. */
+  private static boolean isCalledByForward() {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(
+            frames ->
+                frames
+                    .dropWhile(
+                        frame -> ServletResponse.class.isAssignableFrom(frame.getDeclaringClass()))
+                    .findFirst())
+        .filter(
+            frame ->
+                frame.getClassName().equals("org.apache.catalina.core.ApplicationDispatcher")
+                    && FORWARD_METHOD_NAMES.contains(frame.getMethodName()))
+        .isPresent();
   }
 
   /** Replaces a later status 503, which would tell the client that nothing can commit. */
@@ -251,7 +296,6 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     }
     if (deferredOutputs == null && !initiators.isEmpty()) {
       deferredOutputs = new ArrayList<>();
-      headers.hideFromTomcat();
       DecisionListeners outermost = initiators.get(initiators.size() - 1);
       outermost.addListener(isCommitted -> handleDecision(outermost, isCommitted));
     }
@@ -381,6 +425,32 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
       LOGGER.warn("Deleting the temporary file of a response failed", failure);
     } finally {
       lock.unlock();
+    }
+  }
+
+  /**
+   * Ends the response after a forward. It takes the container's writer only at the commit, so that
+   * the handler of a rollback can still use the output stream.
+   */
+  private final class ClosingWriter extends Writer {
+    @Override
+    public void write(char[] characters, int offset, int length) {
+      throw new UnsupportedOperationException("A forward only closes the response");
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void close() throws IOException {
+      sendOrDefer(
+          () -> {
+            try {
+              InitiatorResponse.super.getWriter().close();
+            } catch (IllegalStateException streamInUse) {
+              InitiatorResponse.super.getOutputStream().close();
+            }
+          });
     }
   }
 

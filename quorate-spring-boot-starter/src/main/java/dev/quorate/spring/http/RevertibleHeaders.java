@@ -35,19 +35,12 @@ final class RevertibleHeaders extends HttpServletResponseWrapper {
       List<String> removedValues,
       List<String> addedValues) {}
 
-  private final HttpServletResponse original;
   private final List<Change> changes = new ArrayList<>();
   private final Set<DecisionListeners> observedInitiators = new HashSet<>();
   private boolean hasRequestEnded;
 
   RevertibleHeaders(HttpServletResponse response) {
     super(response);
-    original = response;
-  }
-
-  /** Precedes deferred output, which the container must still accept after a forward. */
-  void hideFromTomcat() {
-    setResponse(ParticipantResponse.hideFromTomcat(original));
   }
 
   @Override
@@ -187,7 +180,7 @@ final class RevertibleHeaders extends HttpServletResponseWrapper {
   }
 
   private boolean tryRemoveTomcatHeader(String name) {
-    ServletResponse response = original;
+    ServletResponse response = getResponse();
     while (response instanceof ServletResponseWrapper wrapper) {
       response = wrapper.getResponse();
     }

@@ -1,5 +1,7 @@
 package dev.quorate.client.internal.participant;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -25,6 +27,9 @@ final class WaitSampler {
   private static final AtomicBoolean IS_RUNNING = new AtomicBoolean();
   private static final AtomicLong ROUND_COUNT = new AtomicLong();
   private static final ThreadLocal<@Nullable Caller> CALLER = new ThreadLocal<>();
+
+  /** Only the sampler's thread uses it. */
+  private static final List<Runnable> ROUND_INSPECTIONS = new ArrayList<>();
 
   private static final Executor INSPECTOR =
       new ThreadPoolExecutor(
@@ -89,16 +94,25 @@ final class WaitSampler {
   }
 
   /**
-   * Runs {@code inspection} soon, unless {@code wait} has ended by then. On the sampler's thread it
-   * would delay the samples, so that a busy machine would miss more timeouts.
+   * For a probe: runs {@code inspection} soon, unless {@code wait} has ended by then. On the
+   * sampler's thread it would delay the samples, so that a busy machine would miss more timeouts.
    */
   static void addInspection(SampledWait wait, Runnable inspection) {
-    INSPECTOR.execute(
+    ROUND_INSPECTIONS.add(
         () -> {
           if (wait.isParked()) {
             inspection.run();
           }
         });
+  }
+
+  /** It follows the round, because the thread that it wakes can preempt the sampler. */
+  private static void submitInspections() {
+    if (!ROUND_INSPECTIONS.isEmpty()) {
+      List<Runnable> inspections = List.copyOf(ROUND_INSPECTIONS);
+      ROUND_INSPECTIONS.clear();
+      INSPECTOR.execute(() -> inspections.forEach(Runnable::run));
+    }
   }
 
   private static Thread createThread(Runnable task, String name) {
@@ -116,6 +130,7 @@ final class WaitSampler {
           idleRoundCount = PROBES.isEmpty() ? idleRoundCount + 1 : 0;
           ROUND_COUNT.incrementAndGet();
           PROBES.removeIf(probe -> !probe.getAsBoolean());
+          submitInspections();
         }
       } finally {
         IS_RUNNING.set(false);
