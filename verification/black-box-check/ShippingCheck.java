@@ -31,9 +31,6 @@ import java.util.concurrent.locks.LockSupport;
 final class ShippingCheck {
   private static final int KEY_COUNT = 100_000;
 
-  /** A commit that takes the client's request timeout may return before its writes are visible. */
-  private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(5);
-
   private static final Duration FAULT_DURATION = Duration.ofSeconds(4);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
   private static final int RECOVERY_COMMIT_COUNT = 20;
@@ -129,7 +126,6 @@ final class ShippingCheck {
         isReplacement
             ? "{\"customerId\": %d, \"sku\": \"%1$d\"}"
             : "{\"customerId\": %d, \"items\": [{\"sku\": \"%1$d\", \"quantity\": 1}]}";
-    long startNanos = System.nanoTime();
     int status;
     try {
       status =
@@ -145,9 +141,7 @@ final class ShippingCheck {
       status = 0;
     }
     checkoutCommitCount.addAndGet(status == 200 && !isReplacement ? 1 : 0);
-    boolean mustBeVisible =
-        status == 200 && System.nanoTime() - startNanos < VISIBILITY_TIMEOUT.toNanos();
-    return new Request(key, isReplacement, status, mustBeVisible ? readVisibility(key) : "");
+    return new Request(key, isReplacement, status, status == 200 ? readVisibility(key) : "");
   }
 
   private String readVisibility(int key) {
