@@ -23,6 +23,8 @@ The repair needs no new kind of log entry. An outdated copy is frozen into the o
 The first version raised the epoch within one group by installing the resource without pages. That dropped its binding and locks, and its first claim could not be told from that of a replaced database.
 The resource now moves to another group and back.
 
+The simulator's combined run later found [three more gaps](../../testing/combined-simulation.md).
+
 ## Not done
 
 A volume that is restored without a forced recovery leaves no trace in its log, so its leader grants locks until an instance presents the later epoch.

@@ -356,6 +356,63 @@ class ResourceMoveTest {
   }
 
   @Test
+  void recoveredSourceFollowsAMoveThatTheDatabaseHasNotStored() throws IOException {
+    cluster.formatVersion = FormatVersions.V5;
+    assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
+    TestGroup backup =
+        new TestGroup(cluster, 1, TestCluster.GROUP_COUNT, CoordinatorSettings.DEFAULTS);
+    backup.copyState(source.group);
+    moveResource(1, 2);
+    cluster.setLeader(1, backup);
+    backup.forceRecovery(1_900_000_000_000L);
+
+    Call claim = startClaim(connectInstance(1, 0), 0, 0);
+    cluster.runFor(500);
+
+    assertThat(claim.isAnswered()).isFalse();
+    assertThat(connectInstance(1, 0).checkLock(1).getReply().getOwner().getGroupId()).isEqualTo(2);
+    assertThat(claimDatabase(connectInstance(2, 1), 1, 0)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void targetThatHasLostTheInstallationReportsTheResource() {
+    TestGroup target = cluster.getGroup(2);
+    connectInstance(2, 1);
+    assertThat(target.coordinator.getStatistics().resources()).isEmpty();
+
+    for (int count = 0; count < 30; count++) {
+      cluster.runFor(10);
+      connectInstance(2, 1);
+    }
+
+    assertThat(target.coordinator.getStatistics().resources())
+        .singleElement()
+        .satisfies(
+            resource ->
+                assertThat(resource.delivery().writeObstacle())
+                    .contains("lacks the resource's latest move"));
+    moveResource(1, 2);
+    assertThat(target.coordinator.getStatistics().resources())
+        .singleElement()
+        .satisfies(resource -> assertThat(resource.delivery().writeObstacle()).isNull());
+  }
+
+  @Test
+  void recoveredGroupServesWhileAnotherStaysDown() {
+    cluster.formatVersion = FormatVersions.V5;
+    assertThat(claimDatabase(source, 0, 0)).isEqualTo(Status.OK);
+    cluster.unreachableGroupIds = Set.of(2);
+    source.group.forceRecovery(1_900_000_000_000L);
+
+    Call claim = startClaim(connectInstance(1, 0), 0, 0);
+    cluster.runFor(4_000);
+    assertThat(claim.isAnswered()).isFalse();
+    cluster.runFor(1_100);
+
+    assertThat(claim.getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
   void stalledMoveIsReportedAndItsOutcomesAreRepeatedLessOften() {
     long transactionId = source.prepare(1);
     cluster.unreachableGroupIds = Set.of(2);
@@ -448,18 +505,21 @@ class ResourceMoveTest {
   }
 
   private Status claimDatabase(TestInstance instance, int epoch, long checkpoint) {
-    Call claim =
-        instance.call(
-            (batch, id) ->
-                batch
-                    .addAttachesBuilder()
-                    .setRequestId(id)
-                    .setResourceName(name.value())
-                    .setEpoch(epoch)
-                    .setServerId(SERVER_ID)
-                    .setClaim(DatabaseClaim.newBuilder().setCheckpoint(checkpoint)));
+    Call claim = startClaim(instance, epoch, checkpoint);
     cluster.runFor(50);
     return claim.getStatus();
+  }
+
+  private Call startClaim(TestInstance instance, int epoch, long checkpoint) {
+    return instance.call(
+        (batch, id) ->
+            batch
+                .addAttachesBuilder()
+                .setRequestId(id)
+                .setResourceName(name.value())
+                .setEpoch(epoch)
+                .setServerId(SERVER_ID)
+                .setClaim(DatabaseClaim.newBuilder().setCheckpoint(checkpoint)));
   }
 
   private long declareContent(TestInstance instance, String content) {

@@ -20,6 +20,7 @@ import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.state.DeliveryObserver;
 import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.util.List;
@@ -224,6 +225,11 @@ public final class Leader {
   public int countDependencyWaits(Resource state) {
     AttachedResource attached = resource.resources.find(state.getId());
     return attached == null ? 0 : attached.countDependencyWaits();
+  }
+
+  /** See {@code AttachedResources.listLostResources}. */
+  public List<ResourceName> listLostResources() {
+    return resource.resources.listLostResources();
   }
 
   public DeliveryStatistics getDeliveryStatistics(Resource state) {

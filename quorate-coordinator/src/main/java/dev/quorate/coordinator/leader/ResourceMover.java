@@ -170,6 +170,43 @@ final class ResourceMover {
         logLocation(installed, () -> {});
       }
     }
+    if (message.getLocationQueriesCount() > 0) {
+      context.runtime.runLinearizableRead(() -> answerLocationQueries(message));
+    }
+    for (int index = 0; index < message.getLocationAnswersCount(); index++) {
+      handleLocationAnswer(message.getLocationAnswers(index), message.getSourceGroupId());
+    }
+  }
+
+  /** Drops an outdated copy at once if its successor has answered, and has the latest state. */
+  private void handleLocationAnswer(ResourceLocation answer, int sourceGroupId) {
+    if (resources.find(computeId(answer)) instanceof AttachedResource resource) {
+      resources.markActive(resource).binder.handleLocationAnswer(sourceGroupId, answer.getEpoch());
+      if (resource.binder.hasLaterEpochElsewhere()
+          && answer.getOwnerGroupId() == sourceGroupId
+          && answer.getCheckpoint() >= resource.state.getBinding().getCheckpoint()) {
+        var _ = assignOwner(resource.state.getName(), answer.getEpoch(), sourceGroupId);
+      }
+    }
+  }
+
+  /** The sender repeats the query of a resource that is being installed. */
+  private void answerLocationQueries(GroupMessage message) {
+    for (String query : message.getLocationQueriesList()) {
+      ResourceName name = new ResourceName(query);
+      if (!resources.isInTransition(name.computeId())) {
+        OwnershipView view = inspectOwnership(name);
+        context
+            .channels
+            .get(message.getSourceGroupId())
+            .getMessage()
+            .addLocationAnswersBuilder()
+            .setName(query)
+            .setEpoch(view.location().epoch())
+            .setOwnerGroupId(view.location().ownerGroupId())
+            .setCheckpoint(view.checkpoint());
+      }
+    }
   }
 
   /** A target's new leader has not seen the transfers that its predecessor got. */

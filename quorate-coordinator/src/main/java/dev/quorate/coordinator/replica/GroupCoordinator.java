@@ -17,6 +17,7 @@ import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.MemoryReport;
 import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.leader.Leader;
+import dev.quorate.coordinator.leader.binding.DatabaseBinder;
 import dev.quorate.coordinator.leader.context.Counters;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.PositionSigner;
@@ -25,10 +26,12 @@ import dev.quorate.coordinator.state.CommandCallbacks;
 import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.coordinator.state.SnapshotReader;
 import dev.quorate.coordinator.state.SnapshotWriter;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -253,7 +256,8 @@ public final class GroupCoordinator {
     return new GroupStatistics(
         table.getUndecidedCount(),
         table.getTransactionCount() - table.getUndecidedCount(),
-        Stream.concat(state.getResources().stream().map(this::getStatistics), streamStalledMoves())
+        Stream.concat(
+                state.getResources().stream().map(this::getStatistics), streamAbsentResources())
             .toList(),
         counters.toMap(),
         counters.copyCommitDurationCounts());
@@ -279,21 +283,34 @@ public final class GroupCoordinator {
                     && runtime.getTimeMs() - location.getFreezeTimeMs() > STALLED_MOVE_MS)
         .map(
             location ->
-                new ResourceStatistics(
+                describeAbsentResource(
                     location.getName(),
-                    0,
-                    0,
-                    0,
-                    0,
-                    0,
-                    0,
-                    /* hasRecentLoss= */ false,
-                    new DeliveryStatistics(
-                        0,
-                        0,
-                        null,
-                        "it is frozen with its locks and phase two until group %d confirms its move"
-                            .formatted(location.getOwnerGroupId()))));
+                    "it is frozen with its locks and phase two until group %d confirms its move"
+                        .formatted(location.getOwnerGroupId())));
+  }
+
+  private Stream<ResourceStatistics> streamAbsentResources() {
+    List<ResourceName> lostNames = leader == null ? List.of() : leader.listLostResources();
+    return Stream.concat(
+        streamStalledMoves(),
+        lostNames.stream()
+            .map(
+                name ->
+                    describeAbsentResource(
+                        name.value(), DatabaseBinder.describeLostMove(groupId))));
+  }
+
+  private static ResourceStatistics describeAbsentResource(String name, String obstacle) {
+    return new ResourceStatistics(
+        name,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        /* hasRecentLoss= */ false,
+        new DeliveryStatistics(0, 0, null, obstacle));
   }
 
   private ResourceStatistics getStatistics(Resource resource) {

@@ -49,7 +49,8 @@ final class LostMoveRepair {
       }
     }
     // The views contradict each other if another command has moved the resource meanwhile.
-    if (locator.findOwner(name).equals(owner)) {
+    Owner current = locator.findOwner(name);
+    if (current.groupId() == owner.groupId() && current.epoch() == owner.epoch()) {
       assignEverywhere(views, findLatestCopy(views), targetGroupId);
     }
     return findInstalledOwner();
@@ -99,10 +100,19 @@ final class LostMoveRepair {
       if (location.epoch() < epoch
           && (location.ownerGroupId() == entry.getKey()
               || entry.getValue().presentedEpoch() > 0
+              || lacksInstallation(entry.getKey(), location, views.values())
               || (lostEpoch > 0 && location.epoch() > 0))) {
         assignOwner(entry.getKey(), epoch, ownerGroupId);
       }
     }
+  }
+
+  /** Such a group would drop the outcomes that are redirected to it, or send them back. */
+  private static boolean lacksInstallation(
+      int groupId, LocationView location, Collection<OwnershipView> views) {
+    return views.stream()
+        .map(OwnershipView::location)
+        .anyMatch(other -> other.ownerGroupId() == groupId && other.epoch() > location.epoch());
   }
 
   /** Returns the highest epoch that follows or contradicts that of {@code copy}, or 0. */

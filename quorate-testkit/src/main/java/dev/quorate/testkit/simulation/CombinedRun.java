@@ -176,8 +176,12 @@ final class CombinedRun {
         repairResource(database, audit);
       }
     }
-    audit.waitUntilSettled();
     ReplicaAudit replicas = new ReplicaAudit(cluster);
+    if (!scheduler.runUntil(() -> replicas.listBusyReplicas().isEmpty(), PROBE_TIMEOUT_MS)) {
+      // No instance shows that a former owner has lost a move, so the runbook moves every resource.
+      resourceNames.forEach(name -> tryMove(name, COMMAND_TIMEOUT_MS));
+    }
+    audit.waitUntilSettled();
     audit.waitUntilEmpty("NoStateRemains", replicas::listBusyReplicas);
     audit.checkRows();
     replicas.checkReplicas();

@@ -80,9 +80,16 @@ public final class DatabaseBinder {
   private @Nullable String lostEntriesRefusal;
 
   private boolean hasBecomeVerified;
+  private boolean hasReceivedClaim;
 
   /** Whether an instance has presented an epoch that this log lacks, before any accepted claim. */
   private boolean lacksMove;
+
+  /**
+   * Exists from the first claim after a forced recovery, until the other groups have confirmed the
+   * epoch.
+   */
+  private @Nullable LocationInquiry inquiry;
 
   public DatabaseBinder(LeaderContext context, Resource resource, Attachments attachments) {
     this.context = context;
@@ -107,9 +114,22 @@ public final class DatabaseBinder {
 
   /** Returns whether another group may own the resource, until a claim is accepted here (G6). */
   public boolean isOwnershipUnconfirmed() {
-    return !isVerified
-        && (lacksMove
-            || computeLogIndex(binding.getCheckpoint()) < context.state.getRecoveryIndex());
+    return !isVerified && (lacksMove || lacksCheckpointSinceRecovery());
+  }
+
+  private boolean lacksCheckpointSinceRecovery() {
+    return computeLogIndex(binding.getCheckpoint()) < context.state.getRecoveryIndex();
+  }
+
+  /** Follows the answer of {@code groupId} to a {@link LocationInquiry}. */
+  public void handleLocationAnswer(int groupId, int epoch) {
+    if (inquiry != null) {
+      inquiry.handleAnswer(groupId, epoch);
+    }
+  }
+
+  public boolean hasLaterEpochElsewhere() {
+    return inquiry != null && inquiry.hasLaterEpoch();
   }
 
   /** Follows the attach of an instance that knows a later epoch than this group. */
@@ -119,7 +139,9 @@ public final class DatabaseBinder {
 
   /** Returns why no instance can use the resource until an operator acts, or null. */
   public @Nullable String findObstacle() {
-    return lacksMove && !isVerified ? describeLostMove(context.groupId) : lostEntriesRefusal;
+    return (lacksMove && !isVerified) || hasLaterEpochElsewhere()
+        ? describeLostMove(context.groupId)
+        : lostEntriesRefusal;
   }
 
   public static String describeLostMove(int groupId) {
@@ -258,7 +280,7 @@ public final class DatabaseBinder {
     hasWritesSinceCheckpoint |= resource.getOpenCount() > 0 || resource.getBacklogCount() > 0;
     boolean hasAccepted = hasBecomeVerified;
     hasBecomeVerified = false;
-    if (claims.isEmpty()) {
+    if (claims.isEmpty() || !checkOtherGroups()) {
       return hasAccepted;
     }
     boolean isUncontested =
@@ -272,6 +294,25 @@ public final class DatabaseBinder {
       }
     }
     return hasAccepted;
+  }
+
+  /** Returns false while the claims wait for a {@link LocationInquiry}, or if it refuses them. */
+  private boolean checkOtherGroups() {
+    if (!hasReceivedClaim
+        && lacksCheckpointSinceRecovery()
+        && context.state.getFormatVersion() >= FormatVersions.V5) {
+      inquiry = new LocationInquiry(context, resource.getName());
+    }
+    hasReceivedClaim = true;
+    if (hasLaterEpochElsewhere()) {
+      claims.forEach(
+          claim -> claim.request.refuse(Status.MOVED, describeLostMove(context.groupId)));
+      claims.clear();
+      return false;
+    } else if (inquiry != null && inquiry.tryFinish()) {
+      inquiry = null;
+    }
+    return inquiry == null;
   }
 
   public boolean isCheckpointDue() {

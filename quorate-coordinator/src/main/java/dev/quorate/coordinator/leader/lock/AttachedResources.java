@@ -39,6 +39,7 @@ public final class AttachedResources {
   private long lastScanMs = Long.MIN_VALUE;
   private final LongSet transitionIds = new LongArraySet();
   private final Long2IntLinkedOpenHashMap presentedEpochs = new Long2IntLinkedOpenHashMap();
+  private final LostMoveRefusals lostMoveRefusals = new LostMoveRefusals();
 
   public AttachedResources(LeaderContext context) {
     this.context = context;
@@ -147,6 +148,9 @@ public final class AttachedResources {
       request.refuse(Status.PERMISSION_DENIED, "The client's certificate does not cover " + name);
     } else if (findRedirection(id, attach) instanceof Reply.Builder redirection) {
       recordPresentedEpoch(id, attach);
+      if (!redirection.hasOwner() && getPresentedEpoch(id) > 0) {
+        lostMoveRefusals.recordRefusal(name, context.nowMs);
+      }
       session.redirections.put(id, redirection.build());
       if (redirection.getOwner().getEpoch() > attach.getEpoch()) {
         session.putTopology(context.runtime.getTopology());
@@ -219,6 +223,13 @@ public final class AttachedResources {
   public int getPresentedEpoch(long resourceId) {
     int epoch = presentedEpochs.get(resourceId);
     return epoch > context.state.getLocations().getEpoch(resourceId) ? epoch : 0;
+  }
+
+  /** Returns the resources that instances expect here, and whose installation this log has lost. */
+  public List<ResourceName> listLostResources() {
+    return lostMoveRefusals.listNames(context.runtime.getTimeMs()).stream()
+        .filter(name -> find(name.computeId()) == null && getPresentedEpoch(name.computeId()) > 0)
+        .toList();
   }
 
   private void recordPresentedEpoch(long resourceId, AttachRequest attach) {
