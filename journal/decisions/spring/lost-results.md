@@ -101,7 +101,8 @@ A stress run had 114 threads with tasks of 0 to 60 ms, and timeouts of 20 or 30 
 | A timed `get` of `allOf`, missed | 2,978 of 4,713 | 168 of 4,395 |
 | A timed `get` of a stage, missed | 217 of 4,171 | 384 of 3,820 |
 
-The last row is worse, probably because a starved sampler has more to do. At a load of about 60, a nearly final version missed 20 of 4,786 against 12 of 4,799.
+The last row is worse, probably because a starved sampler has more to do. At a load of about 60, the final version missed 31 of 3,787 against 11 of 3,835, and at one of about 80, 684 of 25,047 against 482 of 25,033.
+A second check just before the completion missed 651 of 24,705 there, so it was not kept. The cause is not established.
 
 **What failed.** The first version took its snapshots on the sampler's thread, under the probe's monitor. That delayed the samples: it missed 218 of 1,351 timed `get` calls against 67 of 1,354, and rolled back several times as many pollers. Snapshots now have their own thread, and the sampler never waits for one.
 The pollers' rollbacks came from probes that sampled different waits in one round, so a round now takes one sample of each caller. Another 8% of the `allOf` timeouts were missed because they expired between the write's end and the next sample, so the completion records the current wait.
