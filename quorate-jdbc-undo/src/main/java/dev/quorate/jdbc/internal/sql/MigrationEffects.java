@@ -10,6 +10,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * How a statement that takes no global locks can invalidate a pending undo. A statement that is not
@@ -43,6 +45,10 @@ public record MigrationEffects(
       UNLISTEN NOTIFY\
       """
           .split("\\s", -1);
+
+  /** A whole statement inside a comment that MariaDB and MySQL may run, as in a dump. */
+  private static final Pattern VERSION_COMMENT =
+      Pattern.compile("(?s)\\s*/\\*M?!\\d*\\s(.*)\\*/[\\s;]*");
 
   /** The objects on which no undo depends, and whose removal fails if a table depends on them. */
   private static final String[] INDEPENDENT_OBJECTS =
@@ -190,6 +196,10 @@ public record MigrationEffects(
   }
 
   public static MigrationEffects findEffects(String sql, SqlSyntax syntax) {
+    Matcher comment = VERSION_COMMENT.matcher(sql);
+    if (comment.matches() && !comment.group(1).contains("*/")) {
+      return findEffects(comment.group(1), syntax);
+    }
     try {
       Tokens tokens = Lexer.tokenize(sql, syntax);
       if (tokens.isKeyword(0, "DO", "CALL", "EXECUTE", "LOAD", "REFRESH")

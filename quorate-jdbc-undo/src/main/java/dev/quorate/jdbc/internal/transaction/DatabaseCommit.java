@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.BranchVote;
 import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.core.EventRow;
 import dev.quorate.jdbc.internal.dialect.CommitPreconditions;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
@@ -127,6 +128,10 @@ final class DatabaseCommit {
     }
     if (branch != null && dialect.getSingleWriter().isEmpty()) {
       recordedTables = branch.getUndoRecord().listTables();
+      if (recordedTables.isEmpty() && transaction.getEvents().getEventCount() > 0) {
+        // The record gets its only change later, with the insert of the events.
+        recordedTables = Set.of(new TableName(dialect.getHomeSchema(), EventRow.TABLE_NAME));
+      }
       migrationKeys = branch.createMigrationKeys(dialect, recordedTables);
       branch.addSeedKeys(migrationKeys, holder.getSession());
       if (dialect.getConstraintControl() == ConstraintControl.POSTGRESQL) {

@@ -181,6 +181,21 @@ final class MigrationRaceTest extends EngineTest {
     wrapped.rollBack(transaction);
   }
 
+  @Test
+  void versionCommentOfADumpWaitsOnlyForItsTable() throws Exception {
+    assumeTrue(engine.isMysqlFamily(), "Only MariaDB and MySQL run comments");
+    database.execute("CREATE TABLE note (id INT PRIMARY KEY)");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "INSERT INTO note VALUES (1)");
+
+    runScript(
+        "LOCK TABLES stock WRITE", "/*!40000 ALTER TABLE stock DISABLE KEYS */", "UNLOCK TABLES");
+
+    assertThatThrownBy(() -> runScript("/*!40000 DROP TABLE note */"))
+        .hasMessageContaining("could invalidate the undo");
+    wrapped.rollBack(transaction);
+  }
+
   /** Its lock would block their undos, and a later statement would wait for those. */
   @Test
   void tableLockWaitsForWriters() throws Exception {

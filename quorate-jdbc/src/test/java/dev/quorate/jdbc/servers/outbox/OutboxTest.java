@@ -10,6 +10,7 @@ import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.core.Resolution;
+import dev.quorate.jdbc.internal.migration.OutsideMigration;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
 import dev.quorate.jdbc.internal.product.Queries;
 import dev.quorate.jdbc.outbox.Outbox;
@@ -86,6 +87,40 @@ class OutboxTest {
             QuorateSchema.findProblems(
                 database.getDatabase().getConnection(), DataSourceOptions.DEFAULTS))
         .noneMatch(problem -> problem.subject().contains("outbox"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"POSTGRESQL", "MARIADB"})
+  void branchWithOnlyAnEventWaitsForAMigration(Engine engine) throws Exception {
+    openOutbox(new WrappedDatabase(engine));
+    outbox.addListener("mail", this::recordEvent);
+    GlobalTransaction transaction = database.beginTransaction();
+    CompletableFuture<Thread> publisher = new CompletableFuture<>();
+    CompletableFuture<CompletableFuture<Void>> branch = new CompletableFuture<>();
+
+    OutsideMigration.runMigration(
+        database.getDatabase().createDataSource(""),
+        TestCluster.TIMEOUT,
+        () -> {
+          branch.complete(
+              database.runAsync(
+                  transaction,
+                  connection -> {
+                    publisher.complete(Thread.currentThread());
+                    publishEvent(connection, "a", "delayed");
+                  }));
+          createWait()
+              .until(
+                  () ->
+                      branch.join().isDone()
+                          || List.of(publisher.join().getStackTrace()).stream()
+                              .anyMatch(frame -> frame.getMethodName().equals("awaitMigration")));
+        });
+    branch.join().join();
+    transaction.commit();
+
+    waitUntilEmpty();
+    assertThat(payloads).containsExactly("delayed");
   }
 
   @ParameterizedTest
