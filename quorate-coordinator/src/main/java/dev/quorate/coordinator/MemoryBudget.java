@@ -12,6 +12,7 @@ public final class MemoryBudget {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong businessKeyBytes = new AtomicLong();
   private final AtomicLong resourceCount = new AtomicLong();
+  private final AtomicLong unusedHistoryBytes = new AtomicLong();
   private volatile long limitBytes;
   private volatile long cacheBytesPerGroup;
 
@@ -52,6 +53,15 @@ public final class MemoryBudget {
   /** Returns the number of resources in all replicas of the node. */
   public long getResourceCount() {
     return resourceCount.get();
+  }
+
+  /** Returns by how much the groups' histories can still grow, which nothing refuses. */
+  public long getUnusedHistoryBytes() {
+    return unusedHistoryBytes.get();
+  }
+
+  public void addUnusedHistoryBytes(long changeBytes) {
+    unusedHistoryBytes.addAndGet(changeBytes);
   }
 
   public void addLongLivedState(long keyChangeBytes, long resourceCountChange) {

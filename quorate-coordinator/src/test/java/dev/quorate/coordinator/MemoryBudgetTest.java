@@ -108,7 +108,8 @@ class MemoryBudgetTest {
 
     assertThat(reply.getStatus()).isEqualTo(Status.BACKLOG_FULL);
     assertThat(reply.getDetail()).contains("memory budget of 2 MiB", stock.resource.value());
-    assertThat(cluster.memoryBudget.getUsedBytes()).isGreaterThan(BUDGET_BYTES * 8 / 10);
+    assertThat(cluster.memoryBudget.getUsedBytes() + cluster.memoryBudget.getUnusedHistoryBytes())
+        .isGreaterThan(BUDGET_BYTES * 8 / 10);
     assertThat(cluster.commit(wallet.prepare(1)).getStatus()).isEqualTo(Status.COMMITTED);
     assertThat(wallet.lock(cluster.begin(), 2).getStatus()).isEqualTo(Status.OK);
 
@@ -116,6 +117,27 @@ class MemoryBudgetTest {
       stock.applyOrders();
     }
     assertThat(lockNewRows(stock, cluster.begin()).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void backlogLeavesTheMemoryOfEmptyHistoriesFree() {
+    List<TestInstance> instances = connectSmallResources();
+    for (Status status = Status.OK; status == Status.OK; ) {
+      long transactionId = cluster.begin();
+      status = lockNewRows(stock, transactionId).getStatus();
+      cluster.rollBack(transactionId);
+    }
+    cluster.runFor(100);
+
+    // The histories' growth, which nothing refuses.
+    for (int groupId = 0; groupId < TestCluster.GROUP_COUNT; groupId++) {
+      cluster.memoryBudget.addUsedBytes(
+          cluster.getGroup(groupId).coordinator.getState().computeUnusedHistoryBytes());
+    }
+
+    assertThat(cluster.memoryBudget.getUsedBytes()).isLessThan(BUDGET_BYTES * 88 / 100);
+    assertThat(cluster.commit(instances.getFirst().prepare(1)).getStatus())
+        .isEqualTo(Status.COMMITTED);
   }
 
   @Test

@@ -60,6 +60,7 @@ public final class GroupCoordinator {
   private final Counters counters = new Counters();
   private GroupState state;
   private long chargedBytes;
+  private long chargedUnusedHistoryBytes;
   private long chargedKeyBytes;
   private int chargedResourceCount;
 
@@ -204,8 +205,14 @@ public final class GroupCoordinator {
     long sizeBytes = estimateSizeBytes();
     budget.addUsedBytes(sizeBytes - chargedBytes);
     chargedBytes = sizeBytes;
+    chargeUnusedHistoryBytes(state.computeUnusedHistoryBytes());
     chargeLongLivedState(
         state.getTransactions().getBusinessKeys().estimateSizeBytes(), state.getResources().size());
+  }
+
+  private void chargeUnusedHistoryBytes(long sizeBytes) {
+    runtime.getMemoryBudget().addUnusedHistoryBytes(sizeBytes - chargedUnusedHistoryBytes);
+    chargedUnusedHistoryBytes = sizeBytes;
   }
 
   private void chargeLongLivedState(long keyBytes, int resourceCount) {

@@ -18,7 +18,7 @@ final class GrantHistory {
   private static final long UNDO_BYTES = 72;
 
   /** The recent undos only have to span a wait and its repetition. */
-  private static final long MAX_RECENT_UNDO_BYTES = 32 << 10;
+  static final long MAX_RECENT_UNDO_BYTES = 32 << 10;
 
   private final ArrayDeque<Undo> recentUndos = new ArrayDeque<>();
 

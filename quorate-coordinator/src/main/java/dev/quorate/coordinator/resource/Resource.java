@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * the phase two that it is owed. This is a deterministic state machine.
  */
 public final class Resource {
+  public static final long MAX_RECENT_UNDO_BYTES = GrantHistory.MAX_RECENT_UNDO_BYTES;
+
   /** It decides applied results, so it is part of the stored format. */
   public static final int MAX_WAITER_COUNT = 50_000;
 

@@ -188,6 +188,18 @@ public final class GroupState {
     maxUndoneKeyCount = Math.min(UndoHistory.MAX_UNDONE_KEY_COUNT, maxBytes / UNDONE_KEY_BYTES);
   }
 
+  /** Returns by how much the histories of {@link #limitUndoHistories} can still grow. */
+  public long computeUnusedHistoryBytes() {
+    if (resources.isEmpty()) {
+      return 0;
+    }
+    long recentUndoLimitBytes =
+        Math.min(maxRecentUndoBytes, resources.size() * Resource.MAX_RECENT_UNDO_BYTES);
+    return Math.max(0, recentUndoLimitBytes - recentUndoBytes)
+        + UNDONE_KEY_BYTES
+            * Math.max(0, 2 * maxUndoneKeyCount - undoneKeyCount - multiBranchKeyCount);
+  }
+
   /** Returns what this state adds to Raft's indexes, which a forced recovery lowers. */
   public long getIndexOffset() {
     return indexOffset;

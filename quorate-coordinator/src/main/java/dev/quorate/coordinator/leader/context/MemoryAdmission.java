@@ -49,6 +49,9 @@ public final class MemoryAdmission {
   /** Less than an empty resource costs, and enough for a few branches. */
   private static final long MIN_SMALL_RESOURCE_BYTES = 4 << 10;
 
+  /** A backlog of this share need not leave memory for the histories. */
+  private static final double SMALL_BACKLOG_SHARE = 0.001;
+
   private static final int FREE_BYTES_PER_MIN_SHARE_BYTE = 8;
 
   /** A key is 8 bytes in the log, and its request stays in memory until it is answered. */
@@ -124,7 +127,7 @@ public final class MemoryAdmission {
 
   /** Refuses {@code request} and returns false, unless {@code addedBytes} may stay for long. */
   public boolean checkLongLivedState(Request request, long addedBytes) {
-    return checkShare(request, LONG_LIVED_SHARE, addedBytes);
+    return checkShare(request, LONG_LIVED_SHARE, addedBytes + budget.getUnusedHistoryBytes());
   }
 
   /**
@@ -136,7 +139,12 @@ public final class MemoryAdmission {
     if (freeBytes - addedBytes > budget.getLimitBytes() / 2) {
       return true; // No resource can be near a limit below, and its size takes long to estimate.
     }
-    long maxBacklogBytes = Math.max(MAX_BACKLOG_PER_FREE_BYTE * freeBytes, computeMinShareBytes());
+    // A backlog outlasts the growth of the histories, so it leaves their memory free.
+    long historyBytes = budget.getUnusedHistoryBytes();
+    long maxBacklogBytes =
+        Math.max(
+            MAX_BACKLOG_PER_FREE_BYTE * (freeBytes - historyBytes),
+            computeMinBacklogBytes(historyBytes));
     // Any lock can become backlog, which stays for as long as its database is unreachable.
     long sizeBytes = resource.estimateSizeBytes() + addedBytes;
     boolean isTooLarge =
@@ -208,6 +216,16 @@ public final class MemoryAdmission {
     return Math.max(
         MIN_SMALL_RESOURCE_BYTES,
         SMALL_RESOURCE_SHARE * budget.getLimitBytes() * StrictMath.pow(2, exponent));
+  }
+
+  /** Open transactions can take the histories' memory, and must not stop a healthy database. */
+  private long computeMinBacklogBytes(long historyBytes) {
+    long shareBytes = computeMinShareBytes();
+    long smallBytes =
+        Math.max(MIN_SMALL_RESOURCE_BYTES, (long) (SMALL_BACKLOG_SHARE * budget.getLimitBytes()));
+    return Math.max(
+        shareBytes - historyBytes / FREE_BYTES_PER_MIN_SHARE_BYTE,
+        Math.min(shareBytes, smallBytes));
   }
 
   /** Returns what any one backlog may use, or the transactions of all groups together. */
